@@ -1,0 +1,15 @@
+package dev.weir.protocol;
+
+/** Inclusive limits of the client protocol. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_VALUE_BYTES = 1024 * 1024;
+  public static final int MAX_WRITER_BYTES = 128;
+
+  /** Applies to client writes only, never to a merge between replicas. */
+  public static final int MAX_SIBLING_COUNT = 64;
+
+  public static final int MAX_MGET_KEY_COUNT = 10_000;
+
+  private Limits() {}
+}

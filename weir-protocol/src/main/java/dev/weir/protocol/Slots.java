@@ -1,0 +1,52 @@
+package dev.weir.protocol;
+
+/** Maps keys to slots as Redis Cluster does, so that stock cluster clients route to a replica. */
+public final class Slots {
+  public static final int SLOT_COUNT = 16_384;
+
+  private static final int CRC16_XMODEM_POLYNOMIAL = 0x1021;
+  private static final char[] CRC16_TABLE = buildCrc16Table();
+
+  private Slots() {}
+
+  /**
+   * Returns the slot of {@code key}. If at least one byte lies between the first opening brace and
+   * the next closing brace (a hash tag), only those bytes are hashed.
+   */
+  public static int getSlot(byte[] key) {
+    int open = findByte(key, 0, '{');
+    int close = findByte(key, open + 1, '}');
+    boolean hasTag = close < key.length && close > open + 1;
+    int crc = hasTag ? computeCrc16(key, open + 1, close) : computeCrc16(key, 0, key.length);
+    return crc & (SLOT_COUNT - 1);
+  }
+
+  /** Returns an index of at least {@code bytes.length} if {@code target} is absent. */
+  private static int findByte(byte[] bytes, int fromIndex, char target) {
+    int index = fromIndex;
+    while (index < bytes.length && bytes[index] != target) {
+      index++;
+    }
+    return index;
+  }
+
+  private static int computeCrc16(byte[] bytes, int fromIndex, int toIndex) {
+    int crc = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      crc = (crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ bytes[index]) & 0xff];
+    }
+    return crc & 0xffff;
+  }
+
+  private static char[] buildCrc16Table() {
+    char[] table = new char[256];
+    for (int index = 0; index < table.length; index++) {
+      int crc = index << 8;
+      for (int bit = 0; bit < 8; bit++) {
+        crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_XMODEM_POLYNOMIAL;
+      }
+      table[index] = (char) crc;
+    }
+    return table;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.weir.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlotsTest {
+  /** The expected slots are CRC16/XMODEM from Python's binascii.crc_hqx, modulo 16,384. */
+  @ParameterizedTest
+  @CsvSource({
+    "123456789, 12739",
+    "foo, 12182",
+    "é車, 16334",
+    "{foo}.bar, 12182",
+    "foo{}{bar}, 8363",
+    "foo{{bar}}zap, 4015",
+    "foo{bar}{zap}, 5061",
+    "}foo{, 8453"
+  })
+  void matchesReferenceSlots(String key, int expectedSlot) {
+    assertThat(Slots.getSlot(key.getBytes(UTF_8))).isEqualTo(expectedSlot);
+  }
+
+  @Property
+  void ignoresTextAfterHashTag(@ForAll String suffix) {
+    assertThat(Slots.getSlot(("a{tag}" + suffix).getBytes(UTF_8)))
+        .isEqualTo(Slots.getSlot("tag".getBytes(UTF_8)));
+  }
+}
