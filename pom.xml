@@ -249,6 +249,8 @@
       <properties>
         <!-- JDK 17 lacks this-escape; every supported JDK applies the same checks. -->
         <javac.lint>-Xlint:all,-processing,-classfile,-this-escape</javac.lint>
+        <!-- The format is checked on JDK 17: no formatter version runs on both 17 and 25. -->
+        <spotless.check.skip>true</spotless.check.skip>
       </properties>
     </profile>
     <profile>

@@ -1,0 +1,164 @@
+package dev.weir.protocol;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one connection's requests: arrays of bulk strings, and inline commands.
+ *
+ * <p>The decoder keeps partial frames itself and reads each byte once, so the caller needs no
+ * cumulation buffer. A request past a limit is skipped without being buffered and yields {@link
+ * Request.Refused}. Limits that depend on the command, such as the key length, are the caller's.
+ *
+ * <p>Not thread-safe. Unusable after a {@link RespProtocolException}.
+ */
+public final class RequestDecoder {
+  /** Counts the command name. */
+  public static final int MAX_ARGUMENT_COUNT = Limits.MAX_MGET_KEY_COUNT + 1;
+
+  /** The sum of the argument lengths; admits the largest {@code KV.MGET}. */
+  public static final int MAX_REQUEST_BYTES = MAX_ARGUMENT_COUNT * Limits.MAX_KEY_BYTES;
+
+  private static final byte[][] NO_ARGUMENTS = new byte[0][];
+
+  private final LineReader line = new LineReader();
+  private final BulkReader bulk = new BulkReader();
+  private int maxRequestBytes = MAX_REQUEST_BYTES;
+  private byte[][] arguments = NO_ARGUMENTS;
+  private long remainingArgumentCount;
+  private long requestBytes;
+  private Request.@Nullable Refused refusal;
+
+  /** Sets the limit on a request's summed argument lengths, for example lower before AUTH. */
+  public void setMaxRequestBytes(int maxRequestBytes) {
+    this.maxRequestBytes = maxRequestBytes;
+  }
+
+  /**
+   * Returns the next request, or null once all of {@code input} is consumed. Keeps no reference to
+   * {@code input}.
+   *
+   * @throws RespProtocolException if the stream is malformed
+   */
+  public @Nullable Request decode(ByteBuf input) {
+    while (true) {
+      if (bulk.isActive()) {
+        if (!bulk.readPayload(input)) {
+          return null;
+        }
+        if (--remainingArgumentCount == 0) {
+          return finishRequest();
+        }
+      }
+      if (!line.readLine(input)) {
+        return null;
+      }
+      if (remainingArgumentCount > 0) {
+        startArgument();
+      } else if (line.getLength() > 0 && line.getByte(0) == '*') {
+        startRequest();
+      } else {
+        Request request = parseInlineCommand();
+        if (request != null) {
+          return request;
+        }
+      }
+    }
+  }
+
+  private void startRequest() {
+    long argumentCount = parseHeader('*');
+    if (argumentCount < -1) {
+      throw line.createError("invalid array length");
+    }
+    // As in Redis, an empty or null array is no request and gets no reply.
+    remainingArgumentCount = Math.max(argumentCount, 0);
+    requestBytes = 0;
+    if (argumentCount > MAX_ARGUMENT_COUNT) {
+      refusal = createCountRefusal(argumentCount);
+    } else {
+      arguments = new byte[(int) remainingArgumentCount][];
+    }
+  }
+
+  private void startArgument() {
+    long length = parseHeader('$');
+    if (length < 0) {
+      throw line.createError("invalid bulk string length");
+    }
+    if (refusal == null) {
+      int index = arguments.length - (int) remainingArgumentCount;
+      requestBytes += length;
+      if (length > Limits.MAX_VALUE_BYTES) {
+        refusal = createRefusal("argument " + index, length, "bytes", Limits.MAX_VALUE_BYTES);
+      } else if (requestBytes > maxRequestBytes) {
+        refusal = createRefusal("request", requestBytes, "bytes or more", maxRequestBytes);
+      } else {
+        arguments[index] = new byte[(int) length];
+        bulk.startPayload(length, arguments[index]);
+        return;
+      }
+    }
+    arguments = NO_ARGUMENTS;
+    bulk.startPayload(length, null);
+  }
+
+  private long parseHeader(char expectedType) {
+    if (line.getType() != expectedType) {
+      throw line.createError("expected '" + expectedType + "'");
+    }
+    return line.parseInteger();
+  }
+
+  private Request finishRequest() {
+    Request request = refusal == null ? new Request.Command(arguments) : refusal;
+    arguments = NO_ARGUMENTS;
+    refusal = null;
+    return request;
+  }
+
+  /** Splits the line at spaces and tabs. Returns null for a blank line. */
+  private @Nullable Request parseInlineCommand() {
+    List<byte[]> words = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index <= line.getLength(); index++) {
+      byte next = index < line.getLength() ? line.getByte(index) : (byte) ' ';
+      if (next == ' ' || next == '\t') {
+        if (index > startIndex) {
+          words.add(line.copyRange(startIndex, index));
+        }
+        startIndex = index + 1;
+      }
+    }
+    if (words.isEmpty()) {
+      return null;
+    }
+    // A web page can make a browser send HTTP to this port, with commands in the body.
+    String name = new String(words.get(0), ISO_8859_1);
+    if (name.equalsIgnoreCase("POST") || name.equalsIgnoreCase("Host:")) {
+      throw line.createError("this port speaks RESP, and HTTP is on the next port");
+    }
+    if (words.size() > MAX_ARGUMENT_COUNT) {
+      return createCountRefusal(words.size());
+    }
+    // Redis would remove the quotes, so storing them would be a silent difference.
+    if (words.stream().anyMatch(word -> word[0] == '"' || word[0] == '\'')) {
+      return new Request.Refused(
+          ErrorCode.ERR, "inline commands do not support quoting; send an array of bulk strings");
+    }
+    return new Request.Command(words.toArray(NO_ARGUMENTS));
+  }
+
+  private static Request.Refused createCountRefusal(long argumentCount) {
+    return createRefusal("request", argumentCount - 1, "arguments", MAX_ARGUMENT_COUNT - 1);
+  }
+
+  private static Request.Refused createRefusal(String subject, long size, String unit, int limit) {
+    return new Request.Refused(
+        ErrorCode.TOOLARGE, subject + " has " + size + " " + unit + "; the limit is " + limit);
+  }
+}
