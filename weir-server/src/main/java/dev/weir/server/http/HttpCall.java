@@ -1,0 +1,45 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated HTTP request.
+ *
+ * @param parameters the path and query parameters, percent-decoded; keys and writers are binary
+ * @param receivedNanos {@link System#nanoTime} at receipt
+ */
+public record HttpCall(
+    Map<String, byte[]> parameters, byte[] body, String remoteAddress, long receivedNanos) {
+
+  public @Nullable String getParameter(String name) {
+    byte[] value = parameters.get(name);
+    return value == null ? null : new String(value, UTF_8);
+  }
+
+  public String requireParameter(String name) {
+    return new String(requireBytes(name), UTF_8);
+  }
+
+  public byte[] requireBytes(String name) {
+    byte[] value = parameters.get(name);
+    if (value == null) {
+      throw HttpError.createBadRequest("missing parameter " + name);
+    }
+    return value;
+  }
+
+  /** Returns true for {@code ?name}, {@code ?name=true} and {@code ?name=1}. */
+  public boolean getFlag(String name) {
+    String value = getParameter(name);
+    if (value == null || value.equalsIgnoreCase("false") || value.equals("0")) {
+      return false;
+    }
+    if (value.isEmpty() || value.equalsIgnoreCase("true") || value.equals("1")) {
+      return true;
+    }
+    throw HttpError.createBadRequest(name + " must be true or false, but is '" + value + "'");
+  }
+}

@@ -1,0 +1,82 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Maps a method and a path to a {@link Route}. Filled before the HTTP server starts. */
+public final class Router {
+  private static final Pattern PATH_PARAMETER = Pattern.compile("\\{(\\w+)}");
+
+  private final List<Entry> entries = new ArrayList<>();
+
+  private record Entry(
+      String method, Pattern path, List<String> parameterNames, Access access, Route route) {}
+
+  record Match(Access access, Route route, Map<String, byte[]> parameters) {}
+
+  /**
+   * Adds a route. In {@code pathTemplate}, {@code {name}} matches one or more characters, slashes
+   * included. The first matching route wins.
+   */
+  public Router addRoute(String method, String pathTemplate, Access access, Route route) {
+    Matcher parameters = PATH_PARAMETER.matcher(pathTemplate);
+    List<String> names = parameters.results().map(result -> result.group(1)).toList();
+    Pattern path = Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E");
+    entries.add(new Entry(method, path, names, access, route));
+    return this;
+  }
+
+  /** Throws {@link HttpError} if {@code uri} is malformed or no route matches. */
+  Match findRoute(String method, String uri) {
+    // ISO-8859-1 maps each decoded byte to one character, so binary parameters survive.
+    var decoder =
+        QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true).build(uri);
+    List<String> allowedMethods = new ArrayList<>();
+    try {
+      for (Entry entry : entries) {
+        Matcher matcher = entry.path().matcher(decoder.rawPath());
+        if (!matcher.matches()) {
+          continue;
+        }
+        if (entry.method().equals(method)) {
+          return new Match(
+              entry.access(), entry.route(), decodeParameters(entry, matcher, decoder));
+        }
+        allowedMethods.add(entry.method());
+      }
+    } catch (IllegalArgumentException e) {
+      throw HttpError.createBadRequest("malformed URI: " + e.getMessage());
+    }
+    if (allowedMethods.isEmpty()) {
+      throw new HttpError(404, "ERR", "no such path: " + decoder.rawPath());
+    }
+    throw new HttpError(405, "ERR", "method " + method + " is not one of " + allowedMethods);
+  }
+
+  private static Map<String, byte[]> decodeParameters(
+      Entry entry, Matcher matcher, QueryStringDecoder decoder) {
+    Map<String, byte[]> parameters = new LinkedHashMap<>();
+    for (int index = 0; index < entry.parameterNames().size(); index++) {
+      String value = new QueryStringDecoder(matcher.group(index + 1), ISO_8859_1).path();
+      parameters.put(entry.parameterNames().get(index), value.getBytes(ISO_8859_1));
+    }
+    decoder
+        .parameters()
+        .forEach(
+            (name, values) -> {
+              for (String value : values) {
+                if (parameters.put(name, value.getBytes(ISO_8859_1)) != null) {
+                  throw HttpError.createBadRequest("parameter " + name + " is given twice");
+                }
+              }
+            });
+    return parameters;
+  }
+}
