@@ -1,0 +1,93 @@
+package dev.weir.bench;
+
+import dev.weir.bench.Store.ReadResult;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Promise 3: each preferred replica's own copy holds the acknowledged writes or their successors. A
+ * partition whose replicas change during the sweep is read again in a further pass.
+ */
+final class ConvergenceSweep extends Sweep {
+  /** Time past the timeout in which a mismatch can still prove that the timeout was missed. */
+  private static final double MAX_GRACE_SECONDS = 5;
+
+  private final double timeoutSeconds;
+  private final BitSet selectedPartitions = new BitSet();
+  private final BitSet changedPartitions = new BitSet();
+  private ReplicaMap replicaMap;
+
+  ConvergenceSweep(Lane lane, BenchConfig config, long startNanos, ReplicaMap replicaMap) {
+    super(
+        lane,
+        config,
+        startNanos,
+        config.convergenceShare,
+        config.convergenceRate * config.getLaneShare());
+    this.replicaMap = replicaMap;
+    timeoutSeconds = config.convergenceTimeoutSeconds;
+    selectedPartitions.set(0, replicaMap.getPartitionCount());
+  }
+
+  void updateReplicaMap(ReplicaMap newMap) {
+    for (int partition = 0; partition < newMap.getPartitionCount(); partition++) {
+      if (!newMap.getReplicaNames(partition).equals(replicaMap.getReplicaNames(partition))) {
+        changedPartitions.set(partition);
+      }
+    }
+    replicaMap = newMap;
+  }
+
+  @Override
+  int getCopyCount(int vehicleIndex) {
+    int partition = getPartition(vehicleIndex);
+    return selectedPartitions.get(partition) ? replicaMap.getReplicaNames(partition).size() : 0;
+  }
+
+  @Override
+  CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex) {
+    return store.getLocal(getReplicaName(read, copyIndex), read.key());
+  }
+
+  @Override
+  String describeCopy(History.Read read, int copyIndex) {
+    return getReplicaName(read, copyIndex) + ":";
+  }
+
+  @Override
+  boolean recordViolation(
+      History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs) {
+    if (discrepancy != null && discrepancy.type() == Discrepancy.Type.INVALID) {
+      history.results.violations.add(Violations.Type.INVALID_VALUE, read.describe(discrepancy));
+    }
+    // The copy has not converged either, so it stays unconfirmed.
+    return false;
+  }
+
+  @Override
+  boolean beginNextPass() {
+    selectedPartitions.clear();
+    selectedPartitions.or(changedPartitions);
+    changedPartitions.clear();
+    return !selectedPartitions.isEmpty();
+  }
+
+  @Override
+  boolean hasTimedOut(
+      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds) {
+    return lastMismatchSeconds > timeoutSeconds
+        || elapsedSeconds > timeoutSeconds + Math.min(MAX_GRACE_SECONDS, timeoutSeconds);
+  }
+
+  private int getPartition(int vehicleIndex) {
+    return replicaMap.getPartition(history.keySpace.getSlot(vehicleIndex));
+  }
+
+  private String getReplicaName(History.Read read, int copyIndex) {
+    List<String> names = replicaMap.getReplicaNames(getPartition(read.vehicleIndex()));
+    // The replica set may have shrunk since the probe was created.
+    return names.get(copyIndex % names.size());
+  }
+}

@@ -1,0 +1,68 @@
+package dev.weir.bench;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The requests scheduled in one phase, and the resources used in it; mergeable. */
+final class PhaseMeasurements {
+  /** One window per second since the start of the phase. */
+  final List<Window> windows = new ArrayList<>();
+
+  final Map<Integer, Tally> writesByPartition = new Int2ObjectOpenHashMap<>();
+  long startEpochMs = Long.MAX_VALUE;
+  double seconds;
+  double clientCpuSeconds;
+  long clientGcMs;
+
+  /** The longest delay of a send past its scheduled time. */
+  long maxSendLagMicros;
+
+  double serverCpuSeconds;
+  long serverResidentBytes;
+  int serverNodeCount;
+
+  Window getWindow(int second) {
+    while (windows.size() <= second) {
+      windows.add(Window.createEmpty());
+    }
+    return windows.get(second);
+  }
+
+  Tally getPartitionTally(int partition, int partitionCount) {
+    // Two digits take about 10 KB per partition, and one digit (within 7%) about 2 KB.
+    return writesByPartition.computeIfAbsent(
+        partition, partitionCount <= 1024 ? unused -> new Tally(2) : unused -> new Tally(1));
+  }
+
+  void add(PhaseMeasurements other) {
+    for (int second = 0; second < other.windows.size(); second++) {
+      getWindow(second).add(other.windows.get(second));
+    }
+    other.writesByPartition.forEach(
+        (partition, tally) ->
+            getPartitionTally(partition, other.writesByPartition.size()).add(tally));
+    startEpochMs = Math.min(startEpochMs, other.startEpochMs);
+    seconds = Math.max(seconds, other.seconds);
+    clientCpuSeconds += other.clientCpuSeconds;
+    clientGcMs += other.clientGcMs;
+    maxSendLagMicros = Math.max(maxSendLagMicros, other.maxSendLagMicros);
+    serverCpuSeconds += other.serverCpuSeconds;
+    serverResidentBytes += other.serverResidentBytes;
+    serverNodeCount += other.serverNodeCount;
+  }
+
+  /** The windows, with a short last one merged into its predecessor. */
+  List<Window> getFullWindows() {
+    int windowCount = (int) Math.max(1, Math.round(seconds));
+    if (windows.size() <= windowCount) {
+      return windows;
+    }
+    Window last = Window.createEmpty();
+    windows.subList(windowCount - 1, windows.size()).forEach(last::add);
+    List<Window> fullWindows = new ArrayList<>(windows.subList(0, windowCount - 1));
+    fullWindows.add(last);
+    return fullWindows;
+  }
+}

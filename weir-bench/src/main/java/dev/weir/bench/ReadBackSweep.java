@@ -1,0 +1,57 @@
+package dev.weir.bench;
+
+import dev.weir.bench.Store.ReadResult;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Promise 1: a quorum read of each key returns its acknowledged writes or their successors. A
+ * missing OK write is a violation at once; a HINTED write may appear until the timeout.
+ */
+final class ReadBackSweep extends Sweep {
+  /** Past the timeout, the sweep continues while it confirms a key at least this often. */
+  private static final double MAX_IDLE_SECONDS = 10;
+
+  /** The in-flight limit bounds the load; the read-back runs after the measured phases. */
+  private static final double PROBE_RATE = 1e7;
+
+  private final double timeoutSeconds;
+
+  ReadBackSweep(Lane lane, BenchConfig config) {
+    super(lane, config, System.nanoTime(), 1, PROBE_RATE);
+    timeoutSeconds = config.verifyTimeoutSeconds;
+  }
+
+  @Override
+  int getCopyCount(int vehicleIndex) {
+    return 1;
+  }
+
+  @Override
+  CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex) {
+    return store.get(read.key());
+  }
+
+  @Override
+  String describeCopy(History.Read read, int copyIndex) {
+    return "quorum read of";
+  }
+
+  @Override
+  boolean recordViolation(
+      History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs) {
+    return !history.checkQuorumRead(read, reply.siblings(), Violations.Type.LOST_WRITE, nowMs);
+  }
+
+  @Override
+  boolean beginNextPass() {
+    return false;
+  }
+
+  @Override
+  boolean hasTimedOut(
+      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds) {
+    return elapsedSeconds > timeoutSeconds
+        && elapsedSeconds - lastConfirmationSeconds > Math.min(MAX_IDLE_SECONDS, timeoutSeconds);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.weir.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.bench.Store.ReadResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads back every key with an acknowledged write, pipelined and rate-limited, and repeats only the
+ * reads that found a discrepancy or failed. A <em>probe</em> is one key at one copy, encoded as
+ * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the lane's thread.
+ */
+abstract class Sweep {
+  private static final int MAX_COPY_COUNT = 8;
+  private static final int MAX_IN_FLIGHT_COUNT = 1024;
+  private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
+  private static final long RETRY_INTERVAL_NANOS = 100_000_000;
+
+  final CompletableFuture<SweepResult> result = new CompletableFuture<>();
+  final History history;
+  final Store store;
+
+  private final Lane lane;
+  private final long startNanos;
+  private final long endIndex;
+  private final double vehicleShare;
+  private final double probesPerNano;
+  private final int maxInFlightCount;
+  private final Long2ObjectMap<String> examples = new Long2ObjectLinkedOpenHashMap<>();
+  private AcknowledgedWriteCursor cursor;
+
+  /** Failed probes wait in {@link #nextRetries} until {@link #currentRetries} is empty. */
+  private LongArrayFIFOQueue currentRetries = new LongArrayFIFOQueue();
+
+  private LongArrayFIFOQueue nextRetries = new LongArrayFIFOQueue();
+  private long lastRetryRoundNanos;
+  private long lastPollNanos;
+  private double probeBudget;
+  private int inFlightCount;
+  private long unconfirmedCount;
+  private long confirmedCount;
+  private double lastConfirmationSeconds;
+  private double lastMismatchSeconds = -1;
+
+  Sweep(Lane lane, BenchConfig config, long startNanos, double vehicleShare, double probeRate) {
+    this.lane = lane;
+    this.startNanos = startNanos;
+    this.vehicleShare = vehicleShare;
+    history = lane.history;
+    store = lane.store;
+    endIndex = history.log.getSize();
+    cursor = new AcknowledgedWriteCursor(history.log, endIndex, vehicleShare);
+    probesPerNano = probeRate / 1e9;
+    maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
+    lastPollNanos = System.nanoTime();
+    lastRetryRoundNanos = lastPollNanos;
+  }
+
+  /** How many copies of the vehicle's keys the current pass reads. */
+  abstract int getCopyCount(int vehicleIndex);
+
+  abstract CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex);
+
+  abstract String describeCopy(History.Read read, int copyIndex);
+
+  /** Records an answer that waiting cannot make right; returns whether there was one. */
+  abstract boolean recordViolation(
+      History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs);
+
+  /** Called when a pass has confirmed every probe; returns whether another pass is needed. */
+  abstract boolean beginNextPass();
+
+  abstract boolean hasTimedOut(
+      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds);
+
+  final void poll(long nowNanos) {
+    boolean passFinished = cursor.isExhausted() && inFlightCount == 0 && unconfirmedCount == 0;
+    if (passFinished && beginNextPass()) {
+      cursor = new AcknowledgedWriteCursor(history.log, endIndex, vehicleShare);
+      passFinished = false;
+    }
+    double elapsedSeconds = toSeconds(nowNanos);
+    if (passFinished || hasTimedOut(elapsedSeconds, lastConfirmationSeconds, lastMismatchSeconds)) {
+      result.complete(
+          new SweepResult(
+              confirmedCount,
+              unconfirmedCount,
+              passFinished || (cursor.isExhausted() && unconfirmedCount > 0),
+              elapsedSeconds,
+              lastMismatchSeconds,
+              List.copyOf(examples.values())));
+      return;
+    }
+    probeBudget =
+        Math.min(maxInFlightCount, probeBudget + (nowNanos - lastPollNanos) * probesPerNano);
+    lastPollNanos = nowNanos;
+    if (currentRetries.isEmpty() && nowNanos - lastRetryRoundNanos >= RETRY_INTERVAL_NANOS) {
+      LongArrayFIFOQueue emptyQueue = currentRetries;
+      currentRetries = nextRetries;
+      nextRetries = emptyQueue;
+      lastRetryRoundNanos = nowNanos;
+    }
+    sendProbes();
+  }
+
+  /** Alternates between new keys and retries, so that neither starves the other. */
+  private void sendProbes() {
+    boolean scanning = true;
+    for (int step = 0; step < MAX_IN_FLIGHT_COUNT; step++) {
+      if (probeBudget < 1 || inFlightCount >= maxInFlightCount) {
+        return;
+      }
+      long writeIndex = scanning ? cursor.findNext() : AcknowledgedWriteCursor.NONE;
+      scanning = writeIndex != AcknowledgedWriteCursor.NONE;
+      if (scanning) {
+        int copyCount = getCopyCount(history.log.getVehicleIndex(writeIndex));
+        for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
+          sendProbe(writeIndex * MAX_COPY_COUNT + copyIndex, false);
+        }
+      }
+      if (!currentRetries.isEmpty()) {
+        sendProbe(currentRetries.dequeueLong(), true);
+      } else if (!scanning) {
+        return;
+      }
+    }
+  }
+
+  private void sendProbe(long probe, boolean retry) {
+    long writeIndex = probe / MAX_COPY_COUNT;
+    History.Read read =
+        history.beginRead(
+            history.log.getKind(writeIndex),
+            history.log.getVehicleIndex(writeIndex),
+            writeIndex,
+            System.currentTimeMillis());
+    long sendNanos = System.nanoTime();
+    probeBudget--;
+    inFlightCount++;
+    readCopy(read, (int) (probe % MAX_COPY_COUNT))
+        .thenAccept(reply -> lane.execute(() -> handleReply(probe, retry, read, reply, sendNanos)));
+  }
+
+  private void handleReply(
+      long probe, boolean retry, History.Read read, ReadResult reply, long sendNanos) {
+    inFlightCount--;
+    unconfirmedCount -= retry ? 1 : 0;
+    examples.remove(probe);
+    String problem = reply.isOk() ? "" : "failed with " + reply.code();
+    boolean settled = false;
+    if (reply.isOk()) {
+      long nowMs = System.currentTimeMillis();
+      Discrepancy discrepancy = history.findDiscrepancy(read, reply.siblings(), true, nowMs);
+      if (recordViolation(read, reply, discrepancy, nowMs) || discrepancy == null) {
+        settled = true;
+        confirmedCount += discrepancy == null ? 1 : 0;
+        lastConfirmationSeconds = toSeconds(System.nanoTime());
+      } else {
+        problem = discrepancy.describe();
+        lastMismatchSeconds = Math.max(lastMismatchSeconds, toSeconds(sendNanos));
+      }
+    }
+    history.endRead(read);
+    if (!settled) {
+      unconfirmedCount++;
+      nextRetries.enqueue(probe);
+      if (examples.size() < SweepResult.MAX_EXAMPLE_COUNT) {
+        String copy = describeCopy(read, (int) (probe % MAX_COPY_COUNT));
+        examples.put(probe, "%s %s %s".formatted(copy, new String(read.key(), US_ASCII), problem));
+      }
+    }
+  }
+
+  private double toSeconds(long nanos) {
+    return (nanos - startNanos) / 1e9;
+  }
+}

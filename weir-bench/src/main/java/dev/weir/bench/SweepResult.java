@@ -1,0 +1,39 @@
+package dev.weir.bench;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a {@link Sweep}. Times are seconds since its start.
+ *
+ * @param confirmedCount reads that found what the history requires
+ * @param unconfirmedCount keys or copies that were wrong or unreadable at their last read
+ * @param complete whether every selected key was read at least once
+ * @param lastMismatchSeconds the start of the last read that found a discrepancy, or -1
+ * @param examples descriptions of unconfirmed keys or copies
+ */
+record SweepResult(
+    long confirmedCount,
+    long unconfirmedCount,
+    boolean complete,
+    double elapsedSeconds,
+    double lastMismatchSeconds,
+    List<String> examples) {
+  static final int MAX_EXAMPLE_COUNT = 3;
+
+  static @Nullable SweepResult merge(@Nullable SweepResult first, @Nullable SweepResult second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return new SweepResult(
+        first.confirmedCount + second.confirmedCount,
+        first.unconfirmedCount + second.unconfirmedCount,
+        first.complete && second.complete,
+        Math.max(first.elapsedSeconds, second.elapsedSeconds),
+        Math.max(first.lastMismatchSeconds, second.lastMismatchSeconds),
+        Stream.concat(first.examples.stream(), second.examples.stream())
+            .limit(MAX_EXAMPLE_COUNT)
+            .toList());
+  }
+}

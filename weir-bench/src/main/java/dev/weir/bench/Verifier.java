@@ -1,0 +1,134 @@
+package dev.weir.bench;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the sweeps of one generator's lanes, with or without load. Methods block. */
+final class Verifier implements AutoCloseable {
+  private static final long REPLICA_MAP_REFRESH_SECONDS = 3;
+  private static final int REPLICA_MAP_ATTEMPT_COUNT = 5;
+
+  final List<Lane> lanes;
+
+  private final BenchConfig config;
+  private final Store store;
+
+  Verifier(BenchConfig config, Store store, List<History> histories) {
+    this.config = config;
+    this.store = store;
+    lanes = histories.stream().map(history -> Lane.start(config, history, store)).toList();
+  }
+
+  /** Throws {@link IllegalStateException} if the cluster does not answer or has no ring. */
+  static ReplicaMap loadReplicaMap(Store store) {
+    RuntimeException failure = new IllegalStateException("no node is known");
+    for (int attempt = 0; attempt < REPLICA_MAP_ATTEMPT_COUNT; attempt++) {
+      try {
+        return ReplicaMap.load(store, getPartitionCount(store)).join();
+      } catch (CompletionException e) {
+        failure = e;
+      }
+    }
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    throw new IllegalStateException("cannot read the ring: " + cause.getMessage(), cause);
+  }
+
+  /** Uses the first node that answers with a ring, so that a frozen node causes no delay. */
+  private static int getPartitionCount(Store store) {
+    CompletableFuture<Integer> partitionCount = new CompletableFuture<>();
+    CompletableFuture.allOf(
+            store.getNodeInfos().stream()
+                .map(
+                    future ->
+                        future.thenAccept(
+                            info -> {
+                              if (info.partitionCount() > 0) {
+                                partitionCount.complete(info.partitionCount());
+                              }
+                            }))
+                .toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (unused, error) ->
+                partitionCount.completeExceptionally(
+                    error != null
+                        ? error
+                        : new IllegalStateException("no node has one; run 'weir cluster init'")));
+    return partitionCount.join();
+  }
+
+  /** Checks promise 3, with times measured from {@code startNanos}. */
+  Verdict checkConvergence(long startNanos) {
+    ReplicaMap replicaMap = loadReplicaMap(store);
+    List<ConvergenceSweep> sweeps =
+        lanes.stream()
+            .map(
+                lane -> lane.call(() -> new ConvergenceSweep(lane, config, startNanos, replicaMap)))
+            .map(CompletableFuture::join)
+            .toList();
+    CompletableFuture<Void> finished = startSweeps(sweeps);
+    while (!waitUntilDone(finished)) {
+      // A failed refresh leaves the previous map in use until the next one.
+      ReplicaMap.load(store, replicaMap.getPartitionCount())
+          .thenAccept(
+              newMap -> {
+                for (int index = 0; index < lanes.size(); index++) {
+                  ConvergenceSweep sweep = sweeps.get(index);
+                  lanes.get(index).execute(() -> sweep.updateReplicaMap(newMap));
+                }
+              });
+    }
+    SweepResult total = null;
+    for (int index = 0; index < lanes.size(); index++) {
+      SweepResult result = sweeps.get(index).result.join();
+      CheckResults checks = lanes.get(index).history.results;
+      lanes
+          .get(index)
+          .run(() -> checks.convergence = SweepResult.merge(checks.convergence, result));
+      total = SweepResult.merge(total, result);
+    }
+    return Promises.evaluateConvergence(config, total);
+  }
+
+  private static boolean waitUntilDone(CompletableFuture<Void> future) {
+    return future
+        .thenApply(unused -> true)
+        .completeOnTimeout(false, REPLICA_MAP_REFRESH_SECONDS, TimeUnit.SECONDS)
+        .join();
+  }
+
+  /** Checks promise 1. The load must have stopped. */
+  void readBack() {
+    List<ReadBackSweep> sweeps =
+        lanes.stream()
+            .map(lane -> lane.call(() -> new ReadBackSweep(lane, config)).join())
+            .toList();
+    startSweeps(sweeps).join();
+    for (int index = 0; index < lanes.size(); index++) {
+      SweepResult result = sweeps.get(index).result.join();
+      CheckResults checks = lanes.get(index).history.results;
+      lanes.get(index).run(() -> checks.readBack = SweepResult.merge(checks.readBack, result));
+    }
+  }
+
+  private CompletableFuture<Void> startSweeps(List<? extends Sweep> sweeps) {
+    var results = new CompletableFuture<?>[lanes.size()];
+    for (int index = 0; index < results.length; index++) {
+      Lane lane = lanes.get(index);
+      Sweep sweep = sweeps.get(index);
+      results[index] = lane.call(() -> lane.startSweep(sweep)).join();
+    }
+    return CompletableFuture.allOf(results);
+  }
+
+  void addTo(RunResults results) {
+    results.generatorIndexes().add(config.generatorIndex);
+    lanes.forEach(lane -> lane.run(() -> results.checks().add(lane.history.results)));
+  }
+
+  @Override
+  public void close() {
+    lanes.forEach(Lane::close);
+  }
+}
