@@ -1,0 +1,216 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.ReplyDecoder;
+import dev.weir.protocol.RespProtocolException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One TCP connection in {@code KV.UNORDERED} mode. Operations wait unsent until the handshake has
+ * succeeded, so until then even a write with no writer can move to another node. Event loop only.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Command<String> UNORDERED =
+      QueryCommand.create(Replies::getText, "KV.UNORDERED");
+  private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
+
+  /** A live server answers every request within 2 s. */
+  private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Completes when the handshake has succeeded or the connection has closed. */
+  final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
+
+  final ArrayDeque<Operation<?>> unsentOperations = new ArrayDeque<>();
+  final InFlightTable inFlight = new InFlightTable();
+
+  /** The next command index to consider for a hedge. */
+  long hedgeCursor;
+
+  /** The next command index to consider for failover. */
+  long failoverCursor;
+
+  private final Node node;
+  private final Dispatcher dispatcher;
+  private final ReplyDecoder decoder = new ReplyDecoder();
+  private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
+  private final Channel channel;
+  private final WriteBatcher batcher;
+  private final long openNanos;
+  private long handshakeStartNanos;
+  private int handshakeReplyCount;
+  private boolean pingPending;
+  private boolean closed;
+
+  Connection(Node node, Dispatcher dispatcher, long nowNanos) {
+    this.node = node;
+    this.dispatcher = dispatcher;
+    openNanos = nowNanos;
+    ping.done = true;
+    handshakeReplyCount = dispatcher.config.password() == null ? 1 : 2;
+    ChannelFuture connecting =
+        Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
+    channel = connecting.channel();
+    batcher =
+        new WriteBatcher(
+            channel, dispatcher.config.maxBatchDelayNanos(), dispatcher.counters, nowNanos);
+    connecting.addListener(
+        result -> {
+          if (!result.isSuccess()) {
+            close(node.address.isUnresolved() ? "unknown host" : result.cause().toString());
+          }
+        });
+  }
+
+  boolean canAccept() {
+    return !closed && (!isReady() || channel.isWritable());
+  }
+
+  boolean isAwaitingReply() {
+    return !isReady() || !inFlight.isEmpty();
+  }
+
+  private boolean isReady() {
+    return handshakeReplyCount == 0;
+  }
+
+  void send(Operation<?> operation, long nowNanos) {
+    if (!isReady()) {
+      unsentOperations.add(operation);
+      return;
+    }
+    operation.sentAttemptCount++;
+    operation.possiblyStoredCount++;
+    boolean mayDelay = !inFlight.isEmpty() && operation.sentAttemptCount == 1;
+    inFlight.add(operation, nowNanos);
+    batcher.append(operation.command, mayDelay, nowNanos);
+  }
+
+  void sendPing(long nowNanos) {
+    if (isReady() && !pingPending) {
+      pingPending = true;
+      inFlight.add(ping, nowNanos);
+      batcher.append(PING, false, nowNanos);
+    }
+  }
+
+  /** Closes a stalled connection, which bounds the memory that a frozen node retains. */
+  void checkStall(long nowNanos) {
+    while (!unsentOperations.isEmpty() && unsentOperations.element().done) {
+      unsentOperations.remove();
+    }
+    long stallTimeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, dispatcher.config.timeoutNanos());
+    long oldestNanos = isReady() ? inFlight.getSendNanos(inFlight.getOldestIndex()) : openNanos;
+    if (isAwaitingReply() && nowNanos - oldestNanos > stallTimeoutNanos) {
+      close("no reply within " + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos) + " ms");
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handshakeStartNanos = System.nanoTime();
+    ByteBuf output = context.alloc().ioBuffer();
+    String password = dispatcher.config.password();
+    if (password != null) {
+      QueryCommand.create(Replies::getText, "AUTH", password).encode(output);
+    }
+    UNORDERED.encode(output);
+    context.writeAndFlush(output, context.voidPromise());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      long nowNanos = System.nanoTime();
+      Reply reply;
+      while (!closed && (reply = decoder.decode(input)) != null) {
+        if (isReady()) {
+          handleReply(reply, nowNanos);
+        } else {
+          handleHandshakeReply(reply, nowNanos);
+        }
+      }
+      if (!closed) {
+        node.health.recordBytesReceived();
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private void handleHandshakeReply(Reply reply, long nowNanos) {
+    if (reply instanceof Reply.SimpleError error) {
+      WeirException failure = WeirException.fromReply(error);
+      close(
+          failure.getCode() == ErrorCode.NOAUTH ? ErrorCode.NOAUTH : ErrorCode.UNAVAILABLE,
+          "handshake refused: " + error.text());
+    } else if (--handshakeReplyCount == 0) {
+      node.health.recordLatency(nowNanos - handshakeStartNanos);
+      Operation<?> operation;
+      while ((operation = unsentOperations.poll()) != null) {
+        if (!operation.done) {
+          send(operation, nowNanos);
+        }
+      }
+      handshakeEnd.complete(null);
+    }
+  }
+
+  private void handleReply(Reply envelope, long nowNanos) {
+    if (!(envelope instanceof Reply.Array pair
+        && pair.elements().size() == 2
+        && pair.elements().get(0) instanceof Reply.Int index)) {
+      throw new RespProtocolException("expected [index, reply], got " + envelope);
+    }
+    Operation<?> operation = inFlight.get(index.value());
+    if (operation == null) {
+      throw new RespProtocolException("no request is in flight for index=" + index.value());
+    }
+    long latencyNanos = nowNanos - inFlight.getSendNanos(index.value());
+    inFlight.remove(index.value());
+    node.health.recordLatency(latencyNanos);
+    if (operation == ping) {
+      pingPending = false;
+      node.health.recordPingReply(latencyNanos, nowNanos);
+    } else if (!operation.done) {
+      dispatcher.handleReply(operation, node, pair.elements().get(1), latencyNanos, nowNanos);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("connection closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+  }
+
+  void close(String reason) {
+    close(ErrorCode.UNAVAILABLE, reason);
+  }
+
+  private void close(ErrorCode code, String reason) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    channel.close();
+    handshakeEnd.complete(null);
+    if (!dispatcher.eventLoop.isShuttingDown()) {
+      // A separate task, because a write or a connect can fail inside a call from the dispatcher.
+      dispatcher.eventLoop.execute(
+          () -> node.handleClose(this, new RefusedException(code, node + ": " + reason)));
+    }
+  }
+}

@@ -1,0 +1,354 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.Slots;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs operations on one event loop: first attempts, hedges, retries, failover and deadlines.
+ *
+ * <p>Invariants: an operation completes exactly once. One that is not idempotent is sent at most
+ * once. One that fails with {@link RefusedException} had every sent attempt refused.
+ *
+ * <p>Thread ownership: {@link #submit}, {@link #installTopology} and {@link #startTimer} are
+ * thread-safe; everything else runs on the event loop.
+ */
+final class Dispatcher {
+  /** Bounds the time between socket reads while callers keep the queue full. */
+  private static final int MAX_DRAIN_COUNT = 1024;
+
+  private static final int MAX_SENT_ATTEMPT_COUNT = 4;
+
+  final EventLoop eventLoop;
+  final ClientConfig config;
+  final Counters counters;
+  private final Admission admission;
+  private final Runnable refreshRequester;
+
+  /** Bounded by {@link Admission}. */
+  private final Queue<Operation<?>> submitted =
+      new MpscUnboundedAtomicArrayQueue<>(MAX_DRAIN_COUNT);
+
+  private final AtomicBoolean drainQueued = new AtomicBoolean();
+  private final Runnable drainTask = this::drainSubmitted;
+  private final PendingOperations pending = new PendingOperations();
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final Router router = new Router(address -> new Node(address, this));
+
+  Dispatcher(
+      EventLoop eventLoop,
+      ClientConfig config,
+      Counters counters,
+      Admission admission,
+      Runnable refreshRequester) {
+    this.eventLoop = eventLoop;
+    this.config = config;
+    this.counters = counters;
+    this.admission = admission;
+    this.refreshRequester = refreshRequester;
+  }
+
+  void startTimer() {
+    eventLoop.scheduleWithFixedDelay(
+        this::runTick, NodeHealth.TICK_NANOS, NodeHealth.TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  <T> CompletableFuture<T> submit(Operation<T> operation) {
+    RefusedException refusal = admission.reserve(operation.command.getSizeBytes());
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    submitted.add(operation);
+    queueDrain();
+    return operation.future;
+  }
+
+  /**
+   * Installs {@code topology} and connects to the replicas of this loop's slots, so that failover
+   * needs no handshake. The future completes when those handshakes have ended.
+   */
+  CompletableFuture<Void> installTopology(Topology topology, int eventLoopIndex) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              router.installTopology(topology);
+              long nowNanos = System.nanoTime();
+              return CompletableFuture.allOf(
+                  IntStream.range(0, Slots.SLOT_COUNT)
+                      .filter(
+                          slot ->
+                              topology.getEventLoopIndex(slot, config.eventLoopThreadCount())
+                                  == eventLoopIndex)
+                      .mapToObj(router::getReplicas)
+                      .distinct()
+                      .flatMap(Stream::of)
+                      .distinct()
+                      .filter(node -> node.canAccept(nowNanos))
+                      .map(node -> node.ensureConnection(nowNanos).handshakeEnd)
+                      .toArray(CompletableFuture<?>[]::new));
+            },
+            eventLoop)
+        .thenCompose(Function.identity());
+  }
+
+  private void queueDrain() {
+    if (!drainQueued.getAndSet(true)) {
+      eventLoop.execute(drainTask);
+    }
+  }
+
+  private void drainSubmitted() {
+    drainQueued.set(false);
+    long nowNanos = System.nanoTime();
+    for (int drainCount = 0; drainCount < MAX_DRAIN_COUNT; drainCount++) {
+      Operation<?> operation = submitted.poll();
+      if (operation == null) {
+        return;
+      }
+      startOperation(operation, nowNanos);
+    }
+    // Netty can run queued tasks for a long time before it polls the sockets. A scheduled task
+    // waits for the next pass.
+    if (!drainQueued.getAndSet(true)) {
+      eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void startOperation(Operation<?> operation, long nowNanos) {
+    pending.add(operation);
+    if (isExpired(operation, nowNanos)) {
+      failWithTimeout(operation);
+      return;
+    }
+    hedgePolicy.depositToken();
+    Node node = router.selectNode(operation, nowNanos);
+    if (node == null) {
+      failOperation(operation, router.getCandidates(operation)[0].getRefusal());
+    } else {
+      startAttempt(operation, node, nowNanos);
+    }
+  }
+
+  private static void startAttempt(Operation<?> operation, Node node, long nowNanos) {
+    operation.addAttempt(node);
+    node.ensureConnection(nowNanos).send(operation, nowNanos);
+  }
+
+  /** Returns the node for another attempt, or null if none may or can be made. */
+  private @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
+    int maxSentCount = operation.command.isIdempotent() ? MAX_SENT_ATTEMPT_COUNT : 1;
+    return operation.done || operation.sentAttemptCount >= maxSentCount
+        ? null
+        : router.selectNode(operation, nowNanos);
+  }
+
+  <T> void handleReply(
+      Operation<T> operation, Node node, Reply reply, long latencyNanos, long nowNanos) {
+    operation.activeAttemptCount--;
+    if (reply instanceof Reply.SimpleError error) {
+      handleError(operation, node, WeirException.fromReply(error), nowNanos);
+      return;
+    }
+    T result;
+    try {
+      result = operation.command.parseReply(reply);
+    } catch (RuntimeException malformed) {
+      failOperation(
+          operation,
+          new OutcomeUnknownException(
+              ErrorCode.ERR, node + " sent a malformed reply: " + malformed));
+      return;
+    }
+    hedgePolicy.recordLatency(latencyNanos);
+    Node firstNode = operation.firstNode;
+    if (firstNode != null && firstNode != node) {
+      firstNode.health.recordLoss(nowNanos);
+    } else if (operation.sentAttemptCount > 1 || latencyNanos < hedgePolicy.getDelayNanos()) {
+      node.health.recordWin();
+    }
+    finishOperation(operation);
+    operation.future.complete(result);
+  }
+
+  private void handleError(
+      Operation<?> operation, Node node, WeirException failure, long nowNanos) {
+    if (failure instanceof RefusedException) {
+      operation.possiblyStoredCount--;
+    }
+    if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
+      return;
+    }
+    boolean retryable =
+        failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.OVERLOADED;
+    Node next = retryable ? selectNextNode(operation, nowNanos) : null;
+    if (next != null
+        && next.health.getState() != NodeHealth.State.UNRESPONSIVE
+        && (isHealthier(next, node) || hedgePolicy.tryReserveAttempt())) {
+      counters.retries.increment();
+      startAttempt(operation, next, nowNanos);
+    } else {
+      failOperation(operation, failure);
+    }
+  }
+
+  /** Moves every operation that may be sent again. These attempts replace load, so are free. */
+  void handleConnectionLoss(Connection connection, RefusedException failure, long nowNanos) {
+    InFlightTable inFlight = connection.inFlight;
+    for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
+      handleLostAttempt(inFlight.get(index), failure, nowNanos);
+    }
+    for (Operation<?> operation : connection.unsentOperations) {
+      handleLostAttempt(operation, failure, nowNanos);
+    }
+  }
+
+  private void handleLostAttempt(
+      @Nullable Operation<?> operation, RefusedException failure, long nowNanos) {
+    if (operation == null || operation.done || --operation.activeAttemptCount > 0) {
+      return;
+    }
+    Node next = selectNextNode(operation, nowNanos);
+    if (next == null) {
+      failOperation(operation, failure);
+    } else {
+      counters.retries.increment();
+      startAttempt(operation, next, nowNanos);
+    }
+  }
+
+  void recordCoolDown() {
+    counters.coolDowns.increment();
+    refreshRequester.run();
+  }
+
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    Operation<?> oldest;
+    while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
+      failWithTimeout(oldest);
+    }
+    List<Node> nodes = router.getNodes();
+    Node healthiest = null;
+    for (Node node : nodes) {
+      node.checkLiveness(nowNanos);
+      if (node.canAccept(nowNanos) && (healthiest == null || isHealthier(node, healthiest))) {
+        healthiest = node;
+      }
+    }
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      Connection connection = node.getConnection();
+      if (connection == null) {
+        continue;
+      }
+      if (healthiest != null && isHealthier(healthiest, node)) {
+        failOver(node, connection, nowNanos);
+      } else {
+        sendHedges(connection, nowNanos);
+      }
+    }
+  }
+
+  private void sendHedges(Connection connection, long nowNanos) {
+    InFlightTable inFlight = connection.inFlight;
+    long delayNanos = hedgePolicy.getDelayNanos() + config.maxBatchDelayNanos();
+    long index = Math.max(connection.hedgeCursor, inFlight.getOldestIndex());
+    for (;
+        index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
+        index++) {
+      Operation<?> operation = inFlight.get(index);
+      if (operation == null || operation.activeAttemptCount > 1) {
+        continue;
+      }
+      Node next = selectNextNode(operation, nowNanos);
+      if (next != null && next.health.getState() == NodeHealth.State.HEALTHY) {
+        if (!hedgePolicy.tryReserveAttempt()) {
+          break;
+        }
+        counters.hedges.increment();
+        startAttempt(operation, next, nowNanos);
+      }
+    }
+    connection.hedgeCursor = index;
+  }
+
+  /** Sends a cooled node's operations to healthier nodes, outside the retry budget. */
+  private void failOver(Node node, Connection connection, long nowNanos) {
+    InFlightTable inFlight = connection.inFlight;
+    for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
+        index < inFlight.getNextIndex();
+        index++) {
+      Operation<?> operation = inFlight.get(index);
+      if (operation != null && !operation.hasHealthyHedge()) {
+        tryMoveOperation(operation, node, nowNanos);
+      }
+    }
+    connection.failoverCursor = inFlight.getNextIndex();
+    for (int count = connection.unsentOperations.size(); count > 0; count--) {
+      Operation<?> operation = connection.unsentOperations.remove();
+      if (tryMoveOperation(operation, node, nowNanos)) {
+        operation.withdrawAttempt(node);
+      } else if (!operation.done) {
+        connection.unsentOperations.add(operation);
+      }
+    }
+  }
+
+  private boolean tryMoveOperation(Operation<?> operation, Node node, long nowNanos) {
+    Node next = selectNextNode(operation, nowNanos);
+    if (next == null || !isHealthier(next, node)) {
+      return false;
+    }
+    counters.retries.increment();
+    startAttempt(operation, next, nowNanos);
+    return true;
+  }
+
+  private static boolean isHealthier(Node node, Node other) {
+    return node.health.getState().isBetterThan(other.health.getState());
+  }
+
+  private boolean isExpired(Operation<?> operation, long nowNanos) {
+    return nowNanos - operation.startNanos >= config.timeoutNanos();
+  }
+
+  private void failWithTimeout(Operation<?> operation) {
+    counters.timeouts.increment();
+    failOperation(
+        operation,
+        new RefusedException(
+            ErrorCode.UNAVAILABLE,
+            "no reply within timeoutMs="
+                + TimeUnit.NANOSECONDS.toMillis(config.timeoutNanos())
+                + ": firstNode="
+                + operation.firstNode
+                + ", sentAttemptCount="
+                + operation.sentAttemptCount));
+  }
+
+  /** Reports a refusal as an unknown outcome if any attempt may have been stored. */
+  private void failOperation(Operation<?> operation, WeirException failure) {
+    boolean ambiguous = failure instanceof RefusedException && operation.possiblyStoredCount > 0;
+    finishOperation(operation);
+    operation.future.completeExceptionally(
+        ambiguous
+            ? new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail())
+            : failure);
+  }
+
+  private void finishOperation(Operation<?> operation) {
+    operation.done = true;
+    pending.remove(operation);
+    admission.release(operation.command.getSizeBytes());
+  }
+}

@@ -1,0 +1,71 @@
+package dev.weir.client;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's unanswered requests by command index: a ring that spans the oldest unanswered
+ * index to the newest. Event loop only.
+ */
+final class InFlightTable {
+  private static final int INITIAL_CAPACITY = 64;
+
+  private @Nullable Operation<?>[] operations = new Operation<?>[INITIAL_CAPACITY];
+  private long[] sendTimesNanos = new long[INITIAL_CAPACITY];
+  private long oldestIndex;
+  private long nextIndex;
+
+  boolean isEmpty() {
+    return oldestIndex == nextIndex;
+  }
+
+  /** Returns the lowest unanswered index, or {@link #getNextIndex} if there is none. */
+  long getOldestIndex() {
+    return oldestIndex;
+  }
+
+  long getNextIndex() {
+    return nextIndex;
+  }
+
+  void add(Operation<?> operation, long nowNanos) {
+    if (nextIndex - oldestIndex == operations.length) {
+      growRing();
+    }
+    int position = getPosition(nextIndex++);
+    operations[position] = operation;
+    sendTimesNanos[position] = nowNanos;
+  }
+
+  /** Returns null if {@code index} is answered or was never sent. */
+  @Nullable Operation<?> get(long index) {
+    return index >= oldestIndex && index < nextIndex ? operations[getPosition(index)] : null;
+  }
+
+  long getSendNanos(long index) {
+    return sendTimesNanos[getPosition(index)];
+  }
+
+  void remove(long index) {
+    operations[getPosition(index)] = null;
+    while (oldestIndex < nextIndex && operations[getPosition(oldestIndex)] == null) {
+      oldestIndex++;
+    }
+  }
+
+  private int getPosition(long index) {
+    return (int) index & (operations.length - 1);
+  }
+
+  /** Two copies of the ring in sequence hold each entry at its position under the wider mask. */
+  private void growRing() {
+    int capacity = operations.length;
+    operations = Arrays.copyOf(operations, 2 * capacity);
+    sendTimesNanos = Arrays.copyOf(sendTimesNanos, 2 * capacity);
+    System.arraycopy(operations, 0, operations, capacity, capacity);
+    System.arraycopy(sendTimesNanos, 0, sendTimesNanos, capacity, capacity);
+    for (long index = nextIndex; index < nextIndex + capacity; index++) {
+      operations[getPosition(index)] = null;
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop's state for one server: its health and its connection. Event loop only. */
+final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  final InetSocketAddress address;
+  final NodeHealth health;
+  private final Dispatcher dispatcher;
+  private @Nullable Connection connection;
+  private @Nullable RefusedException lastFailure;
+  private long reconnectNanos;
+  private boolean retired;
+
+  Node(InetSocketAddress address, Dispatcher dispatcher) {
+    this.address = address;
+    this.dispatcher = dispatcher;
+    reconnectNanos = System.nanoTime();
+    health = new NodeHealth(reconnectNanos, this::reportCoolDown);
+  }
+
+  private void reportCoolDown() {
+    LOGGER.debug("cooling down node={}", this);
+    dispatcher.recordCoolDown();
+  }
+
+  boolean canAccept(long nowNanos) {
+    return connection == null
+        ? lastFailure == null || nowNanos - reconnectNanos >= 0
+        : connection.canAccept();
+  }
+
+  /** Returns the reason why {@link #canAccept} is false. */
+  RefusedException getRefusal() {
+    return connection == null && lastFailure != null
+        ? lastFailure
+        : new RefusedException(
+            ErrorCode.UNAVAILABLE, this + ": the connection accepts no requests");
+  }
+
+  @Nullable Connection getConnection() {
+    return connection;
+  }
+
+  Connection ensureConnection(long nowNanos) {
+    if (connection == null) {
+      connection = new Connection(this, dispatcher, nowNanos);
+    }
+    return connection;
+  }
+
+  void checkLiveness(long nowNanos) {
+    boolean needsPing =
+        health.recordTick(connection != null && connection.isAwaitingReply(), nowNanos);
+    if (needsPing && canAccept(nowNanos)) {
+      ensureConnection(nowNanos).sendPing(nowNanos);
+    }
+    if (connection != null) {
+      connection.checkStall(nowNanos);
+    }
+  }
+
+  /** Closes the connection for good unless an operation uses it, and returns whether it did. */
+  boolean tryRetire() {
+    if (connection != null) {
+      if (!connection.unsentOperations.isEmpty() || !connection.inFlight.isEmpty()) {
+        return false;
+      }
+      connection.close("not in the topology");
+    }
+    retired = true;
+    return true;
+  }
+
+  void handleClose(Connection closedConnection, RefusedException failure) {
+    long nowNanos = System.nanoTime();
+    connection = null;
+    lastFailure = failure;
+    reconnectNanos = nowNanos + RECONNECT_DELAY_NANOS;
+    if (!retired) {
+      health.recordUnresponsive(nowNanos);
+      dispatcher.handleConnectionLoss(closedConnection, failure, nowNanos);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return address.getHostString() + ":" + address.getPort();
+  }
+}

@@ -1,0 +1,130 @@
+package dev.weir.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's view of one node's health.
+ *
+ * <pre>
+ * any          to UNRESPONSIVE  the connection is lost, or is silent even to a PING
+ * HEALTHY      to COOLING       other nodes keep answering its operations first
+ * UNRESPONSIVE to COOLING       any reply
+ * COOLING      to HEALTHY       the cool-down has elapsed and a PING is answered in time
+ * </pre>
+ *
+ * <p>Silence is counted in ticks, not in time, so that a pause of the client is not attributed to
+ * the node. A cluster that is slow everywhere cools no node: each answers PING, and first attempts
+ * finish before their hedges.
+ */
+final class NodeHealth {
+  /** In ascending order of preference. */
+  enum State {
+    UNRESPONSIVE,
+    COOLING,
+    HEALTHY;
+
+    boolean isBetterThan(State other) {
+      return compareTo(other) > 0;
+    }
+  }
+
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int PING_TICK_COUNT = 3;
+
+  /** 45 ms leaves half of a 100 ms latency target for the attempt on another node. */
+  private static final int UNRESPONSIVE_TICK_COUNT = 9;
+
+  private static final int MAX_LOSS_SCORE = 16;
+  private static final long MIN_COOL_DOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_COOL_DOWN_NANOS = TimeUnit.SECONDS.toNanos(8);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A node that fails within this time after its return cools down for twice as long. */
+  private static final long RELAPSE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Runnable coolDownListener;
+  private State state = State.HEALTHY;
+  private int silentTickCount;
+  private int lossScore;
+
+  /** The lowest observed reply latency, or 0 before the first reply. */
+  private long roundTripNanos;
+
+  private long coolDownNanos = MIN_COOL_DOWN_NANOS;
+  private long coolDownEndNanos;
+  private long nextProbeNanos;
+  private long returnNanos;
+
+  NodeHealth(long nowNanos, Runnable coolDownListener) {
+    this.coolDownListener = coolDownListener;
+    returnNanos = nowNanos - RELAPSE_WINDOW_NANOS;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  /** Advances one tick and returns whether the node should be sent a PING. */
+  boolean recordTick(boolean awaitingReply, long nowNanos) {
+    silentTickCount = awaitingReply ? silentTickCount + 1 : 0;
+    long roundTripTickCount = roundTripNanos / TICK_NANOS;
+    if (silentTickCount >= UNRESPONSIVE_TICK_COUNT + 2 * roundTripTickCount) {
+      recordUnresponsive(nowNanos);
+    }
+    if (state != State.HEALTHY && nowNanos - nextProbeNanos >= 0) {
+      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      return true;
+    }
+    return silentTickCount == PING_TICK_COUNT + roundTripTickCount;
+  }
+
+  void recordUnresponsive(long nowNanos) {
+    startCoolDown(nowNanos);
+    state = State.UNRESPONSIVE;
+  }
+
+  void recordBytesReceived() {
+    silentTickCount = 0;
+    if (state == State.UNRESPONSIVE) {
+      state = State.COOLING;
+    }
+  }
+
+  void recordLatency(long latencyNanos) {
+    roundTripNanos = roundTripNanos == 0 ? latencyNanos : Math.min(roundTripNanos, latencyNanos);
+  }
+
+  void recordPingReply(long latencyNanos, long nowNanos) {
+    boolean inTime = latencyNanos < UNRESPONSIVE_TICK_COUNT * TICK_NANOS + 2 * roundTripNanos;
+    if (state == State.COOLING && inTime && nowNanos - coolDownEndNanos >= 0) {
+      state = State.HEALTHY;
+      lossScore = 0;
+      returnNanos = nowNanos;
+    }
+  }
+
+  /** Records that this node answered in time, or ahead of a hedge. */
+  void recordWin() {
+    lossScore = Math.max(0, lossScore - 1);
+  }
+
+  /** Records that another node completed an operation that this node received first. */
+  void recordLoss(long nowNanos) {
+    if (++lossScore >= MAX_LOSS_SCORE) {
+      startCoolDown(nowNanos);
+    }
+  }
+
+  private void startCoolDown(long nowNanos) {
+    if (state != State.HEALTHY) {
+      return;
+    }
+    boolean relapsed = nowNanos - returnNanos < RELAPSE_WINDOW_NANOS;
+    coolDownNanos =
+        relapsed ? Math.min(2 * coolDownNanos, MAX_COOL_DOWN_NANOS) : MIN_COOL_DOWN_NANOS;
+    coolDownEndNanos = nowNanos + coolDownNanos;
+    nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    state = State.COOLING;
+    coolDownListener.run();
+  }
+}

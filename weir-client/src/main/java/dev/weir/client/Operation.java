@@ -1,0 +1,82 @@
+package dev.weir.client;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call and its attempts. Created by the caller's thread, then owned by one event loop. */
+final class Operation<T> {
+  /** The slot of an operation that names its own targets. */
+  static final int NO_SLOT = -1;
+
+  final Command<T> command;
+  final CompletableFuture<T> future = new CompletableFuture<>();
+  final int slot;
+
+  /** With {@link #NO_SLOT}, the only nodes to try, in order. */
+  final List<InetSocketAddress> targets;
+
+  final long startNanos = System.nanoTime();
+
+  /** Links of {@link PendingOperations}. */
+  @Nullable Operation<?> previous;
+
+  @Nullable Operation<?> next;
+
+  /** Set once the result is final. Attempts that are still in flight are then ignored. */
+  boolean done;
+
+  /** Attempts that wait for a connection or a reply. */
+  int activeAttemptCount;
+
+  /** Attempts that were encoded for a connection. */
+  int sentAttemptCount;
+
+  /** Sent attempts that no {@link RefusedException} has answered. */
+  int possiblyStoredCount;
+
+  @Nullable Node firstNode;
+  private @Nullable List<Node> laterNodes;
+
+  Operation(Command<T> command, int slot, List<InetSocketAddress> targets) {
+    this.command = command;
+    this.slot = slot;
+    this.targets = targets;
+  }
+
+  boolean hasTried(Node node) {
+    return node == firstNode || (laterNodes != null && laterNodes.contains(node));
+  }
+
+  /** Returns whether several attempts are active and the latest is on a healthy node. */
+  boolean hasHealthyHedge() {
+    return activeAttemptCount > 1
+        && laterNodes != null
+        && !laterNodes.isEmpty()
+        && laterNodes.get(laterNodes.size() - 1).health.getState() == NodeHealth.State.HEALTHY;
+  }
+
+  void addAttempt(Node node) {
+    activeAttemptCount++;
+    if (firstNode == null) {
+      firstNode = node;
+      return;
+    }
+    if (laterNodes == null) {
+      laterNodes = new ArrayList<>(2);
+    }
+    laterNodes.add(node);
+  }
+
+  /** Withdraws an attempt that was never sent, which makes {@code node} eligible again. */
+  void withdrawAttempt(Node node) {
+    activeAttemptCount--;
+    if (node == firstNode) {
+      firstNode = null;
+    } else if (laterNodes != null) {
+      laterNodes.remove(node);
+    }
+  }
+}

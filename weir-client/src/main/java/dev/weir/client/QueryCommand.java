@@ -1,0 +1,46 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.RespWriter;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A command that changes no data. {@code arguments} starts with the command name. */
+record QueryCommand<T>(List<byte[]> arguments, Function<Reply, T> parser) implements Command<T> {
+  private static final int FRAMING_BYTES_PER_ARGUMENT = 16;
+
+  static <T> QueryCommand<T> create(Function<Reply, T> parser, String... words) {
+    return new QueryCommand<>(Stream.of(words).map(word -> word.getBytes(UTF_8)).toList(), parser);
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    RespWriter.writeArrayHeader(output, arguments.size());
+    for (byte[] argument : arguments) {
+      RespWriter.writeBulkString(output, argument);
+    }
+  }
+
+  @Override
+  public T parseReply(Reply reply) {
+    return parser.apply(reply);
+  }
+
+  @Override
+  public int getSizeBytes() {
+    int sizeBytes = 0;
+    for (byte[] argument : arguments) {
+      sizeBytes += FRAMING_BYTES_PER_ARGUMENT + argument.length;
+    }
+    return sizeBytes;
+  }
+
+  @Override
+  public boolean isIdempotent() {
+    return true;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.Reply;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts replies to Java types. An unexpected shape throws a {@link RuntimeException}. */
+final class Replies {
+  private Replies() {}
+
+  static List<Reply> getElements(Reply reply) {
+    return ((Reply.Array) reply).elements();
+  }
+
+  static byte[] getBytes(Reply reply) {
+    return ((Reply.BulkString) reply).bytes();
+  }
+
+  static String getText(Reply reply) {
+    return reply instanceof Reply.SimpleString simple
+        ? simple.text()
+        : new String(getBytes(reply), UTF_8);
+  }
+
+  static long getInteger(Reply reply) {
+    return reply instanceof Reply.Int integer ? integer.value() : Long.parseLong(getText(reply));
+  }
+
+  static List<String> parseTextList(Reply reply) {
+    return getElements(reply).stream().map(Replies::getText).toList();
+  }
+
+  static ReadResult parseReadResult(Reply reply) {
+    List<Reply> fields = getElements(reply);
+    List<Reply> siblingReplies = getElements(fields.get(1));
+    Sibling[] siblings = new Sibling[siblingReplies.size()];
+    Arrays.setAll(siblings, index -> parseSibling(getElements(siblingReplies.get(index))));
+    return new ReadResult(
+        getText(fields.get(0)), List.of(siblings), ReadSource.valueOf(getText(fields.get(2))));
+  }
+
+  private static Sibling parseSibling(List<Reply> fields) {
+    boolean hasWriter = fields.get(1) != Reply.Null.INSTANCE;
+    return new Sibling(
+        getBytes(fields.get(0)),
+        hasWriter ? getBytes(fields.get(1)) : null,
+        hasWriter ? getInteger(fields.get(2)) : Sibling.NO_SEQUENCE,
+        getInteger(fields.get(3)));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.weir.client;
+
+import dev.weir.protocol.Slots;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the node for each attempt. Event loop only. */
+final class Router {
+  private final Function<InetSocketAddress, Node> nodeFactory;
+  private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+
+  /** The values of {@code nodesByAddress}; appending is safe during an iteration by index. */
+  private final List<Node> nodes = new ArrayList<>();
+
+  private final Node[][] replicasBySlot = new Node[Slots.SLOT_COUNT][];
+  private Node[] members = new Node[0];
+  private @Nullable Topology topology;
+
+  Router(Function<InetSocketAddress, Node> nodeFactory) {
+    this.nodeFactory = nodeFactory;
+  }
+
+  List<Node> getNodes() {
+    return nodes;
+  }
+
+  Node[] getReplicas(int slot) {
+    return replicasBySlot[slot];
+  }
+
+  /** Routes by {@code newTopology} and retires the idle nodes outside it. */
+  void installTopology(Topology newTopology) {
+    if (newTopology != topology) {
+      topology = newTopology;
+      members = findNodes(newTopology.getNodes());
+      for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
+        List<InetSocketAddress> replicas = newTopology.getReplicas(slot);
+        boolean sameRange = slot > 0 && replicas.equals(newTopology.getReplicas(slot - 1));
+        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : findNodes(replicas);
+      }
+    }
+    Set<Node> memberSet = Set.of(members);
+    if (nodesByAddress.values().removeIf(node -> !memberSet.contains(node) && node.tryRetire())) {
+      nodes.clear();
+      nodes.addAll(nodesByAddress.values());
+    }
+  }
+
+  /** Returns the operation's replicas or explicit targets, in order of preference. */
+  Node[] getCandidates(Operation<?> operation) {
+    return operation.slot == Operation.NO_SLOT
+        ? findNodes(operation.targets)
+        : replicasBySlot[operation.slot];
+  }
+
+  /**
+   * Returns the healthiest node that {@code operation} has not tried, a replica if there is a tie,
+   * or null if no node accepts requests.
+   */
+  @Nullable Node selectNode(Operation<?> operation, long nowNanos) {
+    Node[] candidates = getCandidates(operation);
+    Node best = selectBest(null, candidates, 0, operation, nowNanos);
+    if (operation.slot == Operation.NO_SLOT) {
+      return best;
+    }
+    // Any node accepts any key. The offset spreads the failed ranges over the members.
+    return selectBest(
+        best, members, operation.slot * members.length / Slots.SLOT_COUNT, operation, nowNanos);
+  }
+
+  private static @Nullable Node selectBest(
+      @Nullable Node initial,
+      Node[] candidates,
+      int offset,
+      Operation<?> operation,
+      long nowNanos) {
+    Node best = initial;
+    for (int index = 0; index < candidates.length; index++) {
+      if (best != null && best.health.getState() == NodeHealth.State.HEALTHY) {
+        break;
+      }
+      Node node = candidates[(offset + index) % candidates.length];
+      if ((best == null || node.health.getState().isBetterThan(best.health.getState()))
+          && !operation.hasTried(node)
+          && node.canAccept(nowNanos)) {
+        best = node;
+      }
+    }
+    return best;
+  }
+
+  private Node[] findNodes(List<InetSocketAddress> addresses) {
+    return addresses.stream()
+        .map(address -> nodesByAddress.computeIfAbsent(address, this::addNode))
+        .toArray(Node[]::new);
+  }
+
+  private Node addNode(InetSocketAddress address) {
+    Node node = nodeFactory.apply(address);
+    nodes.add(node);
+    return node;
+  }
+}

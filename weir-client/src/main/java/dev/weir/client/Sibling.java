@@ -1,0 +1,40 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One live version of a key. Equality compares the contents of the arrays.
+ *
+ * @param value the stored bytes
+ * @param writer the writer id, or null if the write had none
+ * @param sequence the writer's sequence, or {@link #NO_SEQUENCE}
+ * @param timestampMs the coordinator's wall clock at the write, in milliseconds since the epoch
+ */
+public record Sibling(byte[] value, byte @Nullable [] writer, long sequence, long timestampMs) {
+  public static final long NO_SEQUENCE = -1;
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Sibling sibling
+        && sequence == sibling.sequence
+        && timestampMs == sibling.timestampMs
+        && Arrays.equals(writer, sibling.writer)
+        && Arrays.equals(value, sibling.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(Arrays.hashCode(value), Arrays.hashCode(writer), sequence, timestampMs);
+  }
+
+  @Override
+  public String toString() {
+    return "Sibling[valueBytes=%d, writer=%s, sequence=%d, timestampMs=%d]"
+        .formatted(
+            value.length, writer == null ? null : new String(writer, UTF_8), sequence, timestampMs);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.weir.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+
+/** Creates event loops and channels: epoll where it is available, NIO elsewhere. */
+final class Transport {
+  /** A connection with more unwritten bytes than this receives no further requests. */
+  private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+
+  private Transport() {}
+
+  static EventLoopGroup createEventLoops(int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory("weir-client", true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Starts to connect. {@code address} must be resolved, since a lookup would block the loop. */
+  static ChannelFuture connect(
+      EventLoop eventLoop, ClientConfig config, InetSocketAddress address, ChannelHandler handler) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .disableResolver()
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .option(
+            ChannelOption.WRITE_BUFFER_WATER_MARK,
+            new WriteBufferWaterMark(MAX_UNWRITTEN_BYTES / 2, MAX_UNWRITTEN_BYTES))
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                SslContext sslContext = config.sslContext();
+                if (sslContext != null) {
+                  channel
+                      .pipeline()
+                      .addLast(
+                          sslContext.newHandler(
+                              channel.alloc(), address.getHostString(), address.getPort()));
+                }
+                channel.pipeline().addLast(handler);
+              }
+            })
+        .connect(address);
+  }
+}

@@ -1,0 +1,234 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.Slots;
+import dev.weir.protocol.WriteOutcome;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * An asynchronous client for a Weir cluster. Thread-safe; a process needs one.
+ *
+ * <pre>{@code
+ * try (WeirClient client = WeirClient.builder().seeds("127.0.0.1:7400").build()) {
+ *   client.put(key, report, WriteOptions.ofWriter("vehicle-17", reportTimeMs)).join();
+ *   List<Sibling> siblings = client.get(key).join().siblings();
+ * }
+ * }</pre>
+ *
+ * <p>No operation blocks. Its future completes within the timeout, or fails with a {@link
+ * WeirException}. Futures complete on an I/O thread: a callback that blocks needs an executor of
+ * its own. Cancelling a future does not cancel the operation.
+ *
+ * <p>Arrays are not copied and must not change before the future completes. Operations that overlap
+ * in time may take effect in any order.
+ */
+public final class WeirClient implements AutoCloseable {
+  /** Bounds the delay that an unresponsive node adds to {@link WeirClientBuilder#build}. */
+  private static final long MAX_CONNECT_WAIT_MS = 500;
+
+  private static final byte[] GET = "KV.GET".getBytes(UTF_8);
+  private static final byte[] STALE = "STALE".getBytes(UTF_8);
+  private static final byte[] LOCAL = "KV.LOCAL".getBytes(UTF_8);
+  private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
+
+  private final Counters counters = new Counters();
+  private final Admission admission;
+  private final TopologyRefresher refresher;
+  private final EventLoopGroup eventLoops;
+  private final Dispatcher[] dispatchers;
+
+  private WeirClient(ClientConfig config) {
+    admission = new Admission(config);
+    dispatchers = new Dispatcher[config.eventLoopThreadCount()];
+    refresher = new TopologyRefresher(config.seeds(), this::submitToTargets, this::installTopology);
+    eventLoops = Transport.createEventLoops(dispatchers.length);
+    for (int index = 0; index < dispatchers.length; index++) {
+      dispatchers[index] =
+          new Dispatcher(eventLoops.next(), config, counters, admission, refresher::requestRefresh);
+      dispatchers[index].startTimer();
+    }
+  }
+
+  /** Returns a builder with the default settings. */
+  public static WeirClientBuilder builder() {
+    return new WeirClientBuilder();
+  }
+
+  static WeirClient connect(ClientConfig config) {
+    WeirClient client = new WeirClient(config);
+    try {
+      client.refresher.start();
+      return client;
+    } catch (RuntimeException failure) {
+      client.close();
+      throw failure;
+    }
+  }
+
+  /** Stores {@code value}. The future succeeds once the write is durable on 2 distinct nodes. */
+  public CompletableFuture<WriteOutcome> put(byte[] key, byte[] value, WriteOptions options) {
+    if (value.length > Limits.MAX_VALUE_BYTES) {
+      return refuseTooLarge("value", value, Limits.MAX_VALUE_BYTES);
+    }
+    return submitWrite(new WriteCommand(key, value, options));
+  }
+
+  /**
+   * Deletes the versions that the writer or the context in {@code options} covers.
+   *
+   * @throws IllegalArgumentException if {@code options} has a TTL, or neither writer nor context
+   */
+  public CompletableFuture<WriteOutcome> delete(byte[] key, WriteOptions options) {
+    if ((options.writer == null && options.context == null) || options.ttlSeconds != 0) {
+      throw new IllegalArgumentException(
+          "options of a delete need a writer or a context, and no ttl");
+    }
+    return submitWrite(new WriteCommand(key, null, options));
+  }
+
+  /** Reads from a quorum. The result reflects every write that was answered {@code OK} before. */
+  public CompletableFuture<ReadResult> get(byte[] key) {
+    return submitByKey(key, new QueryCommand<>(List.of(GET, key), Replies::parseReadResult));
+  }
+
+  /** As {@link #get}, but without a quorum it returns a result whose source is {@code STALE}. */
+  public CompletableFuture<ReadResult> getStale(byte[] key) {
+    return submitByKey(key, new QueryCommand<>(List.of(GET, key, STALE), Replies::parseReadResult));
+  }
+
+  /**
+   * Reads any number of keys as {@link #get} does, in batches per node.
+   *
+   * @return one future per key, in the order of {@code keys}; each succeeds or fails by itself
+   */
+  public List<CompletableFuture<ReadResult>> multiGet(List<byte[]> keys) {
+    Topology topology = refresher.getTopology();
+    List<CompletableFuture<ReadResult>> futures = new ArrayList<>(keys.size());
+    Map<Integer, MultiGetBatch> batchesByNodeIndex = new HashMap<>();
+    for (byte[] key : keys) {
+      if (key.length > Limits.MAX_KEY_BYTES) {
+        futures.add(refuseTooLarge("key", key, Limits.MAX_KEY_BYTES));
+        continue;
+      }
+      int slot = Slots.getSlot(key);
+      int nodeIndex = topology.getFirstNodeIndex(slot);
+      MultiGetBatch batch =
+          batchesByNodeIndex.computeIfAbsent(nodeIndex, unused -> new MultiGetBatch(slot));
+      futures.add(batch.addKey(key));
+      if (batch.isFull()) {
+        batchesByNodeIndex.remove(nodeIndex);
+        submitBatch(batch);
+      }
+    }
+    batchesByNodeIndex.values().forEach(this::submitBatch);
+    return futures;
+  }
+
+  /** Reads the copy on {@code node} alone, with no coordination, read repair or failover. */
+  public CompletableFuture<ReadResult> getLocal(InetSocketAddress node, byte[] key) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
+    }
+    return submitToNode(node, new QueryCommand<>(List.of(LOCAL, key), Replies::parseReadResult));
+  }
+
+  /** Returns the {@code INFO} text of {@code node}. */
+  public CompletableFuture<String> getInfo(InetSocketAddress node) {
+    return submitToNode(node, QueryCommand.create(Replies::getText, "INFO"));
+  }
+
+  /** Asks the cluster for the names of the preferred replicas of {@code key}. */
+  public CompletableFuture<List<String>> getReplicas(byte[] key) {
+    return submitByKey(key, new QueryCommand<>(List.of(REPLICAS, key), Replies::parseTextList));
+  }
+
+  /** Returns the addresses of the replicas of {@code key} in the cached topology. */
+  public List<InetSocketAddress> getReplicaAddresses(byte[] key) {
+    return refresher.getTopology().getReplicas(Slots.getSlot(key));
+  }
+
+  /** Returns the address of every node in the cached topology. */
+  public List<InetSocketAddress> getNodeAddresses() {
+    return refresher.getTopology().getNodes();
+  }
+
+  /** Returns the current counters. */
+  public ClientStats getStats() {
+    return counters.takeSnapshot();
+  }
+
+  /**
+   * Refuses new operations, waits for the pending ones to complete and stops the threads. Called
+   * from a future's callback, it returns at once and does this in the background.
+   */
+  @Override
+  public void close() {
+    if (Stream.of(dispatchers).anyMatch(dispatcher -> dispatcher.eventLoop.inEventLoop())) {
+      new Thread(this::close, "weir-client-close").start();
+      return;
+    }
+    refresher.close();
+    admission.closeAndWait();
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private CompletableFuture<WriteOutcome> submitWrite(WriteCommand command) {
+    byte[] writer = command.options().writer;
+    if (writer != null && writer.length > Limits.MAX_WRITER_BYTES) {
+      return refuseTooLarge("writer", writer, Limits.MAX_WRITER_BYTES);
+    }
+    return submitByKey(command.key(), command);
+  }
+
+  private void submitBatch(MultiGetBatch batch) {
+    submitBySlot(batch.getFirstSlot(), batch.createCommand()).whenComplete(batch::completeFutures);
+  }
+
+  private <T> CompletableFuture<T> submitByKey(byte[] key, Command<T> command) {
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
+    }
+    return submitBySlot(Slots.getSlot(key), command);
+  }
+
+  private <T> CompletableFuture<T> submitBySlot(int slot, Command<T> command) {
+    int index = refresher.getTopology().getEventLoopIndex(slot, dispatchers.length);
+    return dispatchers[index].submit(new Operation<>(command, slot, List.of()));
+  }
+
+  private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {
+    return submitToTargets(
+        new Operation<>(command, Operation.NO_SLOT, List.of(Topology.resolveAddress(node))));
+  }
+
+  private <T> CompletableFuture<T> submitToTargets(Operation<T> operation) {
+    return dispatchers[Math.floorMod(operation.targets.get(0).hashCode(), dispatchers.length)]
+        .submit(operation);
+  }
+
+  private void installTopology(Topology topology) {
+    CompletableFuture<?>[] handshakes = new CompletableFuture<?>[dispatchers.length];
+    Arrays.setAll(handshakes, index -> dispatchers[index].installTopology(topology, index));
+    CompletableFuture.allOf(handshakes)
+        .completeOnTimeout(null, MAX_CONNECT_WAIT_MS, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private static <T> CompletableFuture<T> refuseTooLarge(String name, byte[] bytes, int limit) {
+    return CompletableFuture.failedFuture(
+        new RefusedException(
+            ErrorCode.TOOLARGE, name + " has " + bytes.length + " bytes; the limit is " + limit));
+  }
+}

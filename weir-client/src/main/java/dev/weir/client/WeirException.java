@@ -1,0 +1,41 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Reply;
+
+/** A failed operation. The subclass says whether a write can have taken effect. */
+public abstract sealed class WeirException extends RuntimeException
+    permits RefusedException, OutcomeUnknownException, ConflictException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode code;
+
+  // No stack trace: it would show only the event loop, and overload creates many of these.
+  WeirException(ErrorCode code, String message) {
+    super(code + " " + message, null, true, false);
+    this.code = code;
+  }
+
+  /** Returns the server's error code, or the equivalent for a failure inside the client. */
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns the message without its leading code. */
+  String getDetail() {
+    return String.valueOf(getMessage()).substring(code.name().length() + 1);
+  }
+
+  static WeirException fromReply(Reply.SimpleError error) {
+    String[] words = error.text().split(" ", 2);
+    String detail = words.length > 1 ? words[1] : "";
+    return switch (words[0]) {
+      case "UNAVAILABLE" -> new OutcomeUnknownException(ErrorCode.UNAVAILABLE, detail);
+      case "SUPERSEDED", "SIBLINGS" -> new ConflictException(ErrorCode.valueOf(words[0]), detail);
+      case "OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR" ->
+          new RefusedException(ErrorCode.valueOf(words[0]), detail);
+      case "WRONGPASS" -> new RefusedException(ErrorCode.NOAUTH, detail);
+      default -> new OutcomeUnknownException(ErrorCode.ERR, error.text());
+    };
+  }
+}

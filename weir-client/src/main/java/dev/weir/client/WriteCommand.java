@@ -1,0 +1,70 @@
+package dev.weir.client;
+
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.WriteOutcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/** {@code KV.PUT}, or {@code KV.DEL} if {@code value} is null. */
+record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
+    implements Command<WriteOutcome> {
+  private static final int FRAMING_BYTES = 128;
+  private static final byte[] PUT = encodeWord("KV.PUT");
+  private static final byte[] DELETE = encodeWord("KV.DEL");
+  private static final byte[] WRITER = encodeWord("WRITER");
+  private static final byte[] SEQ = encodeWord("SEQ");
+  private static final byte[] CONTEXT = encodeWord("CONTEXT");
+  private static final byte[] TTL = encodeWord("TTL");
+
+  @Override
+  public void encode(ByteBuf output) {
+    RespWriter.writeArrayHeader(
+        output,
+        (value == null ? 2 : 3)
+            + (options.writer == null ? 0 : 4)
+            + (options.context == null ? 0 : 2)
+            + (options.ttlSeconds == 0 ? 0 : 2));
+    RespWriter.writeBulkString(output.writeBytes(value == null ? DELETE : PUT), key);
+    if (value != null) {
+      RespWriter.writeBulkString(output, value);
+    }
+    if (options.writer != null) {
+      RespWriter.writeBulkString(output.writeBytes(WRITER), options.writer);
+      RespWriter.writeBulkDecimal(output.writeBytes(SEQ), options.sequence);
+    }
+    if (options.context != null) {
+      RespWriter.writeBulkString(output.writeBytes(CONTEXT), options.context);
+    }
+    if (options.ttlSeconds != 0) {
+      RespWriter.writeBulkDecimal(output.writeBytes(TTL), options.ttlSeconds);
+    }
+  }
+
+  @Override
+  public WriteOutcome parseReply(Reply reply) {
+    return WriteOutcome.valueOf(Replies.getText(reply));
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return FRAMING_BYTES
+        + key.length
+        + (value == null ? 0 : value.length)
+        + (options.writer == null ? 0 : options.writer.length)
+        + (options.context == null ? 0 : options.context.length());
+  }
+
+  @Override
+  public boolean isIdempotent() {
+    return options.writer != null;
+  }
+
+  private static byte[] encodeWord(String word) {
+    ByteBuf buffer = Unpooled.buffer();
+    RespWriter.writeBulkString(buffer, word);
+    return ByteBufUtil.getBytes(buffer);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write replaces, and when it expires. Immutable.
+ *
+ * <p>A write replaces the earlier sequences of its own writer and the versions that its context had
+ * seen. Every other version stays as a sibling. Only a write with a writer is hedged and retried.
+ */
+public final class WriteOptions {
+  /** Replaces nothing and never expires. */
+  public static final WriteOptions NONE = new WriteOptions(null, 0, null, 0);
+
+  final byte @Nullable [] writer;
+  final long sequence;
+  final @Nullable String context;
+
+  /** 0 means no expiry. */
+  final long ttlSeconds;
+
+  private WriteOptions(
+      byte @Nullable [] writer, long sequence, @Nullable String context, long ttlSeconds) {
+    this.writer = writer;
+    this.sequence = sequence;
+    this.context = context;
+    this.ttlSeconds = ttlSeconds;
+  }
+
+  /**
+   * Replaces the versions of {@code writer} below {@code sequence}.
+   *
+   * @param writer the writer id; not copied
+   * @param sequence 0 or more, rising with each write of this writer to the key; gaps are allowed
+   */
+  public static WriteOptions ofWriter(byte[] writer, long sequence) {
+    if (sequence < 0) {
+      throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
+    }
+    return new WriteOptions(requireNonNull(writer, "writer"), sequence, null, 0);
+  }
+
+  /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
+  public static WriteOptions ofWriter(String writer, long sequence) {
+    return ofWriter(writer.getBytes(UTF_8), sequence);
+  }
+
+  /** Replaces the siblings of the {@link ReadResult} that {@code context} came from. */
+  public static WriteOptions ofContext(String context) {
+    return NONE.withContext(context);
+  }
+
+  /** Returns a copy that also replaces the siblings that {@code context} had seen. */
+  public WriteOptions withContext(String context) {
+    return new WriteOptions(writer, sequence, requireNonNull(context, "context"), ttlSeconds);
+  }
+
+  /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
+  public WriteOptions withTtl(Duration ttl) {
+    if (ttl.isNegative() || ttl.isZero()) {
+      throw new IllegalArgumentException("ttl must be positive, got " + ttl);
+    }
+    return new WriteOptions(
+        writer, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds());
+  }
+}
