@@ -1,0 +1,191 @@
+package dev.weir.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClientFaultTest extends ClientTestBase {
+  /** More than the retry budget holds, so only failover can complete them all. */
+  private static final int BACKLOG_COUNT = 5 * HedgePolicy.MAX_BURST_ATTEMPT_COUNT;
+
+  @Test
+  void movesAllIdempotentRequestsOffAFrozenNodeAndReturns() {
+    connectClient();
+    firstNode.setFrozen(true);
+    CompletableFuture<ReadResult> read = client.get(key);
+    assertAcknowledged(putMany(BACKLOG_COUNT, WRITER));
+    assertThat(read.join().source()).isEqualTo(ReadSource.QUORUM);
+    assertAcknowledged(putMany(10, WriteOptions.NONE));
+    assertThat(firstNode.commands).isEmpty();
+    firstNode.setFrozen(false);
+    waitUntil(
+        () -> {
+          client.delete(key, WriteOptions.ofContext("c")).join();
+          return firstNode.commands.stream().anyMatch(command -> command.startsWith("KV.DEL"));
+        });
+  }
+
+  @Test
+  void movesAllIdempotentRequestsOffAKilledNodeAndReturns() {
+    connectClient();
+    firstNode.dropFilter = arguments -> true;
+    List<CompletableFuture<WriteOutcome>> futures = putMany(BACKLOG_COUNT, WRITER);
+    firstNode.kill();
+    assertAcknowledged(futures);
+    firstNode.dropFilter = arguments -> false;
+    firstNode.restart();
+    waitUntilFirstNodeIsUsed();
+  }
+
+  @Test
+  void neverResendsAWriteWithNoWriter() {
+    connectClient();
+    firstNode.dropFilter = arguments -> true;
+    CompletableFuture<WriteOutcome> write = client.put(key, VALUE, WriteOptions.NONE);
+    waitUntil(() -> !firstNode.commands.isEmpty());
+    firstNode.setFrozen(true);
+    long initialCoolDownCount = client.getStats().coolDownCount();
+    waitUntil(() -> client.getStats().coolDownCount() > initialCoolDownCount);
+    firstNode.kill();
+    assertFailure(write, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+    assertThat(getAllCommands()).hasSize(1);
+  }
+
+  @Test
+  void hedgesOneSlowRequestWithoutBlockingLaterReplies() {
+    connectClient();
+    firstNode.dropFilter = arguments -> Arrays.equals(arguments[1], key);
+    CompletableFuture<WriteOutcome> unanswered = client.put(key, VALUE, WriteOptions.NONE);
+    assertAcknowledged(List.of(client.put(key, VALUE, WRITER)));
+    assertAcknowledged(putMany(500, WriteOptions.NONE));
+    assertThat(unanswered).isNotDone();
+    assertThat(client.getStats().hedgeCount()).isPositive();
+  }
+
+  @Test
+  void coolsDownANodeThatAnswersOnlyPing() {
+    connectClient();
+    firstNode.dropFilter = arguments -> true;
+    assertAcknowledged(putMany(BACKLOG_COUNT, WRITER));
+    assertThat(client.getStats().coolDownCount()).isPositive();
+  }
+
+  @Test
+  void retriesErrorsOnAnotherReplica() {
+    connectClient();
+    firstNode.fixedReply = "-UNAVAILABLE no quorum\r\n";
+    assertAcknowledged(putMany(500, WRITER));
+  }
+
+  @Test
+  void limitsRetriesWhenEveryNodeIsOverloaded() {
+    connectClient();
+    cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
+    int writeCount = 0;
+    for (; writeCount < 10_000; writeCount += 100) {
+      putMany(100, WRITER)
+          .forEach(future -> assertFailure(future, RefusedException.class, ErrorCode.OVERLOADED));
+    }
+    // The burst and 5% give 1,500 retries; the rest allows for failover after a pause of the mock.
+    assertThat(getAllCommands().size() - writeCount)
+        .isBetween(HedgePolicy.MAX_BURST_ATTEMPT_COUNT, 3000);
+  }
+
+  @Test
+  void reportsUnknownOutcomeWhenARefusalFollowsAnAmbiguousAttempt() {
+    connectClient();
+    cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
+    firstNode.fixedReply = "-UNAVAILABLE no quorum\r\n";
+    assertFailure(
+        client.put(key, VALUE, WRITER), OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void waitsForTheFirstAttemptWhenItsHedgeIsRefused() {
+    connectClient();
+    cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
+    firstNode.fixedReply = MockNode.OK;
+    firstNode.replyDelayMs = 300;
+    assertAcknowledged(putMany(1, WRITER));
+    assertThat(getAllCommands()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void usesANonReplicaWhenAllReplicasAreDown() {
+    connectClient();
+    cluster.nodes.subList(0, 3).forEach(MockNode::kill);
+    assertAcknowledged(putMany(100, WRITER));
+  }
+
+  @Test
+  void enforcesDeadlineAndQueueLimitsWhenEveryNodeIsFrozen() {
+    connectClient(
+        builder ->
+            builder
+                .timeout(Duration.ofMillis(1900))
+                .maxPendingRequestCount(10)
+                .maxPendingBytes(10_000));
+    cluster.nodes.forEach(node -> node.setFrozen(true));
+    assertThat(
+            assertFailure(
+                client.put(key, new byte[10_000], WRITER),
+                RefusedException.class,
+                ErrorCode.OVERLOADED))
+        .hasMessageContaining("maxPendingBytes=10000");
+    CompletableFuture<WriteOutcome> oldest = client.put(key, VALUE, WRITER);
+    putMany(9, WRITER);
+    assertThat(
+            assertFailure(
+                client.put(key, VALUE, WRITER), RefusedException.class, ErrorCode.OVERLOADED))
+        .hasMessageContaining("maxPendingRequestCount=10");
+    assertThat(assertFailure(oldest, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE))
+        .hasMessageContaining("timeoutMs=1900");
+    cluster.nodes.forEach(node -> node.setFrozen(false));
+    waitUntil(
+        () -> client.put(key, VALUE, WRITER).handle((outcome, failure) -> failure == null).join());
+  }
+
+  @Test
+  void refusesWritesWhenEveryNodeIsDown() {
+    connectClient();
+    cluster.nodes.forEach(MockNode::kill);
+    // The first write can still be sent before the client notices the closed connections.
+    assertFailure(client.put(key, VALUE, WRITER), WeirException.class, ErrorCode.UNAVAILABLE);
+    assertFailure(
+        client.put(key, VALUE, WriteOptions.NONE), RefusedException.class, ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(() -> cluster.createBuilder().build())
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("Connection refused");
+  }
+
+  @Test
+  void startsWithOneUsableSeedAmongFrozenAndKilledOnes() {
+    cluster.nodes.get(1).setFrozen(true);
+    cluster.nodes.get(2).setFrozen(true);
+    cluster.nodes.get(3).kill();
+    connectClient();
+    assertThat(client.put(cluster.createKey(1, "k"), VALUE, WriteOptions.NONE).join())
+        .isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void refreshesTopologyAfterAFailure() {
+    connectClient();
+    cluster.rotation = 2;
+    firstNode.kill();
+    waitUntil(() -> client.getReplicaAddresses(key).get(0).equals(cluster.nodes.get(2).address));
+    waitUntil(
+        () -> {
+          client.put(key, VALUE, WriteOptions.NONE).join();
+          return !cluster.nodes.get(2).commands.isEmpty();
+        });
+  }
+}

@@ -1,0 +1,97 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A 4-node mock cluster. Timeouts here only bound a hang; no test asserts a latency. */
+@Timeout(60)
+abstract class ClientTestBase {
+  static final byte[] VALUE = "v".getBytes(UTF_8);
+  static final WriteOptions WRITER = WriteOptions.ofWriter("w", 1);
+
+  final MockCluster cluster = new MockCluster(4, 1);
+  final MockNode firstNode = cluster.nodes.get(0);
+
+  /** Its replicas are nodes 0, 1 and 2. */
+  final byte[] key = cluster.createKey(0, "k");
+
+  WeirClient client;
+
+  @AfterEach
+  void closeAll() {
+    cluster.close();
+    if (client != null) {
+      client.close();
+    }
+  }
+
+  void connectClient(Consumer<WeirClientBuilder> customizer) {
+    WeirClientBuilder builder = cluster.createBuilder().timeout(Duration.ofSeconds(10));
+    customizer.accept(builder);
+    client = builder.build();
+    waitUntilFirstNodeIsUsed();
+  }
+
+  void connectClient() {
+    connectClient(builder -> {});
+  }
+
+  /** Class loading can cool a node down at startup. Writes with no writer leave no hedge behind. */
+  void waitUntilFirstNodeIsUsed() {
+    firstNode.commands.clear();
+    waitUntil(
+        () -> {
+          client.put(key, VALUE, WriteOptions.NONE).join();
+          return !firstNode.commands.isEmpty();
+        });
+    cluster.nodes.forEach(node -> node.commands.clear());
+  }
+
+  List<String> getAllCommands() {
+    return cluster.nodes.stream().flatMap(node -> node.commands.stream()).toList();
+  }
+
+  List<CompletableFuture<WriteOutcome>> putMany(int writeCount, WriteOptions options) {
+    return IntStream.range(0, writeCount)
+        .mapToObj(index -> client.put(cluster.createKey(0, index), VALUE, options))
+        .toList();
+  }
+
+  static void assertAcknowledged(List<CompletableFuture<WriteOutcome>> futures) {
+    assertThat(futures).extracting(CompletableFuture::join).containsOnly(WriteOutcome.OK);
+  }
+
+  static WeirException assertFailure(
+      CompletableFuture<?> future,
+      Class<? extends WeirException> expectedType,
+      ErrorCode expectedCode) {
+    Throwable failure = future.handle((result, thrown) -> thrown).join();
+    assertThat(failure)
+        .isInstanceOf(expectedType)
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+    return expectedType.cast(failure);
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos)
+          .as("nanoseconds past the deadline")
+          .isNegative();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.Slots;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** RESP servers on loopback that store nothing. Node {@code i} is first for the i-th slot range. */
+final class MockCluster implements AutoCloseable {
+  final List<MockNode> nodes = new CopyOnWriteArrayList<>();
+  volatile String password;
+  volatile SslContext sslContext;
+
+  /** Added to each range's node index, to simulate a ring change. */
+  volatile int rotation;
+
+  private final EventLoopGroup eventLoops;
+
+  MockCluster(int nodeCount, int threadCount) {
+    eventLoops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
+    for (int index = 0; index < nodeCount; index++) {
+      nodes.add(new MockNode(this, eventLoops));
+    }
+  }
+
+  WeirClientBuilder createBuilder() {
+    return WeirClient.builder()
+        .seeds(nodes.stream().map(node -> node.address).toList())
+        .eventLoopThreadCount(2);
+  }
+
+  /** Returns a key in the slot range {@code rangeIndex} that ends with {@code suffix}. */
+  byte[] createKey(int rangeIndex, Object suffix) {
+    for (int tag = 0; ; tag++) {
+      byte[] key = ("{" + tag + "}" + suffix).getBytes(UTF_8);
+      int slot = Slots.getSlot(key);
+      if (slot >= getFirstSlot(rangeIndex) && slot < getFirstSlot(rangeIndex + 1)) {
+        return key;
+      }
+    }
+  }
+
+  private int getFirstSlot(int rangeIndex) {
+    return rangeIndex * Slots.SLOT_COUNT / nodes.size();
+  }
+
+  void writeSlots(ByteBuf output) {
+    int replicaCount = Math.min(3, nodes.size());
+    RespWriter.writeArrayHeader(output, nodes.size());
+    for (int rangeIndex = 0; rangeIndex < nodes.size(); rangeIndex++) {
+      RespWriter.writeArrayHeader(output, 2 + replicaCount);
+      RespWriter.writeInteger(output, getFirstSlot(rangeIndex));
+      RespWriter.writeInteger(output, getFirstSlot(rangeIndex + 1) - 1);
+      for (int replica = 0; replica < replicaCount; replica++) {
+        int port = nodes.get((rangeIndex + rotation + replica) % nodes.size()).address.getPort();
+        RespWriter.writeArrayHeader(output, 3);
+        RespWriter.writeBulkString(output, "127.0.0.1");
+        RespWriter.writeInteger(output, port);
+        RespWriter.writeBulkString(output, "%040x".formatted(port));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

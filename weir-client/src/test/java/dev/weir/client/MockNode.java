@@ -1,0 +1,194 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Request;
+import dev.weir.protocol.RequestDecoder;
+import dev.weir.protocol.RespWriter;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One server of a {@link MockCluster}. A read returns its own key as the value. */
+final class MockNode {
+  static final String OK = "+OK\r\n";
+
+  final InetSocketAddress address;
+
+  /** Every data command received, as its arguments joined by spaces. */
+  final Queue<String> commands = new ConcurrentLinkedQueue<>();
+
+  volatile boolean recording = true;
+
+  /** Data commands that match are never answered. PING still is. */
+  volatile Predicate<byte[][]> dropFilter = arguments -> false;
+
+  volatile long replyDelayMs;
+
+  /** If set, the raw reply to every data command. */
+  volatile String fixedReply;
+
+  private final MockCluster cluster;
+  private final ServerBootstrap bootstrap;
+  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private volatile boolean frozen;
+  private Channel listener;
+
+  MockNode(MockCluster cluster, EventLoopGroup eventLoops) {
+    this.cluster = cluster;
+    bootstrap =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    connections.add(channel);
+                    channel.config().setAutoRead(!frozen);
+                    if (cluster.sslContext != null) {
+                      channel.pipeline().addLast(cluster.sslContext.newHandler(channel.alloc()));
+                    }
+                    channel.pipeline().addLast(new Session());
+                  }
+                });
+    listener =
+        bootstrap
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .syncUninterruptibly()
+            .channel();
+    address = (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Stops or resumes reading, as SIGSTOP and SIGCONT do: the kernel still accepts connections. */
+  void setFrozen(boolean frozen) {
+    this.frozen = frozen;
+    for (Channel connection : connections) {
+      connection
+          .eventLoop()
+          .submit(() -> connection.config().setAutoRead(!frozen))
+          .syncUninterruptibly();
+    }
+  }
+
+  void kill() {
+    listener.close().syncUninterruptibly();
+    connections.forEach(connection -> connection.close().syncUninterruptibly());
+    connections.clear();
+  }
+
+  void restart() {
+    listener = bootstrap.bind(address).syncUninterruptibly().channel();
+  }
+
+  private final class Session extends ChannelInboundHandlerAdapter {
+    private final RequestDecoder decoder = new RequestDecoder();
+    private boolean authenticated = cluster.password == null;
+    private boolean unordered;
+    private long nextIndex;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf input = (ByteBuf) message;
+      ByteBuf output = context.alloc().buffer();
+      Request request;
+      while ((request = decoder.decode(input)) != null) {
+        handleCommand(context, ((Request.Command) request).arguments(), output);
+      }
+      input.release();
+      context.writeAndFlush(output);
+    }
+
+    private void handleCommand(ChannelHandlerContext context, byte[][] arguments, ByteBuf output) {
+      String name = new String(arguments[0], UTF_8);
+      if (!unordered) {
+        authenticated |=
+            name.equals("AUTH") && new String(arguments[1], UTF_8).equals(cluster.password);
+        unordered = authenticated && name.equals("KV.UNORDERED");
+        output.writeCharSequence(
+            authenticated ? OK : "-NOAUTH wrong or missing password\r\n", UTF_8);
+        return;
+      }
+      long index = nextIndex++;
+      if (!name.startsWith("KV.")) {
+        RespWriter.writeUnorderedHeader(output, index);
+        if (name.equals("CLUSTER")) {
+          cluster.writeSlots(output);
+        } else {
+          RespWriter.writeBulkString(output, name);
+        }
+        return;
+      }
+      boolean dropped = dropFilter.test(arguments);
+      if (recording) {
+        commands.add(
+            Stream.of(arguments)
+                .map(argument -> new String(argument, UTF_8))
+                .collect(Collectors.joining(" ")));
+      }
+      if (dropped) {
+        return;
+      }
+      long delayMs = replyDelayMs;
+      ByteBuf reply = delayMs == 0 ? output : Unpooled.buffer();
+      RespWriter.writeUnorderedHeader(reply, index);
+      writeDataReply(reply, name, arguments);
+      if (delayMs > 0) {
+        context
+            .executor()
+            .schedule(() -> context.writeAndFlush(reply), delayMs, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+
+  private void writeDataReply(ByteBuf output, String name, byte[][] arguments) {
+    String reply = fixedReply;
+    if (reply != null) {
+      output.writeCharSequence(reply, UTF_8);
+      return;
+    }
+    switch (name) {
+      case "KV.GET" ->
+          writeReadResult(output, arguments[1], arguments.length == 2 ? "QUORUM" : "STALE");
+      case "KV.LOCAL" -> writeReadResult(output, arguments[1], "LOCAL");
+      case "KV.MGET" -> {
+        RespWriter.writeArrayHeader(output, arguments.length - 1);
+        Stream.of(arguments).skip(1).forEach(key -> writeReadResult(output, key, "QUORUM"));
+      }
+      default -> output.writeCharSequence(OK, UTF_8);
+    }
+  }
+
+  private static void writeReadResult(ByteBuf output, byte[] key, String source) {
+    if (new String(key, UTF_8).endsWith("unavailable")) {
+      RespWriter.writeError(output, ErrorCode.UNAVAILABLE, "no quorum");
+      return;
+    }
+    output.writeCharSequence("*3\r\n$3\r\nctx\r\n*1\r\n*4\r\n", UTF_8);
+    RespWriter.writeBulkString(output, key);
+    output.writeCharSequence("$-1\r\n$-1\r\n:5\r\n", UTF_8);
+    RespWriter.writeBulkString(output, source);
+  }
+}
