@@ -1,0 +1,65 @@
+package dev.weir.core.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * A self-delimiting binary form of {@code T}. On malformed input {@link #decode} throws {@link
+ * IllegalArgumentException} or {@link IndexOutOfBoundsException}. A decoded value never refers to
+ * the buffer.
+ */
+public interface Codec<T> {
+  void encode(T value, ByteBuf output);
+
+  T decode(ByteBuf input);
+
+  static <T> Codec<T> of(BiConsumer<T, ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+    return new Codec<>() {
+      @Override
+      public void encode(T value, ByteBuf output) {
+        encoder.accept(value, output);
+      }
+
+      @Override
+      public T decode(ByteBuf input) {
+        return decoder.apply(input);
+      }
+    };
+  }
+
+  /** Returns a codec for small, infrequent control records. */
+  static <T> Codec<T> json(Class<T> type) {
+    return new JsonCodec<>(type);
+  }
+
+  static <T> Codec<List<T>> listOf(Codec<T> elementCodec) {
+    return of(
+        (elements, output) -> {
+          Wire.writeVarLong(output, elements.size());
+          elements.forEach(element -> elementCodec.encode(element, output));
+        },
+        input -> {
+          int count = Wire.readCount(input);
+          List<T> elements = new ArrayList<>();
+          for (int i = 0; i < count; i++) {
+            elements.add(elementCodec.decode(input));
+          }
+          return elements;
+        });
+  }
+
+  default byte[] toBytes(T value) {
+    ByteBuf output = Unpooled.buffer();
+    encode(value, output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  default T fromBytes(byte[] bytes) {
+    return decode(Unpooled.wrappedBuffer(bytes));
+  }
+}

@@ -1,0 +1,4 @@
+package dev.weir.core.net;
+
+/** A one-way message. {@code id} is from 1 to 127, and unique among messages and RPC methods. */
+public record MessageType<M>(int id, TrafficClass trafficClass, Codec<M> codec) {}

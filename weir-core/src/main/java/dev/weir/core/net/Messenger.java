@@ -1,0 +1,129 @@
+package dev.weir.core.net;
+
+import dev.weir.core.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends typed messages and dispatches received ones to their handlers.
+ *
+ * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Messenger {
+  private record Route<M>(MessageType<M> type, BiConsumer<NodeId, M> handler) {}
+
+  private final NodeId selfId;
+  private final EventLoop loop;
+  private final Network network;
+  private final @Nullable Route<?>[] routes = new Route<?>[256];
+  private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
+  private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
+  private long clusterId;
+  private long foreignFrameCount;
+  private long malformedFrameCount;
+
+  public Messenger(NodeId selfId, EventLoop loop, Network network) {
+    this.selfId = selfId;
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** From now on, frames of any other cluster are dropped. */
+  public void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  /** Returns 0 until this node has joined a cluster. */
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public <M> void register(MessageType<M> type, BiConsumer<NodeId, M> handler) {
+    if (routes[type.id()] != null) {
+      throw new IllegalStateException("message id=" + type.id() + " is already registered");
+    }
+    routes[type.id()] = new Route<>(type, handler);
+  }
+
+  /**
+   * Sends {@code message}, which must be immutable, with no delivery guarantee. A message to this
+   * node skips the codec and is handled in a later task.
+   *
+   * @return false if the message was dropped at once
+   */
+  @SuppressWarnings("unchecked") // register pairs each id with a route of the same message class.
+  public <M> boolean send(NodeId destination, MessageType<M> type, M message) {
+    if (destination.equals(selfId)) {
+      var route = (Route<M>) routes[type.id()];
+      if (route == null) {
+        return false;
+      }
+      loop.execute(() -> route.handler().accept(selfId, message));
+      return true;
+    }
+    return network.send(
+        destination,
+        type.trafficClass(),
+        output -> type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId)));
+  }
+
+  /**
+   * Handles one frame, of which it keeps no reference. A malformed frame is counted and dropped.
+   */
+  public void receive(NodeId sender, ByteBuf frame) {
+    Route<?> route = frame.isReadable(1 + Long.BYTES) ? routes[frame.readUnsignedByte()] : null;
+    if (route == null) {
+      malformedFrameCount++;
+      return;
+    }
+    long senderClusterId = frame.readLong();
+    if (senderClusterId != clusterId && senderClusterId != 0 && clusterId != 0) {
+      foreignFrameCount++;
+      return;
+    }
+    dispatchFrame(route, sender, frame);
+  }
+
+  private <M> void dispatchFrame(Route<M> route, NodeId sender, ByteBuf body) {
+    M message;
+    try {
+      message = route.type().codec().decode(body);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      malformedFrameCount++;
+      return;
+    }
+    route.handler().accept(sender, message);
+  }
+
+  public void addPeerIdentifiedListener(Consumer<NodeDescriptor> listener) {
+    identifiedListeners.add(listener);
+  }
+
+  public void addPeerUnreachableListener(Consumer<NodeId> listener) {
+    unreachableListeners.add(listener);
+  }
+
+  /** Reports a completed handshake, in either direction, with a seed or any other node. */
+  public void onPeerIdentified(NodeDescriptor peer) {
+    identifiedListeners.forEach(listener -> listener.accept(peer));
+  }
+
+  /** Reports that a connection to {@code peer} failed or closed, so frames may have been lost. */
+  public void onPeerUnreachable(NodeId peer) {
+    unreachableListeners.forEach(listener -> listener.accept(peer));
+  }
+
+  public long getForeignFrameCount() {
+    return foreignFrameCount;
+  }
+
+  public long getMalformedFrameCount() {
+    return malformedFrameCount;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.weir.core.runtime;
+
+import dev.weir.core.net.NodeId;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Wall time for timestamps and expiry: the host's clock, or the median of this node and its peers
+ * when the host's clock is far from that median.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class ClusterClock {
+  /** Larger than any network delay that distorts a sample on a usable link. */
+  public static final long MAX_SKEW_MS = 2_000;
+
+  private final EventLoop loop;
+
+  /** Peer wall time minus local monotonic time, so a step of the local clock changes no sample. */
+  private final Map<NodeId, Long> peerOffsetsMs = new HashMap<>();
+
+  private long[] sortedOffsetsMs = new long[0];
+
+  public ClusterClock(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  public long getMillis() {
+    long localMs = loop.getWallClockMillis();
+    return localMs + computeCorrectionMs(localMs);
+  }
+
+  /** Returns whether the host's clock is being overruled. A skewed node frees no expired data. */
+  public boolean isSkewed() {
+    return computeCorrectionMs(loop.getWallClockMillis()) != 0;
+  }
+
+  /** Returns whether enough peers have reported their time to overrule a wrong host clock. */
+  public boolean isVerified() {
+    return sortedOffsetsMs.length >= 2;
+  }
+
+  public void recordPeerTime(NodeId peer, long peerWallClockMs) {
+    peerOffsetsMs.put(peer, peerWallClockMs - getMonotonicMillis());
+  }
+
+  /** Drops the samples of nodes outside {@code peers}, and puts the others into effect. */
+  public void updateMedian(Set<NodeId> peers) {
+    peerOffsetsMs.keySet().retainAll(peers);
+    sortedOffsetsMs = peerOffsetsMs.values().stream().mapToLong(Long::longValue).toArray();
+    Arrays.sort(sortedOffsetsMs);
+  }
+
+  private long computeCorrectionMs(long localMs) {
+    if (!isVerified()) {
+      return 0;
+    }
+    // The median of the peers and this node is the local offset, clamped to the middle samples.
+    long localOffsetMs = localMs - getMonotonicMillis();
+    long lowerMs = sortedOffsetsMs[sortedOffsetsMs.length / 2 - 1];
+    long upperMs = sortedOffsetsMs[(sortedOffsetsMs.length + 1) / 2];
+    long correctionMs = Math.max(lowerMs, Math.min(upperMs, localOffsetMs)) - localOffsetMs;
+    return Math.abs(correctionMs) > MAX_SKEW_MS ? correctionMs : 0;
+  }
+
+  private long getMonotonicMillis() {
+    return Math.floorDiv(loop.getNanos(), 1_000_000);
+  }
+}

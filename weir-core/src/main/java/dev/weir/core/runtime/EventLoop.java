@@ -1,0 +1,68 @@
+package dev.weir.core.runtime;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * The single thread that runs a node's protocol code, with its clocks and randomness.
+ *
+ * <p>Thread ownership: {@link #execute} and {@link #fail} accept any thread. Everything else
+ * belongs to the loop.
+ */
+public interface EventLoop extends Executor {
+  /** Returns monotonic time. Only differences are meaningful. */
+  long getNanos();
+
+  /** Returns the host's uncorrected wall clock. Protocol code uses {@link ClusterClock}. */
+  long getWallClockMillis();
+
+  /** Returns a generator whose seed differs on every process start. */
+  RandomGenerator getRandom();
+
+  /** Queues {@code task}. Tasks from one thread run in submission order, and never inline. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} once, after at least {@code delayNanos}. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /** Stops the node because an invariant was violated. A task that throws has the same effect. */
+  void fail(Throwable cause);
+
+  default Cancellable scheduleMillis(long delayMs, Runnable task) {
+    return schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+  }
+
+  /** Runs {@code task} for the life of the loop, with {@code intervalMs} before each run. */
+  default void scheduleRepeating(long intervalMs, Runnable task) {
+    scheduleMillis(
+        intervalMs,
+        () -> {
+          task.run();
+          scheduleRepeating(intervalMs, task);
+        });
+  }
+
+  /** Returns a future that completes on the loop after {@code delayMs}. */
+  default CompletableFuture<Void> delayMillis(long delayMs) {
+    var elapsed = new CompletableFuture<Void>();
+    scheduleMillis(delayMs, () -> elapsed.complete(null));
+    return elapsed;
+  }
+
+  /**
+   * Passes {@code cause} to {@link #fail} unless it is an {@link OperationException}, because a
+   * future would otherwise hide the bug.
+   *
+   * @return {@code cause} without its {@code CompletionException} wrapper
+   */
+  default Throwable failIfUnexpected(Throwable cause) {
+    Throwable unwrapped = OperationException.unwrap(cause);
+    if (!(unwrapped instanceof OperationException)) {
+      fail(unwrapped);
+    }
+    return unwrapped;
+  }
+}

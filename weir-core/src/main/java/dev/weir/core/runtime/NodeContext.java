@@ -1,0 +1,39 @@
+package dev.weir.core.runtime;
+
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
+import dev.weir.core.store.BlobStore;
+import dev.weir.core.store.Store;
+
+/** Everything outside the protocol that a node's components use. */
+public record NodeContext(
+    NodeDescriptor self,
+    Settings settings,
+    EventLoop loop,
+    ClusterClock clock,
+    Network network,
+    Messenger messenger,
+    Rpc rpc,
+    Store store,
+    BlobStore blobs) {
+
+  public static NodeContext create(
+      NodeDescriptor self,
+      Settings settings,
+      EventLoop loop,
+      Network network,
+      Store store,
+      BlobStore blobs) {
+    var messenger = new Messenger(self.id(), loop, network);
+    var rpc = new Rpc(loop, messenger);
+    return new NodeContext(
+        self, settings, loop, new ClusterClock(loop), network, messenger, rpc, store, blobs);
+  }
+
+  public NodeId selfId() {
+    return self.id();
+  }
+}

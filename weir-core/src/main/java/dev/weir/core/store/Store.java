@@ -1,0 +1,127 @@
+package dev.weir.core.store;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's durable key states, by partition. Data in a partition that the node does not own is a
+ * hint; the store treats both alike.
+ *
+ * <p>Every read, scan and tree copy reflects all applies that completed before it was called. It
+ * may also reflect later ones that are not durable yet: {@link #sync} waits for those.
+ *
+ * <p>Thread ownership: the event loop. No method blocks. Callbacks and futures complete on the
+ * loop, in a later task; futures fail only with {@link StoreException}.
+ */
+public interface Store {
+  /**
+   * Applies {@code delta}, whose values are loaded, as {@link WriteRule} decides. {@link
+   * ApplyResult#DURABLE} follows the sync, also for a duplicate whose original was not yet synced.
+   * Applies of one origin to one key take effect in call order.
+   */
+  void apply(
+      int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback);
+
+  /**
+   * Reads a state with its values, for a client. A version whose bytes were freed is {@code
+   * EXPIRED}. The callback gets {@link KeyState#EMPTY} for an absent key, and null on failure.
+   */
+  void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback);
+
+  /** As {@link #read}, in the order of {@code keys}, without delaying client reads. */
+  CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys);
+
+  /** As {@link #readStates}, without loading the values. */
+  CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
+
+  /**
+   * Completes when every apply called before it has finished and is durable. It always performs at
+   * least one disk sync, so it also serves as a health probe.
+   */
+  CompletableFuture<Void> sync();
+
+  /**
+   * Lists, in {@link Key} order, up to {@code limit} keys whose unsigned hash is from {@code
+   * firstHash} to {@code lastHash}, inclusive. (0, -1) is the whole partition.
+   */
+  CompletableFuture<ScanPage> scanByHash(
+      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit);
+
+  /**
+   * Lists about {@code limit} keys that have a version stamped from {@code fromMs} (inclusive) to
+   * {@code toMs} (exclusive), at a cost that follows the writes in that range. A key that has such
+   * a version throughout the scan appears at least once, unless the version is below the watermark.
+   */
+  CompletableFuture<ScanPage> scanByTime(
+      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit);
+
+  /** Returns a private copy of the partition's tree, which is empty for an unknown partition. */
+  CompletableFuture<HashTree> copyTree(int partitionIndex);
+
+  /**
+   * Advances a rebuild of the partition's tree from the stored data by about {@code keyLimit} keys,
+   * starting one if none is running. The old tree stays in service until the last step.
+   *
+   * @return whether the rebuild finished
+   */
+  CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit);
+
+  /**
+   * Forgets each key whose state still equals the entry's. A crash may undo this.
+   *
+   * @return the number of keys removed
+   */
+  CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
+
+  /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
+  List<Integer> getPartitionsWithData();
+
+  /** Returns the partition's key count as of the last completed operation. */
+  long getKeyCount(int partitionIndex);
+
+  /** Returns the partition's watermark, which is 0 until one is set. */
+  long getWatermarkMs(int partitionIndex);
+
+  /**
+   * Sets the watermark, higher or lower, for all later applies. The future completes when it is
+   * durable; only then may the store call {@link KeyState#collect} with it.
+   */
+  CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs);
+
+  /**
+   * Gives the store the cluster's time, about once a second. It frees an expired value only when
+   * this has passed the expiry time.
+   */
+  void advanceExpiryTime(long nowMs);
+
+  /**
+   * Does about {@code maxBytes} of garbage collection and other deferrable work.
+   *
+   * @return the bytes processed, which is 0 if there was nothing to do
+   */
+  CompletableFuture<Long> runMaintenance(long maxBytes);
+
+  /**
+   * Returns the position found at start, before this process raised the incarnation. If recovery
+   * lost data in unknown partitions, this is {@link LogPosition#EMPTY} and all watermarks are 0.
+   */
+  LogPosition getRecoveredPosition();
+
+  LogPosition getDurablePosition();
+
+  /**
+   * Registers a listener for corruption. The store has then dropped the damaged keys of that
+   * partition and set its watermark to 0. The listener runs before any read shows the loss. A
+   * restart either detects the loss again or reports it through {@link #getRecoveredPosition}.
+   */
+  void addDataLossListener(IntConsumer listener);
+
+  /** Returns a snapshot. It is cheap enough to call every few milliseconds. */
+  StoreStatus getStatus();
+}

@@ -1,0 +1,20 @@
+package dev.weir.core.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's condition.
+ *
+ * @param oldestPendingSyncMs age of the oldest append that is not yet durable, or 0
+ * @param maintenanceBacklog 0 with nothing to do; 1 when writes are about to suffer for it
+ * @param error why appends fail now, or null
+ */
+public record StoreStatus(
+    long keyCount,
+    long diskBytes,
+    long freeDiskBytes,
+    long syncCount,
+    long corruptionCount,
+    long oldestPendingSyncMs,
+    double maintenanceBacklog,
+    @Nullable String error) {}

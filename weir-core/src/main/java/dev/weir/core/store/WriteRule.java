@@ -1,0 +1,71 @@
+package dev.weir.core.store;
+
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what a delta does to a key. Every {@link Store} calls it. */
+public final class WriteRule {
+  /**
+   * What to store and what to answer.
+   *
+   * @param result the answer, due when {@code state} is durable
+   * @param state the key's new state. Versions that come from the delta keep their values.
+   * @param loggedDelta what a replay must merge to reach {@code state}; null if nothing changed
+   */
+  public record Decision(ApplyResult result, KeyState state, @Nullable KeyState loggedDelta) {}
+
+  private WriteRule() {}
+
+  public static Decision decide(KeyState current, KeyState delta, Origin origin, long watermarkMs) {
+    return origin == Origin.REPAIR
+        ? mergeDelta(current, dropCollectedVersions(current, delta, watermarkMs))
+        : decideClientWrite(current, delta, watermarkMs);
+  }
+
+  /**
+   * Removes from {@code delta} the versions below the watermark that {@code current} lacks. The
+   * store once held each of them or its successor, so they were replaced and then collected.
+   */
+  public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
+    Predicate<Version> isRetained =
+        version ->
+            version.timestampMs() >= watermarkMs || current.findVersion(version.dot()) != null;
+    KeyState retained = delta.retainVersions(isRetained);
+    if (retained.versions().size() == delta.versions().size()) {
+      return delta;
+    }
+    return retained.versions().isEmpty() ? KeyState.EMPTY : retained;
+  }
+
+  private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {
+    Version version = write.versions().get(0);
+    Dot dot = version.dot();
+    if (version.timestampMs() < watermarkMs) {
+      return new Decision(ApplyResult.FAILED, current, null);
+    }
+    if (dot.actor().isWriter()
+        && current.vector().covers(dot)
+        && current.findVersion(dot) == null) {
+      long currentSequence = current.vector().getSequence(dot.actor()).orElseThrow();
+      return new Decision(
+          new ApplyResult(ApplyResult.Status.SUPERSEDED, currentSequence), current, null);
+    }
+    Decision decision = mergeDelta(current, write);
+    int siblingCount = decision.state().countLiveVersions(version.timestampMs());
+    if (siblingCount > Limits.MAX_SIBLING_COUNT
+        && siblingCount > current.countLiveVersions(version.timestampMs())) {
+      return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
+    }
+    return decision;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.
+  private static Decision mergeDelta(KeyState current, KeyState delta) {
+    KeyState merged = current.merge(delta);
+    return new Decision(ApplyResult.DURABLE, merged, merged == current ? null : delta);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.weir.core.version;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+
+/**
+ * The opaque context that a read returns and a write presents.
+ *
+ * <p>Layout, in unpadded base64url: format version (1 byte), version vector, checksum (8 bytes).
+ * The checksum also covers the cluster id and the key, so a foreign token is refused. An entry
+ * whose actor had a version in the read has the update time 0: the write that replaces it sets the
+ * time.
+ */
+public final class ContextToken {
+  private static final int FORMAT_VERSION = 1;
+
+  private ContextToken() {}
+
+  /** Returns the token, in ASCII, of a read that saw {@code state}. */
+  public static byte[] encode(long clusterId, Key key, KeyState state) {
+    List<VersionVector.Entry> entries = new ArrayList<>(state.vector().entries);
+    entries.replaceAll(
+        entry ->
+            state.hasActor(entry.actor())
+                ? new VersionVector.Entry(entry.actor(), entry.coverage(), 0)
+                : entry);
+    ByteBuf output = Unpooled.buffer(64);
+    output.writeByte(FORMAT_VERSION);
+    KeyStateCodec.encodeVector(new VersionVector(entries), output);
+    output.writeLong(computeChecksum(clusterId, key, output.array(), output.writerIndex()));
+    return Base64.getUrlEncoder().withoutPadding().encode(ByteBufUtil.getBytes(output));
+  }
+
+  /**
+   * Returns the dots that a write stamped {@code timestampMs} replaces.
+   *
+   * @throws IllegalArgumentException if {@code token} is damaged or not from a read of {@code key}
+   */
+  public static VersionVector decode(long clusterId, Key key, byte[] token, long timestampMs) {
+    byte[] bytes = Base64.getUrlDecoder().decode(token);
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    int bodyLength = bytes.length - Long.BYTES;
+    if (bodyLength < 1
+        || input.getLong(bodyLength) != computeChecksum(clusterId, key, bytes, bodyLength)
+        || input.readByte() != FORMAT_VERSION) {
+      throw new IllegalArgumentException("checksum or format version mismatch");
+    }
+    List<VersionVector.Entry> entries;
+    try {
+      entries = new ArrayList<>(KeyStateCodec.decodeVector(input.writerIndex(bodyLength)).entries);
+    } catch (IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("truncated version vector", e);
+    }
+    entries.replaceAll(
+        entry ->
+            entry.updatedAtMs() == 0
+                ? new VersionVector.Entry(entry.actor(), entry.coverage(), timestampMs)
+                : entry);
+    return new VersionVector(entries);
+  }
+
+  private static long computeChecksum(long clusterId, Key key, byte[] bytes, int length) {
+    return Key.HASHER.hashLongLongLongToLong(
+        clusterId, key.getHash(), Key.HASHER.hashBytesToLong(bytes, 0, length));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.weir.core.version;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.Wire;
+import dev.weir.protocol.Slots;
+import java.util.Arrays;
+
+/** An immutable key, ordered by its unsigned hash and then by its unsigned bytes. */
+public final class Key implements Comparable<Key> {
+  public static final Codec<Key> CODEC =
+      Codec.of(
+          (key, output) -> Wire.writeBytes(output, key.bytes),
+          input -> new Key(Wire.readBytes(input)));
+
+  /** Part of the storage and peer formats. */
+  static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final byte[] bytes;
+  private final long hash;
+
+  /** Takes ownership of {@code bytes}. */
+  public Key(byte[] bytes) {
+    this.bytes = bytes;
+    this.hash = HASHER.hashBytesToLong(bytes);
+  }
+
+  public static Key of(String text) {
+    return new Key(text.getBytes(UTF_8));
+  }
+
+  /** Returns the key's own array, which the caller must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public long getHash() {
+    return hash;
+  }
+
+  /** Computes the slot on every call. */
+  public int getSlot() {
+    return Slots.getSlot(bytes);
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    int order = Long.compareUnsigned(hash, other.hash);
+    return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(hash);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, UTF_8);
+  }
+}

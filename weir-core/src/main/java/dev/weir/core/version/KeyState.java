@@ -1,0 +1,142 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A dotted version vector set: the state of one key, or one write to it. Immutable.
+ *
+ * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} covers each of them. A dot
+ * that is covered but not held has been replaced.
+ */
+public record KeyState(VersionVector vector, List<Version> versions) {
+  public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
+
+  /** Returns a write that replaces {@code context} and its own writer's earlier sequences. */
+  public static KeyState ofWrite(Version version, VersionVector context) {
+    return new KeyState(context.merge(VersionVector.of(version)), List.of(version));
+  }
+
+  /**
+   * Returns the join of both states. It is commutative, associative and idempotent. Where both hold
+   * an equal version, the result has this state's object.
+   *
+   * @return this object if {@code other} adds nothing
+   */
+  public KeyState merge(KeyState other) {
+    if (isEmpty()) {
+      return other.isEmpty() ? this : other;
+    }
+    List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
+    for (Version version : versions) {
+      Version otherCopy = other.findVersion(version.dot());
+      if (otherCopy != null) {
+        merged.add(version.merge(otherCopy));
+      } else if (!other.vector.covers(version.dot())) {
+        merged.add(version);
+      }
+    }
+    for (Version version : other.versions) {
+      if (!vector.covers(version.dot())) {
+        merged.add(version);
+      }
+    }
+    if (merged.size() > 1) {
+      merged.sort((left, right) -> left.dot().compareTo(right.dot()));
+    }
+    VersionVector mergedVector = vector.merge(other.vector);
+    return merged.equals(versions) && mergedVector.equals(vector)
+        ? this
+        : new KeyState(mergedVector, merged);
+  }
+
+  /** Returns whether merging {@code other} would change this state's versions. */
+  public boolean lacksWritesOf(KeyState other) {
+    return !merge(other).versions.equals(versions);
+  }
+
+  /**
+   * Drops the tombstones, expired versions and vector entries that {@code watermarkMs} has passed.
+   *
+   * @return this object if there are none
+   */
+  public KeyState collect(long watermarkMs) {
+    if (getCollectionTimeMs() >= watermarkMs) {
+      return this;
+    }
+    KeyState retained = retainVersions(version -> version.getCollectionTimeMs() >= watermarkMs);
+    List<VersionVector.Entry> entries =
+        vector.entries.stream()
+            .filter(entry -> entry.updatedAtMs() >= watermarkMs || retained.hasActor(entry.actor()))
+            .toList();
+    return new KeyState(new VersionVector(entries), retained.versions);
+  }
+
+  /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */
+  public long getCollectionTimeMs() {
+    long earliestMs = Long.MAX_VALUE;
+    for (Version version : versions) {
+      earliestMs = Math.min(earliestMs, version.getCollectionTimeMs());
+    }
+    for (VersionVector.Entry entry : vector.entries) {
+      if (!hasActor(entry.actor())) {
+        earliestMs = Math.min(earliestMs, entry.updatedAtMs());
+      }
+    }
+    return earliestMs;
+  }
+
+  /** Returns this state with the other versions marked as replaced. */
+  public KeyState retainVersions(Predicate<Version> filter) {
+    return new KeyState(vector, versions.stream().filter(filter).toList());
+  }
+
+  /** Returns this state with other payloads. {@code mapper} must keep each version's dot. */
+  public KeyState mapVersions(UnaryOperator<Version> mapper) {
+    List<Version> mapped = new ArrayList<>(versions);
+    mapped.replaceAll(mapper);
+    return new KeyState(vector, mapped);
+  }
+
+  public @Nullable Version findVersion(Dot dot) {
+    for (Version version : versions) {
+      if (version.dot().equals(dot)) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  public int countLiveVersions(long nowMs) {
+    int count = 0;
+    for (Version version : versions) {
+      count += version.isLive(nowMs) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the total length of the values, loaded or not. */
+  public long getValueBytes() {
+    long total = 0;
+    for (Version version : versions) {
+      total += version.valueLength();
+    }
+    return total;
+  }
+
+  public boolean isEmpty() {
+    return vector.entries.isEmpty();
+  }
+
+  boolean hasActor(Actor actor) {
+    for (Version version : versions) {
+      if (version.dot().actor().equals(actor)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
