@@ -69,6 +69,8 @@ final class Verifier implements AutoCloseable {
             .toList();
     CompletableFuture<Void> finished = startSweeps(sweeps);
     while (!waitUntilDone(finished)) {
+      // INFO replies give the addresses of nodes that have joined or returned.
+      store.getNodeInfos();
       // A failed refresh leaves the previous map in use until the next one.
       ReplicaMap.load(store, replicaMap.getPartitionCount())
           .thenAccept(

@@ -1,0 +1,178 @@
+package dev.weir.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.client.WeirClient;
+import dev.weir.client.WeirClientBuilder;
+import dev.weir.client.WeirException;
+import dev.weir.client.WriteOptions;
+import dev.weir.protocol.ErrorCode;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Weir cluster, through the Java client. Local reads and {@code INFO} use a second client, so
+ * that they do not share connections, limits or node health with the measured load.
+ */
+public final class WeirStore implements Store {
+  private final WeirClient loadClient;
+  private final WeirClient inspectionClient;
+
+  /** Only grows, because the topology omits a node while it is sick. */
+  private final Set<InetSocketAddress> knownAddresses = ConcurrentHashMap.newKeySet();
+
+  private final Map<String, InetSocketAddress> addressesByName = new ConcurrentHashMap<>();
+
+  private WeirStore(WeirClient loadClient, WeirClient inspectionClient) {
+    this.loadClient = loadClient;
+    this.inspectionClient = inspectionClient;
+  }
+
+  /**
+   * Connects to {@code hosts}, given as {@code HOST:PORT,...}.
+   *
+   * @throws WeirException if none answers
+   */
+  public static WeirStore connect(String hosts, @Nullable String password) {
+    WeirClientBuilder builder = WeirClient.builder().seeds(hosts);
+    return connect(password == null ? builder : builder.password(password));
+  }
+
+  /** Connects with the settings of {@code builder}, which it then modifies. */
+  public static WeirStore connect(WeirClientBuilder builder) {
+    WeirClient loadClient = builder.build();
+    try {
+      return new WeirStore(loadClient, builder.eventLoopThreadCount(1).build());
+    } catch (RuntimeException e) {
+      loadClient.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void write(Write write, Consumer<String> onReply) {
+    WriteOptions options =
+        write.writer() == null
+            ? WriteOptions.NONE
+            : WriteOptions.ofWriter(write.writer(), write.sequence());
+    if (write.context() != null) {
+      options = options.withContext(write.context());
+    }
+    if (write.ttlSeconds() > 0) {
+      options = options.withTtl(Duration.ofSeconds(write.ttlSeconds()));
+    }
+    var future =
+        write.value() == null
+            ? loadClient.delete(write.key(), options)
+            : loadClient.put(write.key(), write.value(), options);
+    // Unlike whenComplete, handle does not wrap each error in an exception with a stack trace.
+    future.handle(
+        (outcome, error) -> {
+          onReply.accept(error == null ? outcome.name() : getErrorCode(error));
+          return null;
+        });
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> get(byte[] key) {
+    return convertResult(loadClient.get(key));
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> getAll(List<byte[]> keys) {
+    List<CompletableFuture<ReadResult>> futures =
+        loadClient.multiGet(keys).stream().map(WeirStore::convertResult).toList();
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getLocal(String nodeName, byte[] key) {
+    InetSocketAddress address = addressesByName.get(nodeName);
+    return address == null
+        ? CompletableFuture.completedFuture(ReadResult.ofError("UNKNOWN_ADDRESS"))
+        : convertResult(inspectionClient.getLocal(address, key));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> getReplicaNames(byte[] key) {
+    return inspectionClient.getReplicas(key);
+  }
+
+  @Override
+  public List<CompletableFuture<NodeInfo>> getNodeInfos() {
+    knownAddresses.addAll(loadClient.getNodeAddresses());
+    knownAddresses.addAll(inspectionClient.getNodeAddresses());
+    return knownAddresses.stream().map(this::getNodeInfo).toList();
+  }
+
+  private CompletableFuture<NodeInfo> getNodeInfo(InetSocketAddress address) {
+    return inspectionClient
+        .getInfo(address)
+        .thenApply(
+            text -> {
+              NodeInfo info = parseInfo(text);
+              addressesByName.put(info.name(), address);
+              return info;
+            });
+  }
+
+  static NodeInfo parseInfo(String text) {
+    Map<String, String> fields = new HashMap<>();
+    text.lines()
+        .map(line -> line.split(":", 2))
+        .filter(parts -> parts.length == 2)
+        .forEach(parts -> fields.put(parts[0], parts[1]));
+    return new NodeInfo(
+        getField(fields, "weir_node_name"),
+        Integer.parseInt(getField(fields, "weir_partition_count")),
+        Double.parseDouble(getField(fields, "used_cpu_sys"))
+            + Double.parseDouble(getField(fields, "used_cpu_user")),
+        Long.parseLong(getField(fields, "used_memory_rss")));
+  }
+
+  private static String getField(Map<String, String> fields, String name) {
+    String value = fields.get(name);
+    if (value == null) {
+      throw new IllegalStateException("the INFO reply has no field " + name);
+    }
+    return value;
+  }
+
+  private static CompletableFuture<ReadResult> convertResult(
+      CompletableFuture<dev.weir.client.ReadResult> future) {
+    return future.handle(
+        (result, error) ->
+            error != null
+                ? ReadResult.ofError(getErrorCode(error))
+                : new ReadResult(
+                    OK,
+                    result.context(),
+                    result.siblings().stream().map(WeirStore::convertSibling).toList()));
+  }
+
+  private static Sibling convertSibling(dev.weir.client.Sibling sibling) {
+    String writer = sibling.writer() == null ? null : new String(sibling.writer(), UTF_8);
+    return new Sibling(sibling.value(), writer, sibling.sequence());
+  }
+
+  private static String getErrorCode(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    return (cause instanceof WeirException failure ? failure.getCode() : ErrorCode.ERR).name();
+  }
+
+  @Override
+  public void close() {
+    loadClient.close();
+    inspectionClient.close();
+  }
+}

@@ -1,0 +1,199 @@
+package dev.weir.bench;
+
+import static dev.weir.bench.Verdict.Status.FAIL;
+import static dev.weir.bench.Verdict.Status.INCONCLUSIVE;
+import static dev.weir.bench.Verdict.Status.PASS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.weir.bench.FakeStore.Defect;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whole runs against {@link FakeStore}. Phases last for a number of writes, not for a time. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BenchRunTest {
+  private final FakeStore store = new FakeStore();
+  private final BenchConfig config = new BenchConfig();
+  private final List<Progress> progressReports = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void configureDenseWorkload() {
+    config.writeRate = 8000;
+    config.readRate = 2000;
+    config.vehicleCount = 200;
+    config.valueSize = 37;
+    config.sharedShare = 0.3;
+    config.duplicateShare = 0.05;
+    config.reorderShare = 0.1;
+    config.threadCount = 2;
+  }
+
+  @AfterEach
+  void shutDownStore() {
+    store.shutDown();
+  }
+
+  @Test
+  void passesCorrectStoreWithFailuresHintsAndReordering() {
+    config.watchedNode = "n1";
+    config.distribution = BenchConfig.Distribution.ZIPF;
+    try (BenchRun run = startRun()) {
+      waitForWrites(3000);
+      run.beginPhase("fault");
+      store.faultShare = 0.2;
+      waitForWrites(10_000);
+      store.faultShare = 0;
+      run.beginPhase("healed");
+      run.checkConvergence();
+      waitUntil(() -> !progressReports.isEmpty());
+      run.verify();
+      Report report = run.getReport();
+
+      assertThat(report.verdicts().subList(0, 3)).allMatch(verdict -> verdict.status() == PASS);
+      assertThat(report.getVerdict(2).detail()).doesNotContain(" 0 of them");
+      assertThat(report.phases().stream().mapToLong(phase -> phase.writes().offered()).sum())
+          .isEqualTo(store.writeCount.get());
+      PhaseReport fault = report.getPhase("fault");
+      assertThat(fault.writes().acceptedPercent()).isCloseTo(80, within(5.0));
+      assertThat(fault.writes().hinted()).isPositive();
+      assertThat(fault.writes().superseded()).isPositive();
+      assertThat(fault.writes().errors()).containsOnlyKeys("UNAVAILABLE");
+      assertThat(fault.writes().p99Ms()).isNull();
+      assertThat(fault.worstPartition().acceptedPercent())
+          .isLessThan(fault.writes().acceptedPercent());
+      assertThat(fault.watchedNode().writes().offered())
+          .isBetween(1L, fault.writes().offered() - 1);
+      assertThat(fault.server().nodeCount()).isEqualTo(FakeStore.NODE_COUNT);
+      assertThat(fault.server().cpuSeconds()).isCloseTo(10_000 * 20e-6, within(0.1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSE_OK_WRITES, 1, LOST_WRITE",
+    "STALE_READS, 1, STALE_READ",
+    "IGNORE_DELETES, 1, OBSOLETE_VALUE",
+    "LAST_WRITE_WINS, 2, DROPPED_SIBLING",
+    "CONTEXT_COVERS_UNSEEN_WRITES, 2, DROPPED_SIBLING",
+    "CORRUPT_VALUES, 2, INVALID_VALUE",
+    "REFUSE_AS_SUPERSEDED, 2, UNJUSTIFIED_SUPERSEDED"
+  })
+  void detectsDefect(Defect defect, int promise, String expectedViolation) {
+    store.defect = defect;
+    Report report = runAndVerify();
+    assertThat(report.getVerdict(promise).status()).isEqualTo(FAIL);
+    assertThat(report.getVerdict(promise).detail()).contains(expectedViolation);
+    assertThat(report.isPassed()).isFalse();
+  }
+
+  @Test
+  void detectsHintedWriteThatIsNeverDelivered() {
+    store.defect = Defect.LOSE_HINTED_WRITES;
+    store.faultShare = 0.05;
+    config.verifyTimeoutSeconds = 0.5;
+    Verdict verdict = runAndVerify().getVerdict(1);
+    assertThat(verdict.status()).isEqualTo(FAIL);
+    assertThat(verdict.detail()).contains("keys behind or unreadable");
+  }
+
+  @Test
+  void closedLoopPassesCorrectStore() {
+    config.concurrency = 64;
+    assertThat(runAndVerify().getVerdict(1).status()).isEqualTo(PASS);
+  }
+
+  @Test
+  void overwritesUnderLoadDoNotHideDivergedReplica() {
+    config.workload = BenchConfig.Workload.LATEST;
+    config.sharedShare = 0;
+    config.duplicateShare = 0;
+    config.reorderShare = 0;
+    config.convergenceTimeoutSeconds = 1;
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(2000);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitForWrites(200);
+      store.isolatedNode = "";
+      assertThat(verdict.join().status()).isEqualTo(FAIL);
+      assertThat(verdict.join().detail()).contains("n2: bench:");
+    }
+  }
+
+  @Test
+  void convergenceWaitsForRepairWithWritesOnAndQuorumReadsOff() {
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(2000);
+      store.isolatedNode = "";
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> store.localReadCount.get() > 1000);
+      long quorumReadCount = store.quorumReadCount.get();
+      waitForWrites(2000);
+      assertThat(store.quorumReadCount).hasValue(quorumReadCount);
+      assertThat(verdict).isNotDone();
+
+      store.repairReplicas();
+      assertThat(verdict.join().status()).isEqualTo(PASS);
+      assertThat(verdict.join().detail()).contains("last seen behind");
+      waitUntil(() -> store.quorumReadCount.get() > quorumReadCount);
+    }
+  }
+
+  @Test
+  void convergenceFollowsRingChange() {
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(500);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> store.localReadCount.get() > 0);
+      store.removedNode = "n2";
+      assertThat(verdict.join().status()).isEqualTo(PASS);
+    }
+  }
+
+  @Test
+  void convergenceIsInconclusiveWhenTheScanCannotFinish() {
+    config.convergenceTimeoutSeconds = 0.2;
+    config.convergenceRate = 100;
+    try (BenchRun run = startRun()) {
+      waitForWrites(2000);
+      assertThat(run.checkConvergence().join().status()).isEqualTo(INCONCLUSIVE);
+      assertThat(store.localReadCount.get()).isLessThan(500);
+      assertThat(run.getReport().isPassed()).isFalse();
+    }
+  }
+
+  private BenchRun startRun() {
+    return BenchRun.start(config, store, "healthy", progressReports::add);
+  }
+
+  private Report runAndVerify() {
+    try (BenchRun run = startRun()) {
+      waitForWrites(5000);
+      run.verify();
+      return run.getReport();
+    }
+  }
+
+  private void waitForWrites(long count) {
+    long expectedCount = store.writeCount.get() + count;
+    waitUntil(() -> store.writeCount.get() >= expectedCount);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+}

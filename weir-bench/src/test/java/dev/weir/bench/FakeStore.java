@@ -1,0 +1,232 @@
+package dev.weir.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.protocol.Slots;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * An in-memory store with the client protocol's semantics and selectable defects. Requests run on
+ * one thread after a random delay, so they overtake each other.
+ */
+final class FakeStore implements Store {
+  enum Defect {
+    NONE,
+    LOSE_OK_WRITES,
+    LOSE_HINTED_WRITES,
+    LAST_WRITE_WINS,
+    CONTEXT_COVERS_UNSEEN_WRITES,
+    IGNORE_DELETES,
+    CORRUPT_VALUES,
+    STALE_READS,
+    REFUSE_AS_SUPERSEDED
+  }
+
+  static final int NODE_COUNT = 4;
+  static final int PARTITION_COUNT = 8;
+
+  private record Version(long dot, Sibling sibling) {}
+
+  /** Immutable once stored. A context is the state that its read saw. */
+  private record KeyState(
+      List<Version> versions, Map<String, Long> sequenceByWriter, Set<Long> dots) {
+    static final KeyState EMPTY = new KeyState(List.of(), Map.of(), Set.of());
+  }
+
+  final AtomicLong writeCount = new AtomicLong();
+  final AtomicLong quorumReadCount = new AtomicLong();
+  final AtomicLong localReadCount = new AtomicLong();
+  volatile Defect defect = Defect.NONE;
+
+  /** The share of writes that fail, half of them stored all the same; as many are HINTED. */
+  volatile double faultShare;
+
+  /** This node misses writes while set. */
+  volatile String isolatedNode = "";
+
+  /** This node is not a replica of any partition. */
+  volatile String removedNode = "";
+
+  private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+  private final Random random = new Random(7);
+  private final Map<String, KeyState> states = new HashMap<>();
+  private final Map<String, KeyState> previousStates = new HashMap<>();
+  private final Map<List<String>, KeyState> outdatedCopies = new HashMap<>();
+  private final List<KeyState> contexts = new ArrayList<>();
+  private long nextDot;
+
+  @Override
+  public void write(Write write, Consumer<String> onReply) {
+    writeCount.incrementAndGet();
+    schedule(() -> handleWrite(write)).thenAccept(onReply);
+  }
+
+  private String handleWrite(Write write) {
+    if (defect == Defect.REFUSE_AS_SUPERSEDED && random.nextInt(20) == 0) {
+      return SUPERSEDED;
+    }
+    if (defect == Defect.LOSE_OK_WRITES && random.nextInt(20) == 0) {
+      return OK;
+    }
+    if (random.nextDouble() < faultShare) {
+      if (random.nextBoolean()) {
+        executor.schedule(() -> applyWrite(write), random.nextInt(20), TimeUnit.MILLISECONDS);
+      }
+      return "UNAVAILABLE";
+    }
+    if (random.nextDouble() < faultShare) {
+      if (defect != Defect.LOSE_HINTED_WRITES) {
+        executor.schedule(() -> applyWrite(write), random.nextInt(50), TimeUnit.MILLISECONDS);
+      }
+      return HINTED;
+    }
+    return applyWrite(write);
+  }
+
+  private String applyWrite(Write write) {
+    String key = new String(write.key(), US_ASCII);
+    KeyState state = states.getOrDefault(key, KeyState.EMPTY);
+    if (write.writer() != null) {
+      long storedSequence = state.sequenceByWriter.getOrDefault(write.writer(), -1L);
+      if (storedSequence >= write.sequence()) {
+        return storedSequence == write.sequence() ? OK : SUPERSEDED;
+      }
+    }
+    if (write.value() == null && defect == Defect.IGNORE_DELETES) {
+      return OK;
+    }
+    List<Version> versions = new ArrayList<>(state.versions);
+    Map<String, Long> sequenceByWriter = new HashMap<>(state.sequenceByWriter);
+    if (write.writer() != null) {
+      versions.removeIf(version -> write.writer().equals(version.sibling.writer()));
+      sequenceByWriter.put(write.writer(), write.sequence());
+    }
+    if (write.context() != null) {
+      Set<Long> seenDots = contexts.get(Integer.parseInt(write.context())).dots;
+      versions.removeIf(
+          version ->
+              seenDots.contains(version.dot) || defect == Defect.CONTEXT_COVERS_UNSEEN_WRITES);
+    }
+    if (defect == Defect.LAST_WRITE_WINS) {
+      versions.clear();
+    }
+    if (write.value() != null) {
+      versions.add(
+          new Version(nextDot++, new Sibling(write.value(), write.writer(), write.sequence())));
+    }
+    Set<Long> dots = new HashSet<>(versions.stream().map(Version::dot).toList());
+    previousStates.put(key, state);
+    states.put(key, new KeyState(versions, sequenceByWriter, dots));
+    for (int node = 0; node < NODE_COUNT; node++) {
+      if (isolatedNode.equals("n" + node)) {
+        outdatedCopies.putIfAbsent(List.of(isolatedNode, key), state);
+      } else {
+        outdatedCopies.remove(List.of("n" + node, key));
+      }
+    }
+    return OK;
+  }
+
+  /** Gives every node the writes that it missed. */
+  void repairReplicas() {
+    executor.execute(outdatedCopies::clear);
+  }
+
+  /** Loses all data, as a power loss without durable writes would. */
+  void clearData() {
+    executor.execute(states::clear);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> get(byte[] key) {
+    return getAll(List.of(key)).thenApply(results -> results.get(0));
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> getAll(List<byte[]> keys) {
+    quorumReadCount.incrementAndGet();
+    return schedule(() -> keys.stream().map(this::readQuorum).toList());
+  }
+
+  private ReadResult readQuorum(byte[] key) {
+    if (random.nextDouble() < faultShare) {
+      return ReadResult.ofError("UNAVAILABLE");
+    }
+    Map<String, KeyState> source = defect == Defect.STALE_READS ? previousStates : states;
+    return createResult(source.getOrDefault(new String(key, US_ASCII), KeyState.EMPTY));
+  }
+
+  private ReadResult createResult(KeyState state) {
+    contexts.add(state);
+    return new ReadResult(
+        OK,
+        Integer.toString(contexts.size() - 1),
+        state.versions.stream().map(version -> copySibling(version.sibling)).toList());
+  }
+
+  private Sibling copySibling(Sibling sibling) {
+    byte[] value = sibling.value().clone();
+    if (defect == Defect.CORRUPT_VALUES) {
+      value[random.nextInt(value.length)] ^= 1;
+    }
+    return new Sibling(value, sibling.writer(), sibling.sequence());
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> getLocal(String nodeName, byte[] key) {
+    localReadCount.incrementAndGet();
+    String name = new String(key, US_ASCII);
+    return schedule(
+        () ->
+            createResult(
+                outdatedCopies.getOrDefault(
+                    List.of(nodeName, name), states.getOrDefault(name, KeyState.EMPTY))));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> getReplicaNames(byte[] key) {
+    int first = Slots.getSlot(key) / (Slots.SLOT_COUNT / PARTITION_COUNT);
+    return CompletableFuture.completedFuture(
+        IntStream.range(first, first + NODE_COUNT)
+            .mapToObj(node -> "n" + node % NODE_COUNT)
+            .filter(name -> !name.equals(removedNode))
+            .limit(3)
+            .toList());
+  }
+
+  /** Each node reports 5 microseconds of CPU time per write. */
+  @Override
+  public List<CompletableFuture<NodeInfo>> getNodeInfos() {
+    return IntStream.range(0, NODE_COUNT)
+        .mapToObj(node -> new NodeInfo("n" + node, PARTITION_COUNT, writeCount.get() * 5e-6, 1000))
+        .map(CompletableFuture::completedFuture)
+        .toList();
+  }
+
+  private <T> CompletableFuture<T> schedule(Supplier<T> request) {
+    return CompletableFuture.supplyAsync(
+        request, task -> executor.schedule(task, random.nextInt(2000), TimeUnit.MICROSECONDS));
+  }
+
+  /** Does nothing, so that several commands can use one store. */
+  @Override
+  public void close() {}
+
+  void shutDown() {
+    executor.shutdownNow();
+  }
+}
