@@ -1,0 +1,177 @@
+package dev.weir.core.ring;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.protocol.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Membership and ownership at one epoch. Immutable and safe to share between threads. Successive
+ * views share their unchanged {@link Placement} objects, so {@code ==} finds what changed.
+ */
+public final class ClusterView {
+  private final long clusterId;
+  private final long epoch;
+  private final Roster roster;
+  private final ControlState control;
+  private final Placement[] placements;
+  private final int slotShift;
+  private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
+
+  private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
+
+  /** Creates a view. {@code placements} is ordered by index, and its size is a power of two. */
+  public ClusterView(
+      long clusterId,
+      long epoch,
+      Collection<Member> members,
+      Collection<NodeId> bannedIds,
+      List<Placement> placements) {
+    this(clusterId, epoch, new Roster(members, bannedIds), ControlState.EMPTY, placements);
+  }
+
+  public ClusterView(
+      long clusterId, long epoch, Roster roster, ControlState control, List<Placement> placements) {
+    checkPartitionCount(placements.size());
+    this.clusterId = clusterId;
+    this.epoch = epoch;
+    this.roster = roster;
+    this.control = control;
+    this.placements = placements.toArray(new Placement[0]);
+    this.slotShift = Integer.numberOfTrailingZeros(Slots.SLOT_COUNT / placements.size());
+  }
+
+  /** Throws {@link IllegalArgumentException} unless a ring can have this many partitions. */
+  public static void checkPartitionCount(int partitionCount) {
+    if (Integer.bitCount(partitionCount) != 1
+        || partitionCount < 1
+        || partitionCount > Slots.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "the partition count must be a power of two from 1 to %d, but is %d"
+              .formatted(Slots.SLOT_COUNT, partitionCount));
+    }
+  }
+
+  /** Returns the view at {@code newEpoch} in which {@code changed} replace their predecessors. */
+  public ClusterView withPlacements(long newEpoch, Collection<Placement> changed) {
+    return withChanges(newEpoch, roster, control, changed);
+  }
+
+  /** As {@link #withPlacements}, and replaces the roster and the control state too. */
+  public ClusterView withChanges(
+      long newEpoch, Roster newRoster, ControlState newControl, Collection<Placement> changed) {
+    var next = new ClusterView(clusterId, newEpoch, newRoster, newControl, getPlacements());
+    if (newRoster.getBannedIds().equals(roster.getBannedIds())) {
+      next.shareCache.putAll(shareCache);
+    }
+    for (Placement placement : changed) {
+      next.invalidateShares(placements[placement.partitionIndex()]);
+      next.invalidateShares(placement);
+      next.placements[placement.partitionIndex()] = placement;
+    }
+    return next;
+  }
+
+  private void invalidateShares(Placement placement) {
+    placement.replicas().forEach(shareCache::remove);
+    placement.getNextReplicas().forEach(shareCache::remove);
+  }
+
+  public Roster getRoster() {
+    return roster;
+  }
+
+  public ControlState getControl() {
+    return control;
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public long getEpoch() {
+    return epoch;
+  }
+
+  public int getPartitionCount() {
+    return placements.length;
+  }
+
+  public int getPartitionIndex(int slot) {
+    return slot >>> slotShift;
+  }
+
+  /** Returns the first slot of a partition; for the partition count, the slot count. */
+  public int getFirstSlot(int partitionIndex) {
+    return partitionIndex << slotShift;
+  }
+
+  public Placement getPlacement(int partitionIndex) {
+    return placements[partitionIndex];
+  }
+
+  /** Returns all placements, ordered by partition index. */
+  public List<Placement> getPlacements() {
+    return Collections.unmodifiableList(Arrays.asList(placements));
+  }
+
+  /** Returns the members in ring order. The list is the same object until they change. */
+  public List<Member> getMembers() {
+    return roster.getMembers();
+  }
+
+  public @Nullable Member getMember(NodeId node) {
+    return roster.getMember(node);
+  }
+
+  public boolean isBanned(NodeId node) {
+    return roster.isBanned(node);
+  }
+
+  public List<NodeId> getBannedIds() {
+    return roster.getBannedIds();
+  }
+
+  /** Returns whether the two acknowledged copies of a write must be on distinct hosts. */
+  public boolean spansThreeHosts() {
+    return roster.spansThreeHosts();
+  }
+
+  /**
+   * Returns, sorted, the other nodes that are a replica or transfer target of a partition of which
+   * {@code node} is one too. Banned nodes are left out.
+   */
+  public List<NodeId> getPeers(NodeId node) {
+    return shareCache.computeIfAbsent(node, this::computeShare).peers();
+  }
+
+  /** Returns, ascending, the partitions of which {@code node} is a replica (not a target). */
+  public List<Integer> getOwnedPartitions(NodeId node) {
+    return shareCache.computeIfAbsent(node, this::computeShare).partitionIndexes();
+  }
+
+  private NodeShare computeShare(NodeId node) {
+    List<Integer> partitionIndexes = new ArrayList<>();
+    Set<NodeId> peers = new TreeSet<>();
+    for (Placement placement : placements) {
+      boolean isReplica = placement.isReplica(node);
+      if (isReplica) {
+        partitionIndexes.add(placement.partitionIndex());
+      }
+      if (isReplica || placement.isTransferTarget(node)) {
+        peers.addAll(placement.replicas());
+        peers.addAll(placement.getNextReplicas());
+      }
+    }
+    peers.removeIf(peer -> peer.equals(node) || isBanned(peer));
+    return new NodeShare(List.copyOf(partitionIndexes), List.copyOf(peers));
+  }
+}

@@ -1,0 +1,11 @@
+package dev.weir.core.ring;
+
+/** The membership state of a node. It says nothing about reachability. */
+public enum MemberState {
+  /** Owns its share of the partitions, or is receiving it. */
+  ACTIVE,
+  /** Is handing over its partitions and hints, and is banned once it holds no data. */
+  LEAVING,
+  /** Was removed by force and is banned. It is listed until no placement names it any more. */
+  LOST
+}

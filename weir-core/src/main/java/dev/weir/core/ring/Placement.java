@@ -1,0 +1,46 @@
+package dev.weir.core.ring;
+
+import dev.weir.core.net.NodeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owners of one partition.
+ *
+ * @param epoch rises when a transfer is fenced, committed or aborted, and at no other time
+ * @param replicas the preferred replicas; during a transfer, the old set. Clients route to the
+ *     first. After a forced removal, one may be banned until its transfer commits.
+ * @param fallbacks nodes that take hints, in order of preference; never a replica or the target
+ */
+public record Placement(
+    int partitionIndex,
+    long epoch,
+    List<NodeId> replicas,
+    List<NodeId> fallbacks,
+    @Nullable Transfer transfer) {
+  public static final int REPLICA_COUNT = 3;
+
+  public Placement {
+    replicas = List.copyOf(replicas);
+    fallbacks = List.copyOf(fallbacks);
+  }
+
+  public boolean isReplica(NodeId node) {
+    return replicas.contains(node);
+  }
+
+  public boolean isTransferTarget(NodeId node) {
+    return transfer != null && transfer.target().equals(node);
+  }
+
+  /** Returns the replica set that holds once the transfer, if there is one, has committed. */
+  public List<NodeId> getNextReplicas() {
+    Transfer current = transfer;
+    if (current == null) {
+      return replicas;
+    }
+    return replicas.stream()
+        .map(replica -> replica.equals(current.source()) ? current.target() : replica)
+        .toList();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.weir.core.ring;
+
+import dev.weir.core.net.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/** One node's knowledge of the cluster. Thread ownership: the node's event loop only. */
+public interface Topology {
+  /** Returns the newest known view, or null if this node has never been a member of a cluster. */
+  @Nullable ClusterView getView();
+
+  /** Returns the newest view that is persisted locally. A replica replies with its epochs. */
+  @Nullable ClusterView getDurableView();
+
+  /** Registers a callback that runs after either view has changed. */
+  void addListener(Runnable listener);
+
+  /** Starts a rate-limited view exchange with {@code peer}, which replied in another epoch. */
+  void onEpochMismatch(NodeId peer);
+}
