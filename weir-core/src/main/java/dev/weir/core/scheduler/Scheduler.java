@@ -1,0 +1,310 @@
+package dev.weir.core.scheduler;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreStatus;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits all of a node's background work, one short step at a time.
+ *
+ * <p>A step starts in one of two ways. Each class has a floor rate and one slot of its own, so it
+ * progresses whatever the others do. Beyond that, classes compete in {@link WorkClass} order for
+ * the shared slots and the shared rate, which follows foreground latency. Floor work is charged to
+ * the shared rate too, so repair yields when maintenance falls behind.
+ *
+ * <p>The queues are bounded by their callers, each of which has a fixed number of steps
+ * outstanding.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Scheduler {
+  /** How the shared rate is set. */
+  public enum Mode {
+    ADAPTIVE,
+    /**
+     * Uses {@link #FIXED_RATE}. It is predictable, but too fast under load or too slow when idle,
+     * so it is meant for comparisons (journal/background-scheduler.md).
+     */
+    FIXED,
+    /** No limit on rate or concurrency: the fastest repair, at any cost to clients. As above. */
+    UNTHROTTLED
+  }
+
+  public static final Setting<Mode> MODE = Setting.ofEnum("scheduler.mode", Mode.ADAPTIVE);
+  public static final Setting<Long> FIXED_RATE =
+      Setting.ofLong("scheduler.fixed_bytes_per_second", 32 << 20, 1 << 16, 1L << 40);
+  public static final Setting<Long> FLOOR_RATE =
+      Setting.ofLong("scheduler.floor_bytes_per_second", 512 << 10, 1 << 16, 1L << 30);
+  public static final Setting<Long> LATENCY_LIMIT =
+      Setting.ofLong("scheduler.latency_limit_ms", 20, 1, 10_000);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(MODE, FIXED_RATE, FLOOR_RATE, LATENCY_LIMIT);
+
+  static final int SHARED_SLOT_COUNT = 8;
+
+  /** Even an empty step costs a thread handoff and often a disk block. */
+  static final long MIN_COST_BYTES = 4096;
+
+  /** Two intervals bound the reaction time. */
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAINTENANCE_STEP_BYTES = 1 << 20;
+  private static final long MAINTENANCE_POLL_MS = 100;
+
+  /** The maintenance floor at full backlog, as a multiple of the common floor. */
+  private static final double MAX_MAINTENANCE_BOOST = 4096;
+
+  private static final class ClassQueue {
+    final WorkClass workClass;
+    final Queue<Step<?>> steps = new ArrayDeque<>();
+    final TokenBucket floor = new TokenBucket();
+    int runningCount;
+    long admittedCount;
+    long admittedBytes;
+
+    ClassQueue(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+
+    boolean isFloorAvailable() {
+      return runningCount == 0 && floor.hasTokens();
+    }
+  }
+
+  private record Step<T>(
+      long costBytes, Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {}
+
+  private final EventLoop loop;
+  private final Store store;
+  private final Mode mode;
+  private final long fixedBytesPerSecond;
+  private final long floorBytesPerSecond;
+  private final long latencyLimitMs;
+  private final RateController controller;
+  private final TokenBucket shared = new TokenBucket();
+  private final List<ClassQueue> queues =
+      Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
+
+  private int runningCount;
+  private boolean isDispatchQueued;
+  private boolean isTimerSet;
+  private double maintenanceBoost = 1;
+  private long lastRefillNanos;
+  private long intervalStartNanos;
+  private long intervalBytes;
+  private boolean wasThrottled;
+  private double usedBytesPerSecond;
+
+  public Scheduler(NodeContext context) {
+    loop = context.loop();
+    store = context.store();
+    mode = context.settings().get(MODE);
+    fixedBytesPerSecond = context.settings().get(FIXED_RATE);
+    floorBytesPerSecond = context.settings().get(FLOOR_RATE);
+    latencyLimitMs = context.settings().get(LATENCY_LIMIT);
+    controller = new RateController(floorBytesPerSecond, latencyLimitMs);
+    lastRefillNanos = loop.getNanos();
+  }
+
+  public void start() {
+    startInterval();
+    loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
+  }
+
+  /**
+   * Runs {@code step} in a later task, in submission order within its class. A step is local work
+   * of about 1 ms of CPU or 1 MiB of disk at most. It holds a slot until its future completes, so
+   * it must never wait for another node or another step.
+   *
+   * @param costBytes the bytes that the step reads or writes, or their equivalent in CPU time
+   * @return the step's outcome. Cancelling it skips a step that has not started.
+   */
+  public <T> CompletableFuture<T> submit(
+      WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
+    var result = new CompletableFuture<T>();
+    getQueue(workClass).steps.add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), step, result));
+    requestDispatch();
+    return result;
+  }
+
+  /** Records how long one client write took to become durable on this node. */
+  public void recordForegroundLatency(long nanos) {
+    controller.writeLatency.recordSample(nanos);
+  }
+
+  public SchedulerStatus getStatus() {
+    return new SchedulerStatus(
+        mode,
+        mode == Mode.UNTHROTTLED ? 0 : (long) getSharedBytesPerSecond(),
+        (long) usedBytesPerSecond,
+        controller.writeLatency.getMeanMs(),
+        controller.writeLatency.getBaselineMs(),
+        controller.loopLag.getMeanMs(),
+        controller.getBackoffCount(),
+        queues.stream()
+            .map(
+                queue ->
+                    new SchedulerStatus.ClassStatus(
+                        queue.workClass,
+                        queue.steps.size(),
+                        queue.runningCount,
+                        queue.admittedCount,
+                        queue.admittedBytes))
+            .toList());
+  }
+
+  private ClassQueue getQueue(WorkClass workClass) {
+    return queues.get(workClass.ordinal());
+  }
+
+  private double getSharedBytesPerSecond() {
+    return mode == Mode.FIXED ? (double) fixedBytesPerSecond : controller.getBytesPerSecond();
+  }
+
+  private void requestDispatch() {
+    if (!isDispatchQueued) {
+      isDispatchQueued = true;
+      loop.execute(this::dispatchStep);
+    }
+  }
+
+  /** Starts at most one step per task, so that foreground tasks run between steps. */
+  private void dispatchStep() {
+    isDispatchQueued = false;
+    refillBuckets();
+    ClassQueue queue = selectQueue();
+    if (queue != null) {
+      Step<?> step = queue.steps.remove();
+      if (!step.result().isCancelled()) {
+        startStep(queue, step);
+      }
+    }
+    if (queues.stream().allMatch(candidate -> candidate.steps.isEmpty())) {
+      return;
+    }
+    if (queue != null) {
+      requestDispatch();
+    } else {
+      wasThrottled |= runningCount < SHARED_SLOT_COUNT;
+      setTimer();
+    }
+  }
+
+  private @Nullable ClassQueue selectQueue() {
+    ClassQueue mostUrgent = null;
+    for (ClassQueue queue : queues) {
+      if (!queue.steps.isEmpty()) {
+        if (queue.isFloorAvailable()) {
+          return queue;
+        }
+        mostUrgent = mostUrgent == null ? queue : mostUrgent;
+      }
+    }
+    boolean isSharedAvailable =
+        mode == Mode.UNTHROTTLED || (runningCount < SHARED_SLOT_COUNT && shared.hasTokens());
+    return isSharedAvailable ? mostUrgent : null;
+  }
+
+  private <T> void startStep(ClassQueue queue, Step<T> step) {
+    chargeBytes(queue, step.costBytes());
+    queue.admittedCount++;
+    queue.runningCount++;
+    runningCount++;
+    CompletableFuture.completedFuture(step.action())
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (value, failure) -> {
+              queue.runningCount--;
+              runningCount--;
+              requestDispatch();
+              if (failure == null) {
+                step.result().complete(value);
+              } else {
+                step.result().completeExceptionally(loop.failIfUnexpected(failure));
+              }
+            });
+  }
+
+  private void chargeBytes(ClassQueue queue, long bytes) {
+    queue.floor.charge(bytes);
+    shared.charge(bytes);
+    queue.admittedBytes += bytes;
+    intervalBytes += bytes;
+  }
+
+  private void refillBuckets() {
+    long nowNanos = loop.getNanos();
+    double elapsedSeconds = (nowNanos - lastRefillNanos) / 1e9;
+    lastRefillNanos = nowNanos;
+    shared.refill(getSharedBytesPerSecond(), elapsedSeconds);
+    for (ClassQueue queue : queues) {
+      double boost = queue.workClass == WorkClass.MAINTENANCE ? maintenanceBoost : 1;
+      queue.floor.refill(floorBytesPerSecond * boost, elapsedSeconds);
+    }
+  }
+
+  private void setTimer() {
+    if (!isTimerSet) {
+      isTimerSet = true;
+      scheduleMeasuringLag(
+          TIMER_NANOS,
+          () -> {
+            isTimerSet = false;
+            requestDispatch();
+          });
+    }
+  }
+
+  private void scheduleMeasuringLag(long delayNanos, Runnable task) {
+    long dueNanos = loop.getNanos() + delayNanos;
+    loop.schedule(
+        delayNanos,
+        () -> {
+          controller.loopLag.recordSample(Math.max(0, loop.getNanos() - dueNanos));
+          task.run();
+        });
+  }
+
+  private void startInterval() {
+    intervalStartNanos = loop.getNanos();
+    intervalBytes = 0;
+    wasThrottled = false;
+    scheduleMeasuringLag(INTERVAL_NANOS, this::closeInterval);
+  }
+
+  private void closeInterval() {
+    refillBuckets();
+    StoreStatus storeStatus = store.getStatus();
+    maintenanceBoost =
+        Math.pow(MAX_MAINTENANCE_BOOST, Math.min(1, storeStatus.maintenanceBacklog()));
+    usedBytesPerSecond = intervalBytes * 1e9 / (loop.getNanos() - intervalStartNanos);
+    controller.closeInterval(
+        usedBytesPerSecond, wasThrottled, storeStatus.oldestPendingSyncMs() > latencyLimitMs);
+    startInterval();
+  }
+
+  /** A maintenance step is charged afterwards, because most polls find nothing to do. */
+  private void runMaintenance() {
+    submit(WorkClass.MAINTENANCE, 0, () -> store.runMaintenance(MAINTENANCE_STEP_BYTES))
+        .whenComplete(
+            (processedBytes, failure) -> {
+              if (failure == null && processedBytes > 0) {
+                chargeBytes(getQueue(WorkClass.MAINTENANCE), processedBytes);
+                runMaintenance();
+              } else {
+                loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
+              }
+            });
+  }
+}

@@ -1,0 +1,17 @@
+package dev.weir.core.scheduler;
+
+/** The kinds of background work, from the highest risk of data loss to the lowest. */
+public enum WorkClass {
+  /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
+  HANDOFF,
+  /** Sync of a partition that does not count for reads yet. */
+  CATCH_UP,
+  TRANSFER,
+  READ_REPAIR,
+  /** Periodic hash tree comparison. */
+  EXCHANGE,
+  /** Hash tree rebuild from the stored data. */
+  REBUILD,
+  /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
+  MAINTENANCE
+}
