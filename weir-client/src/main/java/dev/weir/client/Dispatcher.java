@@ -3,7 +3,7 @@ package dev.weir.client;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
-import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,7 @@ final class Dispatcher {
 
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
 
-  final EventLoop eventLoop;
+  final SingleThreadEventLoop eventLoop;
   final ClientConfig config;
   final Counters counters;
   private final Admission admission;
@@ -42,12 +42,13 @@ final class Dispatcher {
 
   private final AtomicBoolean drainQueued = new AtomicBoolean();
   private final Runnable drainTask = this::drainSubmitted;
+  private final Runnable endDrainTask = this::endDrain;
   private final PendingOperations pending = new PendingOperations();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final Router router = new Router(address -> new Node(address, this));
 
   Dispatcher(
-      EventLoop eventLoop,
+      SingleThreadEventLoop eventLoop,
       ClientConfig config,
       Counters counters,
       Admission admission,
@@ -107,8 +108,12 @@ final class Dispatcher {
     }
   }
 
+  /**
+   * Runs at most once per event loop pass. Netty runs queued tasks for up to 1 s before it polls
+   * the sockets, so a drain that callers could queue again at once would starve replies and ticks.
+   */
   private void drainSubmitted() {
-    drainQueued.set(false);
+    eventLoop.executeAfterEventLoopIteration(endDrainTask);
     long nowNanos = System.nanoTime();
     for (int drainCount = 0; drainCount < MAX_DRAIN_COUNT; drainCount++) {
       Operation<?> operation = submitted.poll();
@@ -117,10 +122,12 @@ final class Dispatcher {
       }
       startOperation(operation, nowNanos);
     }
-    // Netty can run queued tasks for a long time before it polls the sockets. A scheduled task
-    // waits for the next pass.
-    if (!drainQueued.getAndSet(true)) {
-      eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
+  }
+
+  private void endDrain() {
+    drainQueued.set(false);
+    if (!submitted.isEmpty()) {
+      queueDrain();
     }
   }
 

@@ -7,6 +7,7 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.Slots;
 import dev.weir.protocol.WriteOutcome;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,12 @@ public final class WeirClient implements AutoCloseable {
     eventLoops = Transport.createEventLoops(dispatchers.length);
     for (int index = 0; index < dispatchers.length; index++) {
       dispatchers[index] =
-          new Dispatcher(eventLoops.next(), config, counters, admission, refresher::requestRefresh);
+          new Dispatcher(
+              (SingleThreadEventLoop) eventLoops.next(),
+              config,
+              counters,
+              admission,
+              refresher::requestRefresh);
       dispatchers[index].startTimer();
     }
   }

@@ -51,11 +51,13 @@ abstract class ClientTestBase {
 
   /** Class loading can cool a node down at startup. Writes with no writer leave no hedge behind. */
   void waitUntilFirstNodeIsUsed() {
-    firstNode.commands.clear();
     waitUntil(
         () -> {
+          firstNode.commands.clear();
+          long coolDownCount = client.getStats().coolDownCount();
           client.put(key, VALUE, WriteOptions.NONE).join();
-          return !firstNode.commands.isEmpty();
+          return !firstNode.commands.isEmpty()
+              && client.getStats().coolDownCount() == coolDownCount;
         });
     cluster.nodes.forEach(node -> node.commands.clear());
   }

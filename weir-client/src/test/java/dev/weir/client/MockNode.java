@@ -108,15 +108,22 @@ final class MockNode {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
       ByteBuf output = context.alloc().buffer();
+      long delayMs = replyDelayMs;
+      ByteBuf dataOutput = delayMs == 0 ? output : Unpooled.buffer();
       Request request;
       while ((request = decoder.decode(input)) != null) {
-        handleCommand(context, ((Request.Command) request).arguments(), output);
+        handleCommand(((Request.Command) request).arguments(), output, dataOutput);
       }
       input.release();
       context.writeAndFlush(output);
+      if (delayMs > 0) {
+        context
+            .executor()
+            .schedule(() -> context.writeAndFlush(dataOutput), delayMs, TimeUnit.MILLISECONDS);
+      }
     }
 
-    private void handleCommand(ChannelHandlerContext context, byte[][] arguments, ByteBuf output) {
+    private void handleCommand(byte[][] arguments, ByteBuf output, ByteBuf dataOutput) {
       String name = new String(arguments[0], UTF_8);
       if (!unordered) {
         authenticated |=
@@ -143,17 +150,9 @@ final class MockNode {
                 .map(argument -> new String(argument, UTF_8))
                 .collect(Collectors.joining(" ")));
       }
-      if (dropped) {
-        return;
-      }
-      long delayMs = replyDelayMs;
-      ByteBuf reply = delayMs == 0 ? output : Unpooled.buffer();
-      RespWriter.writeUnorderedHeader(reply, index);
-      writeDataReply(reply, name, arguments);
-      if (delayMs > 0) {
-        context
-            .executor()
-            .schedule(() -> context.writeAndFlush(reply), delayMs, TimeUnit.MILLISECONDS);
+      if (!dropped) {
+        RespWriter.writeUnorderedHeader(dataOutput, index);
+        writeDataReply(dataOutput, name, arguments);
       }
     }
 
