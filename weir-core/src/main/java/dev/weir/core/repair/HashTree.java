@@ -1,4 +1,174 @@
 package dev.weir.core.repair;
 
-/** The hash tree of one partition. */
-public final class HashTree {}
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.Wire;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Additive digests of one partition in two dimensions: leaves by key hash, and buckets by write
+ * time. Every version contributes one 64-bit term to one leaf and one bucket.
+ *
+ * <p>A term covers the key's whole state. A replica that holds the same version with an extra
+ * sibling, or without the knowledge that a sibling was replaced, therefore differs in that
+ * version's bucket.
+ *
+ * <p>Thread ownership: one thread, which the store chooses.
+ */
+public final class HashTree {
+  public static final int LEAF_BITS = 10;
+  public static final int LEAF_COUNT = 1 << LEAF_BITS;
+
+  /** The width of a recent bucket. Old buckets are wider. */
+  public static final long BUCKET_WIDTH_MS = 1024;
+
+  /** The checkpoint format. It keeps the digests, and none of the per-process change tracking. */
+  public static final Codec<HashTree> CODEC = Codec.of(HashTree::writeTo, HashTree::readFrom);
+
+  private static final int FORMAT_VERSION = 1;
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final long[] leaves = new long[LEAF_COUNT];
+  private final TimeBuckets buckets = new TimeBuckets();
+  private final OverwriteLog overwriteLog = new OverwriteLog();
+  private long changeSequence = 1;
+
+  /**
+   * Replaces a key's terms. Use {@link KeyState#EMPTY} for an absent key. Only metadata is read.
+   *
+   * @param oldState the {@code newState} of the key's previous update
+   */
+  public void update(Key key, KeyState oldState, KeyState newState) {
+    if (oldState.equals(newState)) {
+      return;
+    }
+    int leafIndex = (int) (key.getHash() >>> (Long.SIZE - LEAF_BITS));
+    List<Version> newVersions = newState.versions();
+    List<Version> oldVersions = oldState.versions();
+    changeSequence++;
+    // Additions come first, so that an overwrite within a bucket does not delete the bucket.
+    long stateHash = computeStateHash(key, newState);
+    for (int i = 0; i < newVersions.size(); i++) {
+      long term = computeTerm(key, newVersions.get(i), stateHash);
+      leaves[leafIndex] += term;
+      buckets.addTerm(newVersions.get(i).timestampMs(), term, changeSequence);
+    }
+    stateHash = computeStateHash(key, oldState);
+    for (int i = 0; i < oldVersions.size(); i++) {
+      long term = computeTerm(key, oldVersions.get(i), stateHash);
+      leaves[leafIndex] -= term;
+      buckets.removeTerm(oldVersions.get(i).timestampMs(), term);
+    }
+    if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
+      overwriteLog.recordOverwrite(key);
+    }
+  }
+
+  public HashTree copy() {
+    var copy = new HashTree();
+    System.arraycopy(leaves, 0, copy.leaves, 0, LEAF_COUNT);
+    listBuckets(0, 0).forEach(copy.buckets::appendBucket);
+    copy.changeSequence = changeSequence;
+    return copy;
+  }
+
+  public byte[] encode() {
+    return CODEC.toBytes(this);
+  }
+
+  public static HashTree decode(byte[] bytes) {
+    return CODEC.fromBytes(bytes);
+  }
+
+  /** Returns a hash that is equal for two trees over equal key states, and 0 for an empty tree. */
+  public long getRootHash() {
+    return Arrays.stream(leaves).sum();
+  }
+
+  /** Returns the leaves. Leaf i covers the key hashes whose top {@link #LEAF_BITS} bits are i. */
+  public long[] copyLeaves() {
+    return leaves.clone();
+  }
+
+  /** Returns a lower bound of all timestamps, or {@link Long#MAX_VALUE} for an empty tree. */
+  public long getOldestTimeMs() {
+    return buckets.getOldestTimeMs();
+  }
+
+  /** Returns a counter of this object's updates. It is at least 1. */
+  public long getChangeSequence() {
+    return changeSequence;
+  }
+
+  /** Lists the buckets that end after {@code fromMs} and gained a term after the given change. */
+  public List<BucketDigest> listBuckets(long fromMs, long afterChangeSequence) {
+    return buckets.listBuckets(fromMs, afterChangeSequence);
+  }
+
+  /** Returns those of the sorted {@code remoteBuckets} that differ from this tree. */
+  public List<BucketDifference> findDifferences(List<BucketDigest> remoteBuckets) {
+    return buckets.findDifferences(remoteBuckets);
+  }
+
+  public OverwriteLog getOverwriteLog() {
+    return overwriteLog;
+  }
+
+  /** Returns 0 for a key with one writer and one version, whose dot implies the whole state. */
+  private static long computeStateHash(Key key, KeyState state) {
+    List<Version> versions = state.versions();
+    if (versions.isEmpty()
+        || (versions.size() == 1
+            && state.vector().getActorCount() == 1
+            && versions.get(0).dot().actor().isWriter())) {
+      return 0;
+    }
+    long hash = state.vector().getHash();
+    for (Version version : versions) {
+      hash += version.getHash(key);
+    }
+    return hash;
+  }
+
+  private static long computeTerm(Key key, Version version, long stateHash) {
+    long versionHash = version.getHash(key);
+    return stateHash == 0 ? versionHash : HASHER.hashLongLongToLong(versionHash, stateHash);
+  }
+
+  private void writeTo(ByteBuf output) {
+    output.writeByte(FORMAT_VERSION);
+    Arrays.stream(leaves).forEach(output::writeLong);
+    List<BucketDigest> digests = listBuckets(0, 0);
+    Wire.writeVarLong(output, digests.size());
+    for (BucketDigest bucket : digests) {
+      Wire.writeVarLong(output, bucket.startMs());
+      Wire.writeVarLong(output, bucket.endMs() - bucket.startMs());
+      Wire.writeVarLong(output, bucket.versionCount());
+      output.writeLong(bucket.hash());
+    }
+  }
+
+  private static HashTree readFrom(ByteBuf input) {
+    int formatVersion = input.readUnsignedByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException("unknown hash tree formatVersion=" + formatVersion);
+    }
+    var tree = new HashTree();
+    Arrays.setAll(tree.leaves, index -> input.readLong());
+    for (int remaining = Wire.readCount(input); remaining > 0; remaining--) {
+      long startMs = Wire.readVarLong(input);
+      long endMs = startMs + Wire.readVarLong(input);
+      long versionCount = Wire.readVarLong(input);
+      long hash = input.readLong();
+      tree.buckets.appendBucket(
+          new BucketDigest(startMs, endMs, versionCount, hash, hash, tree.changeSequence));
+    }
+    return tree;
+  }
+}

@@ -6,6 +6,7 @@ import dev.weir.core.version.KeyState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,14 @@ public interface Store {
 
   /** Returns a private copy of the partition's tree, which is empty for an unknown partition. */
   CompletableFuture<HashTree> copyTree(int partitionIndex);
+
+  /**
+   * Calls {@code reader} with the partition's live tree, on the thread that updates it. The tree is
+   * empty for an unknown partition. {@code reader} is short, and touches no state of the loop.
+   */
+  default <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader) {
+    return copyTree(partitionIndex).thenApply(reader);
+  }
 
   /**
    * Advances a rebuild of the partition's tree from the stored data by about {@code keyLimit} keys,

@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -62,6 +63,20 @@ public final class VersionVector {
 
   public int getActorCount() {
     return entries.size();
+  }
+
+  /** Returns a 64-bit hash of the covered dots, which is part of the hash tree format. */
+  public long getHash() {
+    HashStream64 stream = Key.HASHER.hashStream();
+    for (Entry entry : entries) {
+      stream.putBoolean(entry.actor().isWriter()).putByteArray(entry.actor().id());
+      if (entry.coverage() instanceof Coverage.Prefix prefix) {
+        stream.putLong(prefix.sequence()).putLongArray(prefix.digests());
+      } else {
+        stream.putLongArray(((Coverage.Ranges) entry.coverage()).bounds());
+      }
+    }
+    return stream.getAsLong();
   }
 
   public VersionVector merge(VersionVector other) {

@@ -1,0 +1,11 @@
+package dev.weir.core.repair;
+
+/**
+ * A remote bucket whose versions differ from the local ones in the same time range.
+ *
+ * @param hasEqualAdditions whether the same key states have entered the range on both nodes, so
+ *     that only overwrites, which belong to other buckets, can explain the difference
+ * @param hasMoreLocalVersions whether this node holds more versions in the range
+ */
+public record BucketDifference(
+    BucketDigest remote, boolean hasEqualAdditions, boolean hasMoreLocalVersions) {}

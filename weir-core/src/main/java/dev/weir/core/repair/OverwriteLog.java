@@ -1,0 +1,53 @@
+package dev.weir.core.repair;
+
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a partition that were overwritten since a sync began. An overwrite moves a key to
+ * another time bucket, where a scan by time can miss it.
+ *
+ * <p>It records only for {@link #CAPACITY} overwrites after the latest {@link #startRecording}, so
+ * that it retains no keys between syncs and a source needs no session state.
+ */
+public final class OverwriteLog {
+  static final int CAPACITY = 4096;
+
+  private Key @Nullable [] keys;
+  private long sequence;
+  private long stopSequence;
+
+  /** Returns the argument for {@link #listKeysSince}. */
+  public long startRecording() {
+    if (keys == null) {
+      keys = new Key[CAPACITY];
+    }
+    stopSequence = sequence + CAPACITY;
+    return sequence;
+  }
+
+  /** Returns the distinct keys overwritten since {@code startSequence}, or null on overflow. */
+  public @Nullable List<Key> listKeysSince(long startSequence) {
+    if (keys == null || startSequence < 0 || sequence - startSequence > CAPACITY) {
+      return null;
+    }
+    Set<Key> distinctKeys = new LinkedHashSet<>();
+    for (long i = startSequence; i < sequence; i++) {
+      distinctKeys.add(keys[(int) (i % CAPACITY)]);
+    }
+    return new ArrayList<>(distinctKeys);
+  }
+
+  void recordOverwrite(Key key) {
+    if (sequence >= stopSequence) {
+      keys = null;
+    } else if (keys != null) {
+      keys[(int) (sequence % CAPACITY)] = key;
+    }
+    sequence++;
+  }
+}
