@@ -32,6 +32,7 @@ public final class BenchConfig {
   }
 
   private static final int WRITE_RATE_PER_THREAD = 300_000;
+  private static final long MAX_START_DELAY_MS = 3_600_000;
 
   @Option(names = "--workload", description = "latest, history or mixed.")
   public Workload workload = Workload.MIXED;
@@ -161,6 +162,13 @@ public final class BenchConfig {
     requireRange("--generator-count", generatorCount, 1, 16_384);
     requireRange("--generator-index", generatorIndex, 0, generatorCount - 1);
     requireRange("--vehicles", vehicleCount, 1, WriteLog.MAX_VEHICLE_COUNT);
+    if (startAtEpochMs != 0) {
+      requireRange(
+          "--start-at",
+          (double) startAtEpochMs,
+          1,
+          (double) System.currentTimeMillis() + MAX_START_DELAY_MS);
+    }
     requireRange("--convergence-timeout", convergenceTimeoutSeconds, 0.1, 86_400);
     requireRange("--convergence-rate", convergenceRate, 1, 100_000_000);
     requireRange("--convergence-share", convergenceShare, 0.01, 1);

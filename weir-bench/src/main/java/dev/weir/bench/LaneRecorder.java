@@ -18,12 +18,15 @@ final class LaneRecorder {
   private final List<Phase> phases = new ArrayList<>();
   private final ReplicaMap replicaMap;
   private final boolean[] watchedPartitions;
+  private final int partitionDigits;
 
   /** The replies since the last progress report. */
   private Window progress = Window.createEmpty();
 
   LaneRecorder(ReplicaMap replicaMap, @Nullable String watchedNode) {
     this.replicaMap = replicaMap;
+    // A histogram with one significant digit is an eighth of the size, and accurate within 7%.
+    partitionDigits = replicaMap.getPartitionCount() <= 1024 ? 2 : 1;
     watchedPartitions = new boolean[replicaMap.getPartitionCount()];
     for (int partition = 0; partition < watchedPartitions.length; partition++) {
       watchedPartitions[partition] =
@@ -47,7 +50,7 @@ final class LaneRecorder {
       window.watchedWrites().addResult(code, scheduledNanos, sendNanos, replyNanos);
     }
     measurements
-        .getPartitionTally(partition, watchedPartitions.length)
+        .getPartitionTally(partition, partitionDigits)
         .addResult(code, scheduledNanos, sendNanos, replyNanos);
     progress.writes().addResult(code, scheduledNanos, sendNanos, replyNanos);
   }

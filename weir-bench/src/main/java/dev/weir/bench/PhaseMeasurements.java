@@ -1,7 +1,7 @@
 package dev.weir.bench;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -10,7 +10,7 @@ final class PhaseMeasurements {
   /** One window per second since the start of the phase. */
   final List<Window> windows = new ArrayList<>();
 
-  final Map<Integer, Tally> writesByPartition = new Int2ObjectOpenHashMap<>();
+  final Map<Integer, Tally> writesByPartition = new HashMap<>();
   long startEpochMs = Long.MAX_VALUE;
   double seconds;
   double clientCpuSeconds;
@@ -30,10 +30,13 @@ final class PhaseMeasurements {
     return windows.get(second);
   }
 
-  Tally getPartitionTally(int partition, int partitionCount) {
-    // Two digits take about 10 KB per partition, and one digit (within 7%) about 2 KB.
-    return writesByPartition.computeIfAbsent(
-        partition, partitionCount <= 1024 ? unused -> new Tally(2) : unused -> new Tally(1));
+  Tally getPartitionTally(int partition, int significantDigits) {
+    Tally tally = writesByPartition.get(partition);
+    if (tally == null) {
+      tally = new Tally(significantDigits);
+      writesByPartition.put(partition, tally);
+    }
+    return tally;
   }
 
   void add(PhaseMeasurements other) {
@@ -42,7 +45,7 @@ final class PhaseMeasurements {
     }
     other.writesByPartition.forEach(
         (partition, tally) ->
-            getPartitionTally(partition, other.writesByPartition.size()).add(tally));
+            getPartitionTally(partition, tally.getSignificantDigits()).add(tally));
     startEpochMs = Math.min(startEpochMs, other.startEpochMs);
     seconds = Math.max(seconds, other.seconds);
     clientCpuSeconds += other.clientCpuSeconds;

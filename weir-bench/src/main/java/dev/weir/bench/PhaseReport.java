@@ -36,11 +36,15 @@ public record PhaseReport(
   /** The generator processes. A high {@code maxSendLagMs} means that they added to latency. */
   public record Client(double cpuSeconds, long gcMs, double maxSendLagMs) {}
 
-  /** Sums over the {@code nodeCount} nodes that answered. */
+  /**
+   * Sums over the {@code nodeCount} nodes that answered. {@code cpuMicrosPerWrite} is null unless
+   * the report covers every generator.
+   */
   public record Server(
       int nodeCount, double cpuSeconds, @Nullable Double cpuMicrosPerWrite, long residentBytes) {}
 
-  static PhaseReport from(String name, PhaseMeasurements phase, @Nullable String watchedNode) {
+  static PhaseReport from(String name, PhaseMeasurements phase, RunResults results) {
+    String watchedNode = results.config().watchedNode;
     List<Window> windows = phase.getFullWindows();
     Window total = Window.createEmpty();
     windows.forEach(total::add);
@@ -66,7 +70,9 @@ public record PhaseReport(
             : new Server(
                 phase.serverNodeCount,
                 phase.serverCpuSeconds,
-                acknowledgedCount == 0 ? null : phase.serverCpuSeconds * 1e6 / acknowledgedCount,
+                acknowledgedCount == 0 || !results.hasAllGenerators()
+                    ? null
+                    : phase.serverCpuSeconds * 1e6 / acknowledgedCount,
                 phase.serverResidentBytes));
   }
 

@@ -16,7 +16,7 @@ public record Report(
     BenchConfig config = results.config();
     List<PhaseReport> phases =
         results.phases().entrySet().stream()
-            .map(phase -> PhaseReport.from(phase.getKey(), phase.getValue(), config.watchedNode))
+            .map(phase -> PhaseReport.from(phase.getKey(), phase.getValue(), results))
             .toList();
     return new Report(
         config,

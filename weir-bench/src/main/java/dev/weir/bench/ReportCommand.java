@@ -24,6 +24,7 @@ abstract class ReportCommand implements Callable<Integer> {
   @Override
   public final Integer call() {
     try {
+      requireNoParentOptions();
       Report report = createReport();
       PrintWriter out = spec.commandLine().getOut();
       out.println(json ? report.toJson() : report.formatTable() + report.formatVerdicts());
@@ -36,6 +37,16 @@ abstract class ReportCommand implements Callable<Integer> {
       return printError(e.getClass().getSimpleName() + ": " + e.getMessage(), ExitCode.SOFTWARE);
     } catch (IOException | IllegalStateException | WeirException | CompletionException e) {
       return printError(e.getMessage(), ExitCode.SOFTWARE);
+    }
+  }
+
+  /** Picocli would accept and ignore the {@code --host} in {@code bench --host H verify DIR}. */
+  private void requireNoParentOptions() {
+    CommandSpec parent = spec.parent();
+    if (parent != null
+        && parent.userObject() instanceof ReportCommand
+        && !parent.commandLine().getParseResult().matchedOptions().isEmpty()) {
+      throw new IllegalArgumentException("options must come after '%s'".formatted(spec.name()));
     }
   }
 

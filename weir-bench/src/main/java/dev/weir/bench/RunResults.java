@@ -16,6 +16,10 @@ record RunResults(
     return new RunResults(config, new TreeSet<>(), new LinkedHashMap<>(), new CheckResults());
   }
 
+  boolean hasAllGenerators() {
+    return generatorIndexes.size() == config.generatorCount;
+  }
+
   PhaseMeasurements getPhase(String name) {
     return phases.computeIfAbsent(name, unused -> new PhaseMeasurements());
   }

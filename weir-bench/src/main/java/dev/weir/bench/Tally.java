@@ -26,6 +26,10 @@ final class Tally {
     latencyMicros = new Histogram(significantDigits);
   }
 
+  int getSignificantDigits() {
+    return latencyMicros.getNumberOfSignificantValueDigits();
+  }
+
   void addResult(String code, long scheduledNanos, long sendNanos, long replyNanos) {
     slowestReplyMicros = Math.max(slowestReplyMicros, (replyNanos - sendNanos) / 1000);
     switch (code) {

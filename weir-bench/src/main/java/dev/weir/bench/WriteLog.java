@@ -39,7 +39,10 @@ final class WriteLog {
   private static final int DELAY_SHIFT = 54;
   private static final long MAX_DELAY = (1 << 10) - 1;
   private static final int TIME_UNIT_MS = 100;
-  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Small, because the first touch of a new chunk delays the lane by one page fault per 4 KiB. */
+  private static final int CHUNK_BYTES = 1 << 16;
+
   private static final int CHUNK_ENTRY_COUNT = CHUNK_BYTES / Long.BYTES;
   private static final KeyKind[] KINDS = KeyKind.values();
 

@@ -56,6 +56,8 @@ class BenchCommandTest {
     Result partial = runCommand("merge DIR/0 --json");
     assertThat(partial.exitCode).isEqualTo(1);
     assertThat(partial.out).contains("only 1 of 2 generators");
+    assertThat(first.at("/phases/0/server/cpu_micros_per_write").isNull()).isTrue();
+    assertThat(report.at("/phases/0/server/cpu_micros_per_write").asDouble()).isPositive();
     assertThat(parseReport(partial).get("phases")).isEqualTo(first.get("phases"));
     assertThat(runCommand("merge DIR/0 DIR/0").err).contains("generator 0 is given twice");
   }
@@ -92,6 +94,8 @@ class BenchCommandTest {
         "--convergence-phase heald | --convergence-phase=heald names no --phase",
         "--watch-node n9 | --watch-node=n9 is not a replica",
         "--start-at 1000 | --start-at=1000 passed",
+        "--start-at 1800000000000000 | --start-at must be between",
+        "--host 127.0.0.1:1 verify DIR | options must come after",
         "--vehicles 1 --threads 2 | leaves no vehicle",
         "--password secret | Unknown option"
       })
