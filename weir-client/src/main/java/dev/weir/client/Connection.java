@@ -65,7 +65,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     connecting.addListener(
         result -> {
           if (!result.isSuccess()) {
-            close(node.address.isUnresolved() ? "unknown host" : result.cause().toString());
+            // If no socket could be created, this listener runs on another thread.
+            String reason =
+                node.address.isUnresolved() ? "unknown host" : result.cause().toString();
+            dispatcher.eventLoop.execute(() -> close(reason));
           }
         });
   }
@@ -90,15 +93,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     operation.sentAttemptCount++;
     operation.possiblyStoredCount++;
     boolean mayDelay = !inFlight.isEmpty() && operation.sentAttemptCount == 1;
+    writeRequest(operation, mayDelay, nowNanos);
+  }
+
+  private void writeRequest(Operation<?> operation, boolean mayDelay, long nowNanos) {
     inFlight.add(operation, nowNanos);
-    batcher.append(operation.command, mayDelay, nowNanos);
+    try {
+      batcher.append(operation.command, mayDelay, nowNanos);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // After a missing or partial request, replies would be matched to the wrong operations.
+      close(failure.toString());
+    }
   }
 
   void sendPing(long nowNanos) {
     if (isReady() && !pingPending) {
       pingPending = true;
-      inFlight.add(ping, nowNanos);
-      batcher.append(PING, false, nowNanos);
+      writeRequest(ping, false, nowNanos);
     }
   }
 
@@ -205,7 +216,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closed = true;
-    channel.close();
+    if (channel.isRegistered()) {
+      channel.close();
+    }
     handshakeEnd.complete(null);
     if (!dispatcher.eventLoop.isShuttingDown()) {
       // A separate task, because a write or a connect can fail inside a call from the dispatcher.

@@ -142,7 +142,10 @@ public final class WeirClient implements AutoCloseable {
     return futures;
   }
 
-  /** Reads the copy on {@code node} alone, with no coordination, read repair or failover. */
+  /**
+   * Reads the copy on {@code node} alone, with no coordination, read repair or failover. An
+   * unresolved {@code node} is looked up on the calling thread.
+   */
   public CompletableFuture<ReadResult> getLocal(InetSocketAddress node, byte[] key) {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
@@ -150,7 +153,7 @@ public final class WeirClient implements AutoCloseable {
     return submitToNode(node, new QueryCommand<>(List.of(LOCAL, key), Replies::parseReadResult));
   }
 
-  /** Returns the {@code INFO} text of {@code node}. */
+  /** Returns the {@code INFO} text of {@code node}, which is addressed as in {@link #getLocal}. */
   public CompletableFuture<String> getInfo(InetSocketAddress node) {
     return submitToNode(node, QueryCommand.create(Replies::getText, "INFO"));
   }
