@@ -58,7 +58,8 @@ public final class Scheduler {
   /** Two intervals bound the reaction time. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MIN_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAINTENANCE_STEP_BYTES = 1 << 20;
   private static final long MAINTENANCE_POLL_MS = 100;
 
@@ -257,8 +258,12 @@ public final class Scheduler {
   private void setTimer() {
     if (!isTimerSet) {
       isTimerSet = true;
+      long delayNanos =
+          shared.hasTokens()
+              ? MAX_TIMER_NANOS
+              : Math.min(MAX_TIMER_NANOS, shared.getNanosUntilTokens(getSharedBytesPerSecond()));
       scheduleMeasuringLag(
-          TIMER_NANOS,
+          Math.max(MIN_TIMER_NANOS, delayNanos),
           () -> {
             isTimerSet = false;
             requestDispatch();

@@ -2,14 +2,18 @@ package dev.weir.core.scheduler;
 
 /** A byte budget that may go into debt, so that a step of any size is admitted in finite time. */
 final class TokenBucket {
-  /** Two dispatch timer periods: enough to lose no tokens between timers, too little to burst. */
-  private static final double BURST_SECONDS = 0.02;
+  /** Makes up for a late timer. More would start steps in bursts, which client writes wait for. */
+  private static final double BURST_SECONDS = 0.002;
 
   private double balanceBytes;
 
   void refill(double bytesPerSecond, double elapsedSeconds) {
     balanceBytes =
         Math.min(bytesPerSecond * BURST_SECONDS, balanceBytes + bytesPerSecond * elapsedSeconds);
+  }
+
+  long getNanosUntilTokens(double bytesPerSecond) {
+    return (long) (Math.max(0, -balanceBytes) / bytesPerSecond * 1e9);
   }
 
   boolean hasTokens() {

@@ -1,0 +1,312 @@
+package dev.weir.core.hint;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Store;
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers hints to their owners and then deletes them. A hint is any data in a partition of which
+ * this node is neither a replica nor the transfer target.
+ *
+ * <p>Invariant: a hint is deleted only if every owner has confirmed that very state as durable at
+ * the current placement epoch, and this node's durable view no longer lets it answer as an owner.
+ *
+ * <p>Each partition has two independent streams of offers. New keys go to the responsive owners at
+ * once. A scan serves owners that missed some, so an outage costs one scan when it ends, however
+ * long it lasts.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Handoff {
+  private static final long TIMER_INTERVAL_MS = 100;
+  private static final int BATCH_KEY_COUNT = 256;
+
+  /** One index entry: its bytes, and the CPU time to look it up and to encode it. */
+  private static final long KEY_COST_BYTES = 128;
+
+  /** Lets a recipient that is throttled to its floor fetch the batches of several senders. */
+  private static final long OFFER_TIMEOUT_MS = 10_000;
+
+  private final NodeContext context;
+  private final EventLoop loop;
+  private final Store store;
+  private final Topology topology;
+  private final Scheduler scheduler;
+  private final Predicate<NodeId> isUsable;
+
+  /** In the order of service: a partition moves to the end when it sends a scan page. */
+  private final Map<Integer, HintedPartition> partitions = new LinkedHashMap<>();
+
+  private final Map<NodeId, Recipient> recipients = new HashMap<>();
+  private long confirmedCount;
+  private long removedCount;
+  private long failedOfferCount;
+
+  /** Creates the sending side. {@code isUsable} is false for a node that is cooled down. */
+  public Handoff(
+      NodeContext context, Topology topology, Scheduler scheduler, Predicate<NodeId> isUsable) {
+    this.context = context;
+    this.loop = context.loop();
+    this.store = context.store();
+    this.topology = topology;
+    this.scheduler = scheduler;
+    this.isUsable = isUsable;
+  }
+
+  public void start() {
+    loop.scheduleRepeating(TIMER_INTERVAL_MS, this::refreshPartitions);
+  }
+
+  /** Reports a completed write to a partition that this node does not own. */
+  public void recordHint(int partitionIndex, Key key) {
+    HintedPartition partition = partitions.get(partitionIndex);
+    // The first scan covers a partition that is not listed yet.
+    if (partition != null) {
+      partition.addNewKey(key);
+    }
+  }
+
+  public HandoffStatus getStatus() {
+    return new HandoffStatus(
+        partitions.keySet().stream().mapToLong(store::getKeyCount).sum(),
+        partitions.size(),
+        confirmedCount,
+        removedCount,
+        failedOfferCount,
+        partitions.values().stream()
+            .flatMap(partition -> partition.owners.stream())
+            .filter(owner -> getRecipient(owner).hasFailed())
+            .distinct()
+            .sorted()
+            .toList());
+  }
+
+  private void refreshPartitions() {
+    partitions
+        .values()
+        .removeIf(partition -> !isCurrent(partition) || store.getKeyCount(partition.index) == 0);
+    for (int partitionIndex : store.getPartitionsWithData()) {
+      Placement placement = findForeignPlacement(partitionIndex);
+      if (placement != null) {
+        partitions.computeIfAbsent(partitionIndex, index -> new HintedPartition(placement));
+      }
+    }
+    for (HintedPartition partition : partitions.values()) {
+      partition.isScanDeferred = false;
+      offerNewKeys(partition);
+    }
+    advanceScans();
+  }
+
+  /** Returns the placement, if this node owns the partition in neither of its views. */
+  private @Nullable Placement findForeignPlacement(int partitionIndex) {
+    ClusterView view = topology.getView();
+    ClusterView durableView = topology.getDurableView();
+    if (view == null || durableView == null) {
+      return null;
+    }
+    Placement placement = view.getPlacement(partitionIndex);
+    return HintReceiver.isOwner(placement, context.selfId())
+            || HintReceiver.isOwner(durableView.getPlacement(partitionIndex), context.selfId())
+        ? null
+        : placement;
+  }
+
+  private boolean isCurrent(HintedPartition partition) {
+    Placement placement = findForeignPlacement(partition.index);
+    return placement != null && placement.epoch() == partition.epoch;
+  }
+
+  private void offerNewKeys(HintedPartition partition) {
+    if (partition.isOfferingNewKeys || !partition.hasNewKeys()) {
+      return;
+    }
+    partition.isOfferingNewKeys = true;
+    List<Key> keys = partition.takeNewKeys(BATCH_KEY_COUNT);
+    List<NodeId> targets = partition.owners.stream().filter(this::isResponsive).toList();
+    scheduler
+        .submit(
+            WorkClass.HANDOFF,
+            keys.size() * KEY_COST_BYTES,
+            () -> store.readMetadata(partition.index, keys))
+        .thenApply(
+            states ->
+                IntStream.range(0, keys.size())
+                    .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
+                    .filter(entry -> !entry.state().isEmpty())
+                    .toList())
+        .thenCompose(entries -> deliverEntries(partition, entries, targets))
+        .exceptionally(this::confirmNoOwner)
+        .thenAccept(
+            confirmedOwners -> {
+              partition.isOfferingNewKeys = false;
+              partition.owners.stream()
+                  .filter(owner -> !confirmedOwners.contains(owner))
+                  .forEach(partition.laggingOwners::add);
+              if (keys.size() == BATCH_KEY_COUNT) {
+                offerNewKeys(partition);
+              }
+            })
+        .exceptionally(this::failLoop);
+  }
+
+  private void advanceScans() {
+    for (HintedPartition partition : List.copyOf(partitions.values())) {
+      if (partition.isOfferingScanPage || partition.isScanDeferred) {
+        continue;
+      }
+      if (partition.scanOwners.isEmpty()) {
+        partition.startScan(
+            partition.owners.stream()
+                .filter(owner -> isResponsive(owner) || canTakeScanPage(owner))
+                .toList());
+      }
+      for (NodeId owner : List.copyOf(partition.scanOwners)) {
+        if (getRecipient(owner).hasFailed() && !canTakeScanPage(owner)) {
+          partition.dropFromScan(owner);
+        }
+      }
+      if (!partition.scanOwners.isEmpty()
+          && partition.scanOwners.stream().allMatch(this::canTakeScanPage)) {
+        partitions.remove(partition.index);
+        partitions.put(partition.index, partition);
+        offerScanPage(partition);
+      }
+    }
+  }
+
+  private void offerScanPage(HintedPartition partition) {
+    List<NodeId> targets = List.copyOf(partition.scanOwners);
+    targets.forEach(target -> getRecipient(target).scanOfferCount++);
+    partition.isOfferingScanPage = true;
+    scheduler
+        .submit(
+            WorkClass.HANDOFF,
+            Math.min(BATCH_KEY_COUNT, store.getKeyCount(partition.index)) * KEY_COST_BYTES,
+            () -> store.scanByHash(partition.index, 0, -1, partition.scanCursor, BATCH_KEY_COUNT))
+        .thenCompose(
+            page -> {
+              partition.scanCursor = page.nextCursor();
+              return deliverEntries(partition, page.entries(), targets);
+            })
+        .exceptionally(this::confirmNoOwner)
+        .thenAccept(
+            confirmedOwners -> {
+              partition.isOfferingScanPage = false;
+              for (NodeId target : targets) {
+                getRecipient(target).scanOfferCount--;
+                if (!confirmedOwners.contains(target)) {
+                  partition.dropFromScan(target);
+                }
+              }
+              if (partition.scanCursor == null) {
+                partition.scanOwners.clear();
+              }
+              partition.isScanDeferred = partition.scanOwners.isEmpty();
+              advanceScans();
+            })
+        .exceptionally(this::failLoop);
+  }
+
+  /** Returns the targets that confirmed {@code entries}, after deleting them if all owners did. */
+  private CompletableFuture<List<NodeId>> deliverEntries(
+      HintedPartition partition, List<KeyEntry> entries, List<NodeId> targets) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(targets);
+    }
+    List<NodeId> confirmedOwners = new ArrayList<>();
+    return CompletableFuture.allOf(
+            targets.stream()
+                .map(target -> sendOffer(partition, entries, target, confirmedOwners))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            unused ->
+                confirmedOwners.containsAll(partition.owners)
+                    ? removeEntries(partition, entries)
+                    : CompletableFuture.completedFuture(0))
+        .thenApply(
+            count -> {
+              removedCount += count;
+              return confirmedOwners;
+            });
+  }
+
+  private CompletableFuture<Void> sendOffer(
+      HintedPartition partition,
+      List<KeyEntry> entries,
+      NodeId target,
+      List<NodeId> confirmedOwners) {
+    return context
+        .rpc()
+        .call(target, HintOffer.METHOD, new HintOffer(partition.index, entries), OFFER_TIMEOUT_MS)
+        .handle(
+            (epoch, failure) -> {
+              if (failure != null) {
+                failedOfferCount++;
+                getRecipient(target).recordFailure(loop.getNanos());
+                return null;
+              }
+              getRecipient(target).recordSuccess();
+              if (epoch == partition.epoch) {
+                confirmedCount += entries.size();
+                confirmedOwners.add(target);
+              } else {
+                topology.onEpochMismatch(target);
+              }
+              return null;
+            });
+  }
+
+  private CompletableFuture<Integer> removeEntries(
+      HintedPartition partition, List<KeyEntry> entries) {
+    return scheduler.submit(
+        WorkClass.HANDOFF,
+        entries.size() * KEY_COST_BYTES,
+        () ->
+            isCurrent(partition)
+                ? store.removeIfUnchanged(partition.index, entries)
+                : CompletableFuture.completedFuture(0));
+  }
+
+  private List<NodeId> confirmNoOwner(Throwable failure) {
+    loop.failIfUnexpected(failure);
+    return List.of();
+  }
+
+  private @Nullable Void failLoop(Throwable failure) {
+    loop.fail(failure);
+    return null;
+  }
+
+  private boolean isResponsive(NodeId node) {
+    return isUsable.test(node) && !getRecipient(node).hasFailed();
+  }
+
+  private boolean canTakeScanPage(NodeId node) {
+    ClusterView view = topology.getView();
+    return view != null
+        && !view.isBanned(node)
+        && getRecipient(node).canTakeScanPage(isResponsive(node), loop.getNanos());
+  }
+
+  private Recipient getRecipient(NodeId node) {
+    return recipients.computeIfAbsent(node, id -> new Recipient());
+  }
+}

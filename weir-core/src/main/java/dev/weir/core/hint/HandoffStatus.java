@@ -1,0 +1,20 @@
+package dev.weir.core.hint;
+
+import dev.weir.core.net.NodeId;
+import java.util.List;
+
+/**
+ * A node's hint backlog, and its progress since the process started.
+ *
+ * @param hintCount keys held in partitions that the node does not own
+ * @param confirmedCount hints confirmed, counted once per owner
+ * @param removedCount hints deleted after all owners had confirmed them
+ * @param blockingNodes owners whose last offer failed, and for which hints are kept
+ */
+public record HandoffStatus(
+    long hintCount,
+    int partitionCount,
+    long confirmedCount,
+    long removedCount,
+    long failedOfferCount,
+    List<NodeId> blockingNodes) {}

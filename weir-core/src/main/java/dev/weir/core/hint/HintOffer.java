@@ -1,0 +1,30 @@
+package dev.weir.core.hint;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.store.KeyEntry;
+import java.util.List;
+
+/** The metadata of some keys that the sender holds in a partition that it does not own. */
+record HintOffer(int partitionIndex, List<KeyEntry> entries) {
+  /** The answer of a node that is neither a replica nor the transfer target. */
+  static final long NOT_AN_OWNER = -1;
+
+  private static final Codec<List<KeyEntry>> ENTRIES_CODEC = Codec.listOf(KeyEntry.METADATA_CODEC);
+
+  /** Answered with the recipient's durable placement epoch, once it durably holds every entry. */
+  static final RpcMethod<HintOffer, Long> METHOD =
+      new RpcMethod<>(
+          80,
+          "hint offer",
+          TrafficClass.BACKGROUND,
+          Codec.of(
+              (offer, output) -> {
+                Wire.writeVarLong(output, offer.partitionIndex);
+                ENTRIES_CODEC.encode(offer.entries, output);
+              },
+              input -> new HintOffer(Wire.readVarInt(input), ENTRIES_CODEC.decode(input))),
+          Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
+}

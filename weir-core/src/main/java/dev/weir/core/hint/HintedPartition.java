@@ -1,0 +1,94 @@
+package dev.weir.core.hint;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The handoff progress of one partition at one placement epoch. Nothing here is durable.
+ *
+ * <p>Invariant: an owner outside {@link #laggingOwners} has confirmed every hint, except those in
+ * {@link #newKeys}, in flight or ahead of a scan that it takes part in.
+ */
+final class HintedPartition {
+  /** Beyond this a scan is cheaper than the list, and the list would be unbounded. */
+  private static final int MAX_NEW_KEY_COUNT = 4096;
+
+  final int index;
+  final long epoch;
+
+  /** The nodes that must all confirm a hint before it is deleted. */
+  final List<NodeId> owners;
+
+  final Set<NodeId> laggingOwners;
+  private final Set<Key> newKeys = new LinkedHashSet<>();
+  boolean isOfferingNewKeys;
+
+  /** The owners that the running scan serves; empty between scans. */
+  final List<NodeId> scanOwners = new ArrayList<>();
+
+  /** Those of {@link #scanOwners} that were lagging when it began. */
+  final List<NodeId> scanLaggingOwners = new ArrayList<>();
+
+  byte @Nullable [] scanCursor;
+  boolean isOfferingScanPage;
+
+  /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
+  boolean isScanDeferred;
+
+  HintedPartition(Placement placement) {
+    index = placement.partitionIndex();
+    epoch = placement.epoch();
+    owners = new ArrayList<>(placement.replicas());
+    // Before the fence, the target's final sync from the replicas will include the hint.
+    Transfer transfer = placement.transfer();
+    if (transfer != null && transfer.state() == TransferState.FENCED) {
+      owners.add(transfer.target());
+    }
+    laggingOwners = new LinkedHashSet<>(owners);
+  }
+
+  void addNewKey(Key key) {
+    newKeys.add(key);
+    if (newKeys.size() > MAX_NEW_KEY_COUNT) {
+      newKeys.clear();
+      laggingOwners.addAll(owners);
+    }
+  }
+
+  boolean hasNewKeys() {
+    return !newKeys.isEmpty();
+  }
+
+  List<Key> takeNewKeys(int limit) {
+    List<Key> keys = newKeys.stream().limit(limit).toList();
+    keys.forEach(newKeys::remove);
+    return keys;
+  }
+
+  /**
+   * Starts a scan for all owners if all are available, since that frees the hints. Otherwise it
+   * serves the available owners that lag, and does not start if there are none.
+   */
+  void startScan(List<NodeId> availableOwners) {
+    scanCursor = null;
+    scanLaggingOwners.clear();
+    availableOwners.stream().filter(laggingOwners::remove).forEach(scanLaggingOwners::add);
+    scanOwners.addAll(availableOwners.equals(owners) ? owners : scanLaggingOwners);
+  }
+
+  /** Continues the scan without {@code owner}, and so only for owners that lack something. */
+  void dropFromScan(NodeId owner) {
+    if (scanLaggingOwners.remove(owner)) {
+      laggingOwners.add(owner);
+    }
+    scanOwners.retainAll(scanLaggingOwners);
+  }
+}

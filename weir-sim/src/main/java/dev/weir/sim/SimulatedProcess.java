@@ -1,0 +1,44 @@
+package dev.weir.sim;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Settings;
+import dev.weir.sim.disk.MemoryBlobStore;
+import dev.weir.sim.disk.MemoryStore;
+import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.SimulatedNetwork;
+import java.util.List;
+
+/** One run of a server process. A test of a single component builds it on {@link #context}. */
+public record SimulatedProcess(
+    SimulatedLoop loop,
+    SimulatedNetwork.Endpoint endpoint,
+    SimulatedDisk disk,
+    MemoryStore store,
+    NodeContext context) {
+
+  /** Recovers the stores from {@code disk} and starts listening. */
+  public static SimulatedProcess start(
+      NodeDescriptor self,
+      Settings settings,
+      SimulatedLoop loop,
+      SimulatedNetwork network,
+      SimulatedDisk disk,
+      List<NodeId> seeds) {
+    SimulatedNetwork.Endpoint endpoint = network.createEndpoint(self, loop);
+    var store = new MemoryStore(loop, disk);
+    NodeContext context =
+        NodeContext.create(self, settings, loop, endpoint, store, new MemoryBlobStore(loop, disk));
+    endpoint.open(context.messenger(), seeds);
+    return new SimulatedProcess(loop, endpoint, disk, store, context);
+  }
+
+  /** Ends the process and drops unsynced data. After a power loss, peers get no reset. */
+  public void crash(boolean isPowerLoss) {
+    loop.kill();
+    endpoint.close(isPowerLoss);
+    disk.dropUnsyncedRecords();
+  }
+}

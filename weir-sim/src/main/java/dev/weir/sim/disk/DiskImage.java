@@ -1,0 +1,38 @@
+package dev.weir.sim.disk;
+
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The durable content of a data directory: exactly what survives a power loss. */
+public final class DiskImage {
+  final NavigableMap<Integer, NavigableMap<Key, KeyState>> partitions = new TreeMap<>();
+  final Map<Integer, Long> watermarksMs = new TreeMap<>();
+  final Map<String, byte[]> blobs = new TreeMap<>();
+  LogPosition position = LogPosition.EMPTY;
+
+  /** Whether the next recovery finds damage. */
+  boolean isCorrupt;
+
+  public DiskImage copy() {
+    var copy = new DiskImage();
+    partitions.forEach((index, states) -> copy.partitions.put(index, new TreeMap<>(states)));
+    copy.watermarksMs.putAll(watermarksMs);
+    copy.blobs.putAll(blobs);
+    copy.position = position;
+    copy.isCorrupt = isCorrupt;
+    return copy;
+  }
+
+  public KeyState getState(int partitionIndex, Key key) {
+    Map<Key, KeyState> states = partitions.get(partitionIndex);
+    return states == null ? KeyState.EMPTY : states.getOrDefault(key, KeyState.EMPTY);
+  }
+
+  NavigableMap<Key, KeyState> getPartition(int partitionIndex) {
+    return partitions.computeIfAbsent(partitionIndex, index -> new TreeMap<>());
+  }
+}

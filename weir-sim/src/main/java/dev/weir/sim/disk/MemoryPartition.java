@@ -1,0 +1,64 @@
+package dev.weir.sim.disk;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A partition as a running process sees it, including the writes that are not durable yet. */
+final class MemoryPartition {
+  final NavigableMap<Key, KeyState> states = new TreeMap<>();
+  HashTree tree = new HashTree();
+  long watermarkMs;
+
+  /** The keys that a running tree rebuild has covered. */
+  long rebuiltKeyCount;
+
+  /** Whether it has changes that the log does not record, and that only a checkpoint persists. */
+  boolean needsCheckpoint;
+
+  KeyState getState(Key key) {
+    return states.getOrDefault(key, KeyState.EMPTY);
+  }
+
+  void setState(Key key, KeyState state) {
+    tree.update(key, getState(key), state);
+    if (state.isEmpty()) {
+      states.remove(key);
+    } else {
+      states.put(key, state);
+    }
+  }
+
+  void rebuildTree() {
+    tree = new HashTree();
+    states.forEach((key, state) -> tree.update(key, KeyState.EMPTY, state));
+  }
+
+  /** The cursor is the last key returned. */
+  ScanPage scan(byte @Nullable [] cursor, int limit, BiPredicate<Key, KeyState> filter) {
+    List<KeyEntry> entries = new ArrayList<>();
+    Map<Key, KeyState> remaining = cursor == null ? states : states.tailMap(new Key(cursor), false);
+    for (Map.Entry<Key, KeyState> entry : remaining.entrySet()) {
+      if (filter.test(entry.getKey(), entry.getValue())) {
+        entries.add(new KeyEntry(entry.getKey(), stripValues(entry.getValue())));
+        if (entries.size() == limit) {
+          return new ScanPage(entries, entry.getKey().getBytes());
+        }
+      }
+    }
+    return new ScanPage(entries, null);
+  }
+
+  static KeyState stripValues(KeyState state) {
+    return state.mapVersions(version -> version.withLocation(0));
+  }
+}

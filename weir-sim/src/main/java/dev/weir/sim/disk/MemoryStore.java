@@ -1,0 +1,326 @@
+package dev.weir.sim.disk;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's {@link Store} on a {@link SimulatedDisk}. It uses the freedom that the interface
+ * leaves: reads see unsynced writes, and a crash undoes removals and collection since the last
+ * checkpoint.
+ */
+public final class MemoryStore implements Store {
+  /** Garbage collection and a checkpoint run on one maintenance call in this many, at random. */
+  private static final int CHECKPOINT_INTERVAL_CALLS = 10;
+
+  private final EventLoop loop;
+  private final SimulatedDisk disk;
+  private final DiskImage image;
+  private final SimulatedDisk.Log log;
+  private final LogPosition recoveredPosition;
+  private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
+  private final List<IntConsumer> dataLossListeners = new ArrayList<>();
+  private long expiryTimeMs;
+  private long corruptionCount;
+
+  /** Recovers from the disk's image and raises its incarnation. */
+  public MemoryStore(EventLoop loop, SimulatedDisk disk) {
+    this.loop = loop;
+    this.disk = disk;
+    image = disk.getImage();
+    log = disk.openLog(loop);
+    recoveredPosition = image.isCorrupt ? LogPosition.EMPTY : image.position;
+    if (image.isCorrupt) {
+      image.watermarksMs.clear();
+    }
+    long incarnation = Math.max(loop.getWallClockMillis(), image.position.incarnation() + 1);
+    image.position = new LogPosition(incarnation, image.position.offset());
+    image.partitions.forEach((index, states) -> states.forEach(getPartition(index)::setState));
+    image.watermarksMs.forEach(
+        (index, watermarkMs) -> getPartition(index).watermarkMs = watermarkMs);
+  }
+
+  /** Returns the key's state at once, whether it is durable or not. */
+  public KeyState getState(int partitionIndex, Key key) {
+    return getPartition(partitionIndex).getState(key);
+  }
+
+  /** Returns a snapshot of the partition's states, whether they are durable or not. */
+  public Map<Key, KeyState> getStates(int partitionIndex) {
+    return new TreeMap<>(getPartition(partitionIndex).states);
+  }
+
+  /** Drops {@code key}, as the detection of a bad checksum does. */
+  public void corruptKey(int partitionIndex, Key key) {
+    MemoryPartition partition = getPartition(partitionIndex);
+    partition.setState(key, KeyState.EMPTY);
+    partition.watermarkMs = 0;
+    image.getPartition(partitionIndex).remove(key);
+    image.watermarksMs.remove(partitionIndex);
+    log.append(() -> image.getPartition(partitionIndex).remove(key));
+    image.isCorrupt = true;
+    corruptionCount++;
+    dataLossListeners.forEach(listener -> listener.accept(partitionIndex));
+  }
+
+  @Override
+  public void apply(
+      int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    if (getError() != null) {
+      loop.execute(() -> callback.accept(ApplyResult.FAILED));
+      return;
+    }
+    for (Version version : delta.versions()) {
+      if (version.kind() == Version.Kind.VALUE && version.value() == null) {
+        throw new IllegalArgumentException("the value of " + version + " is not loaded");
+      }
+    }
+    MemoryPartition partition = getPartition(partitionIndex);
+    WriteRule.Decision decision =
+        WriteRule.decide(partition.getState(key), delta, origin, partition.watermarkMs);
+    KeyState loggedDelta = decision.loggedDelta();
+    if (loggedDelta != null) {
+      partition.setState(key, decision.state());
+      log.append(
+          () -> {
+            image.getPartition(partitionIndex).merge(key, loggedDelta, KeyState::merge);
+            image.position =
+                new LogPosition(image.position.incarnation(), image.position.offset() + 1);
+          });
+    }
+    log.sync(isDurable -> callback.accept(isDurable ? decision.result() : ApplyResult.FAILED));
+  }
+
+  @Override
+  public void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
+    readDisk(() -> getState(partitionIndex, key))
+        .whenComplete((state, failure) -> loop.execute(() -> callback.accept(state)));
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
+    return readDisk(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
+    return readStates(partitionIndex, keys)
+        .thenApply(states -> states.stream().map(MemoryPartition::stripValues).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return log.sync();
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanByHash(
+      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+    return readDisk(
+        () ->
+            getPartition(partitionIndex)
+                .scan(
+                    cursor,
+                    limit,
+                    (key, state) ->
+                        Long.compareUnsigned(key.getHash(), firstHash) >= 0
+                            && Long.compareUnsigned(key.getHash(), lastHash) <= 0));
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanByTime(
+      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+    MemoryPartition partition = getPartition(partitionIndex);
+    return readDisk(
+        () -> {
+          long firstMs = Math.max(fromMs, partition.watermarkMs);
+          return partition.scan(
+              cursor,
+              limit,
+              (key, state) ->
+                  state.versions().stream()
+                      .mapToLong(Version::timestampMs)
+                      .anyMatch(timestampMs -> timestampMs >= firstMs && timestampMs < toMs));
+        });
+  }
+
+  @Override
+  public CompletableFuture<HashTree> copyTree(int partitionIndex) {
+    return readDisk(() -> getPartition(partitionIndex).tree.copy());
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader) {
+    return readDisk(() -> reader.apply(getPartition(partitionIndex).tree));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
+    MemoryPartition partition = getPartition(partitionIndex);
+    return readDisk(
+        () -> {
+          partition.rebuiltKeyCount += keyLimit;
+          if (partition.rebuiltKeyCount < partition.states.size()) {
+            return false;
+          }
+          partition.rebuiltKeyCount = 0;
+          partition.rebuildTree();
+          return true;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries) {
+    MemoryPartition partition = getPartition(partitionIndex);
+    return readDisk(
+        () -> {
+          int previousCount = partition.states.size();
+          for (KeyEntry entry : entries) {
+            if (partition.getState(entry.key()).equals(entry.state())) {
+              partition.setState(entry.key(), KeyState.EMPTY);
+              partition.needsCheckpoint = true;
+            }
+          }
+          return previousCount - partition.states.size();
+        });
+  }
+
+  @Override
+  public List<Integer> getPartitionsWithData() {
+    return partitions.keySet().stream().filter(index -> getKeyCount(index) > 0).toList();
+  }
+
+  @Override
+  public long getKeyCount(int partitionIndex) {
+    return getPartition(partitionIndex).states.size();
+  }
+
+  @Override
+  public long getWatermarkMs(int partitionIndex) {
+    return getPartition(partitionIndex).watermarkMs;
+  }
+
+  @Override
+  public CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs) {
+    getPartition(partitionIndex).watermarkMs = watermarkMs;
+    log.append(() -> image.watermarksMs.put(partitionIndex, watermarkMs));
+    return log.sync();
+  }
+
+  @Override
+  public void advanceExpiryTime(long nowMs) {
+    expiryTimeMs = nowMs;
+  }
+
+  @Override
+  public CompletableFuture<Long> runMaintenance(long maxBytes) {
+    return readDisk(
+        () -> {
+          // With an empty log, every state and every watermark is durable.
+          if (log.isEmpty() && loop.getRandom().nextInt(CHECKPOINT_INTERVAL_CALLS) == 0) {
+            partitions.forEach(this::checkpointPartition);
+            partitions.values().forEach(this::collectGarbage);
+            image.isCorrupt = false;
+          }
+          return 0L;
+        });
+  }
+
+  private void checkpointPartition(int partitionIndex, MemoryPartition partition) {
+    if (partition.needsCheckpoint) {
+      partition.needsCheckpoint = false;
+      image.partitions.put(partitionIndex, new TreeMap<>(partition.states));
+    }
+  }
+
+  private void collectGarbage(MemoryPartition partition) {
+    Map<Key, KeyState> changedStates = new TreeMap<>();
+    partition.states.forEach(
+        (key, state) -> {
+          if (state.getCollectionTimeMs() < partition.watermarkMs
+              || state.versions().stream().anyMatch(this::isFreeable)) {
+            changedStates.put(
+                key,
+                state
+                    .mapVersions(version -> isFreeable(version) ? version.toExpired() : version)
+                    .collect(partition.watermarkMs));
+          }
+        });
+    changedStates.forEach(partition::setState);
+    partition.needsCheckpoint |= !changedStates.isEmpty();
+  }
+
+  private boolean isFreeable(Version version) {
+    return version.kind() == Version.Kind.VALUE && version.expiresAtMs() < expiryTimeMs;
+  }
+
+  @Override
+  public LogPosition getRecoveredPosition() {
+    return recoveredPosition;
+  }
+
+  @Override
+  public LogPosition getDurablePosition() {
+    return image.position;
+  }
+
+  @Override
+  public void addDataLossListener(IntConsumer listener) {
+    dataLossListeners.add(listener);
+  }
+
+  @Override
+  public StoreStatus getStatus() {
+    long keyCount = 0;
+    for (MemoryPartition partition : partitions.values()) {
+      keyCount += partition.states.size();
+    }
+    long freeBytes = disk.getCondition() == SimulatedDisk.Condition.FULL ? 0 : 1L << 40;
+    return new StoreStatus(
+        keyCount,
+        0,
+        freeBytes,
+        log.getSyncCount(),
+        corruptionCount,
+        log.getOldestPendingSyncMs(),
+        0,
+        getError());
+  }
+
+  private @Nullable String getError() {
+    return switch (disk.getCondition()) {
+      case FULL -> "the disk is full";
+      case FAILING -> "simulated I/O error";
+      case HEALTHY, STALLED -> null;
+    };
+  }
+
+  private MemoryPartition getPartition(int partitionIndex) {
+    return partitions.computeIfAbsent(partitionIndex, index -> new MemoryPartition());
+  }
+
+  private <T> CompletableFuture<T> readDisk(Supplier<T> reader) {
+    return disk.read(loop, reader);
+  }
+}

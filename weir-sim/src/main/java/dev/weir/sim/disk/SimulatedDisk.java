@@ -1,0 +1,197 @@
+package dev.weir.sim.disk;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.StoreException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A host's disk, which outlives its processes: a {@link DiskImage}, a latency and faults. */
+public final class SimulatedDisk {
+  /** A fault that lasts until the condition is set again. */
+  public enum Condition {
+    HEALTHY,
+    /** No read or sync completes. */
+    STALLED,
+    /** Appends are refused. Reads, syncs and blobs work. */
+    FULL,
+    /** Every read and sync fails. */
+    FAILING
+  }
+
+  public static final Duration HEALTHY_SYNC_LATENCY = Duration.ofMillis(1);
+
+  private final SplittableRandom random;
+  private final List<Runnable> stalledOperations = new ArrayList<>();
+  private final List<Log> logs = new ArrayList<>();
+  private DiskImage image = new DiskImage();
+  private Condition condition = Condition.HEALTHY;
+  private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
+
+  public SimulatedDisk(SplittableRandom random) {
+    this.random = random;
+  }
+
+  public DiskImage getImage() {
+    return image;
+  }
+
+  /** Swaps the content, as a new disk or a restored backup does. No process may be running. */
+  public void setImage(DiskImage newImage) {
+    image = newImage;
+  }
+
+  public Condition getCondition() {
+    return condition;
+  }
+
+  public void setCondition(Condition newCondition) {
+    condition = newCondition;
+    List<Runnable> resumedOperations = List.copyOf(stalledOperations);
+    stalledOperations.clear();
+    resumedOperations.forEach(Runnable::run);
+  }
+
+  /** Sets the mean latency of a sync. A read takes a tenth of it. */
+  public void setSyncLatency(Duration latency) {
+    syncLatencyNanos = latency.toNanos();
+  }
+
+  /**
+   * Ends the process's use of the disk. Of each log's unsynced records, a random prefix survives: a
+   * torn record fails its checksum, which cuts it and all later ones.
+   */
+  public void dropUnsyncedRecords() {
+    for (Log log : logs) {
+      log.persistRecords(random.nextBoolean() ? 0 : random.nextInt(log.records.size() + 1));
+    }
+    logs.clear();
+    stalledOperations.clear();
+  }
+
+  Log openLog(EventLoop loop) {
+    var log = new Log(loop);
+    logs.add(log);
+    return log;
+  }
+
+  /** Evaluates {@code reader} on {@code loop} after the read latency. */
+  <T> CompletableFuture<T> read(EventLoop loop, Supplier<T> reader) {
+    var result = new CompletableFuture<T>();
+    scheduleOperation(
+        loop,
+        syncLatencyNanos / 10,
+        () -> {
+          if (condition == Condition.FAILING) {
+            result.completeExceptionally(new StoreException("read failed: simulated I/O error"));
+          } else {
+            result.complete(reader.get());
+          }
+        });
+    return result;
+  }
+
+  private void scheduleOperation(EventLoop loop, long meanLatencyNanos, Runnable completion) {
+    loop.schedule(
+        meanLatencyNanos / 2 + random.nextLong(meanLatencyNanos + 1),
+        () -> {
+          if (condition == Condition.STALLED) {
+            stalledOperations.add(() -> scheduleOperation(loop, meanLatencyNanos, completion));
+          } else {
+            completion.run();
+          }
+        });
+  }
+
+  /** Told whether a sync succeeded. */
+  @FunctionalInterface
+  interface SyncCallback {
+    void onSynced(boolean isDurable);
+  }
+
+  private record Waiter(long sinceNanos, SyncCallback callback) {}
+
+  /** A group-committed file. A record is a change to the image, made when it becomes durable. */
+  final class Log {
+    private final EventLoop loop;
+    private final Queue<Runnable> records = new ArrayDeque<>();
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private boolean isSyncing;
+    private long syncCount;
+
+    private Log(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    void append(Runnable record) {
+      records.add(record);
+    }
+
+    /** Calls back after a sync that starts no earlier than now. */
+    void sync(SyncCallback callback) {
+      waiters.add(new Waiter(loop.getNanos(), callback));
+      if (!isSyncing) {
+        startSync();
+      }
+    }
+
+    CompletableFuture<Void> sync() {
+      var result = new CompletableFuture<Void>();
+      sync(
+          isDurable -> {
+            if (isDurable) {
+              result.complete(null);
+            } else {
+              result.completeExceptionally(new StoreException("sync failed: simulated I/O error"));
+            }
+          });
+      return result;
+    }
+
+    boolean isEmpty() {
+      return records.isEmpty();
+    }
+
+    long getSyncCount() {
+      return syncCount;
+    }
+
+    long getOldestPendingSyncMs() {
+      @Nullable Waiter oldest = waiters.peek();
+      return oldest == null ? 0 : (loop.getNanos() - oldest.sinceNanos()) / 1_000_000;
+    }
+
+    private void startSync() {
+      isSyncing = true;
+      int recordCount = records.size();
+      int waiterCount = waiters.size();
+      scheduleOperation(loop, syncLatencyNanos, () -> finishSync(recordCount, waiterCount));
+    }
+
+    /** The records of a failed sync stay queued, and the next sync writes them again. */
+    private void finishSync(int recordCount, int waiterCount) {
+      boolean isDurable = condition != Condition.FAILING;
+      persistRecords(isDurable ? recordCount : 0);
+      syncCount++;
+      for (int i = 0; i < waiterCount; i++) {
+        waiters.remove().callback().onSynced(isDurable);
+      }
+      isSyncing = false;
+      if (!waiters.isEmpty()) {
+        startSync();
+      }
+    }
+
+    private void persistRecords(int recordCount) {
+      for (int i = 0; i < recordCount; i++) {
+        records.remove().run();
+      }
+    }
+  }
+}

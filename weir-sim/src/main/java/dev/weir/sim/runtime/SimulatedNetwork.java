@@ -1,0 +1,274 @@
+package dev.weir.sim.runtime;
+
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries encoded frames between processes. Without faults it behaves like TCP: one ordered stream
+ * per sender, receiver and traffic class, and a refused connection when the receiver is down.
+ */
+public final class SimulatedNetwork {
+  /**
+   * Faults that apply to every frame.
+   *
+   * @param delayProbability share of frames held for up to {@code maxDelayMs}, while others pass
+   */
+  public record Conditions(
+      double lossProbability,
+      double duplicationProbability,
+      double delayProbability,
+      long maxDelayMs) {
+    public static final Conditions HEALTHY = new Conditions(0, 0, 0, 0);
+  }
+
+  /** Decides which frames are delivered. {@code messageId} is 128 higher for an RPC response. */
+  @FunctionalInterface
+  public interface FrameFilter {
+    boolean isDelivered(NodeId sender, NodeId receiver, int messageId);
+  }
+
+  private record Link(NodeId sender, NodeId receiver) {}
+
+  private static final long MIN_LATENCY_NANOS = 50_000;
+  private static final long MAX_LATENCY_NANOS = 250_000;
+  private static final long RECONNECT_DELAY_MS = 100;
+
+  private final Simulator simulator;
+  private final SplittableRandom random;
+  private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
+  private final Set<NodeId> poweredOffNodes = new HashSet<>();
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final ByteBuf encodeBuffer = Unpooled.buffer();
+  private final long[] sentBytesByClass = new long[TrafficClass.values().length];
+  private final long[] frameCountByMessageId = new long[256];
+  private Conditions conditions = Conditions.HEALTHY;
+  private @Nullable FrameFilter filter;
+
+  public SimulatedNetwork(Simulator simulator) {
+    this.simulator = simulator;
+    this.random = simulator.getRandom().split();
+  }
+
+  /** Returns the network of a new process, which receives nothing before {@link Endpoint#open}. */
+  public Endpoint createEndpoint(NodeDescriptor self, SimulatedLoop loop) {
+    return new Endpoint(self, loop);
+  }
+
+  public void setConditions(Conditions newConditions) {
+    conditions = newConditions;
+  }
+
+  public void setFrameFilter(FrameFilter newFilter) {
+    filter = newFilter;
+  }
+
+  /** Silently drops what {@code sender} sends to {@code receiver}, in that direction only. */
+  public void blockLink(NodeId sender, NodeId receiver) {
+    blockedLinks.add(new Link(sender, receiver));
+  }
+
+  public void unblockLink(NodeId sender, NodeId receiver) {
+    blockedLinks.remove(new Link(sender, receiver));
+  }
+
+  /** Removes blocked links, the frame filter and the conditions. */
+  public void heal() {
+    blockedLinks.clear();
+    filter = null;
+    conditions = Conditions.HEALTHY;
+  }
+
+  public long getSentBytes(TrafficClass trafficClass) {
+    return sentBytesByClass[trafficClass.ordinal()];
+  }
+
+  public long getFrameCount(int messageId) {
+    return frameCountByMessageId[messageId];
+  }
+
+  private boolean isBlocked(NodeId sender, NodeId receiver) {
+    return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
+  }
+
+  private boolean drawEvent(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private long drawLatencyNanos() {
+    return random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
+  }
+
+  /** What one process knows about a peer whose address it has. */
+  private static final class Route {
+    final long[] lastArrivalNanos = new long[TrafficClass.values().length];
+    long refusedUntilNanos;
+    @Nullable Endpoint connectedEndpoint;
+  }
+
+  /** One process's {@link Network}. */
+  public final class Endpoint implements Network {
+    private final NodeDescriptor self;
+    private final SimulatedLoop loop;
+    private final Map<NodeId, Route> routes = new HashMap<>();
+    private @Nullable Messenger messenger;
+
+    private Endpoint(NodeDescriptor self, SimulatedLoop loop) {
+      this.self = self;
+      this.loop = loop;
+    }
+
+    /** Starts listening, and keeps a connection to each of {@code seeds}. */
+    public void open(Messenger receiver, List<NodeId> seeds) {
+      messenger = receiver;
+      endpoints.put(self.id(), this);
+      poweredOffNodes.remove(self.id());
+      loop.execute(() -> dialSeeds(seeds));
+      loop.scheduleRepeating(5 * RECONNECT_DELAY_MS, () -> dialSeeds(seeds));
+    }
+
+    /** Ends the process. Peers see their connections reset, unless the host lost power. */
+    public void close(boolean isPowerLoss) {
+      endpoints.remove(self.id());
+      if (isPowerLoss) {
+        poweredOffNodes.add(self.id());
+        return;
+      }
+      for (Endpoint peer : endpoints.values()) {
+        Route route = peer.routes.get(self.id());
+        if (route != null
+            && route.connectedEndpoint == this
+            && !isBlocked(self.id(), peer.self.id())) {
+          peer.reportUnreachable(self.id(), route);
+        }
+      }
+    }
+
+    @Override
+    public void registerAddress(NodeDescriptor node) {
+      getRoute(node.id());
+    }
+
+    @Override
+    public boolean send(
+        NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> frameWriter) {
+      Route route = routes.get(destination);
+      if (route == null || simulator.getNanos() < route.refusedUntilNanos) {
+        return false;
+      }
+      frameWriter.accept(encodeBuffer.clear());
+      byte[] frame = ByteBufUtil.getBytes(encodeBuffer);
+      int messageId = Byte.toUnsignedInt(frame[0]);
+      simulator.addToTraceHash(Arrays.hashCode(frame));
+      sentBytesByClass[trafficClass.ordinal()] += frame.length;
+      frameCountByMessageId[messageId]++;
+      if (isBlocked(self.id(), destination)
+          || (filter != null && !filter.isDelivered(self.id(), destination, messageId))) {
+        return true;
+      }
+      Endpoint receiver = endpoints.get(destination);
+      if (receiver == null) {
+        if (!poweredOffNodes.contains(destination)) {
+          reportUnreachable(destination, route);
+        }
+      } else if (connect(receiver) && !drawEvent(conditions.lossProbability())) {
+        transmitFrame(receiver, route, trafficClass, frame);
+        if (drawEvent(conditions.duplicationProbability())) {
+          transmitFrame(receiver, route, trafficClass, frame);
+        }
+      }
+      return true;
+    }
+
+    private void transmitFrame(
+        Endpoint receiver, Route route, TrafficClass trafficClass, byte[] frame) {
+      // One nanosecond per byte is about 10 Gbit/s.
+      long arrivalNanos =
+          Math.max(
+                  simulator.getNanos() + drawLatencyNanos(),
+                  route.lastArrivalNanos[trafficClass.ordinal()])
+              + frame.length;
+      route.lastArrivalNanos[trafficClass.ordinal()] = arrivalNanos;
+      if (drawEvent(conditions.delayProbability())) {
+        arrivalNanos += random.nextLong(conditions.maxDelayMs() * 1_000_000);
+      }
+      receiver.loop.schedule(
+          arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(self.id(), frame));
+    }
+
+    private void receiveFrame(NodeId sender, byte[] frame) {
+      getMessenger().receive(sender, Unpooled.wrappedBuffer(frame));
+      if (getMessenger().getMalformedFrameCount() > 0) {
+        throw new IllegalStateException(
+            "malformed frame from " + sender + ": messageId=" + Byte.toUnsignedInt(frame[0]));
+      }
+    }
+
+    private void dialSeeds(List<NodeId> seeds) {
+      for (NodeId seed : seeds) {
+        Endpoint receiver = endpoints.get(seed);
+        if (receiver != null && receiver != this && !isBlocked(self.id(), seed)) {
+          connect(receiver);
+        }
+      }
+    }
+
+    /** Returns whether a connection exists, after a handshake if that is needed and possible. */
+    private boolean connect(Endpoint peer) {
+      Route route = routes.get(peer.self.id());
+      if (route != null && route.connectedEndpoint == peer) {
+        return true;
+      }
+      if (isBlocked(peer.self.id(), self.id())) {
+        return false;
+      }
+      acceptHandshake(peer);
+      peer.acceptHandshake(this);
+      return true;
+    }
+
+    private void acceptHandshake(Endpoint peer) {
+      Route route = getRoute(peer.self.id());
+      boolean wasConnectedToEarlierProcess = route.connectedEndpoint != null;
+      route.connectedEndpoint = peer;
+      route.refusedUntilNanos = 0;
+      loop.execute(
+          () -> {
+            if (wasConnectedToEarlierProcess) {
+              getMessenger().onPeerUnreachable(peer.self.id());
+            }
+            getMessenger().onPeerIdentified(peer.self);
+          });
+    }
+
+    private void reportUnreachable(NodeId peer, Route route) {
+      route.connectedEndpoint = null;
+      route.refusedUntilNanos = simulator.getNanos() + RECONNECT_DELAY_MS * 1_000_000;
+      loop.schedule(drawLatencyNanos(), () -> getMessenger().onPeerUnreachable(peer));
+    }
+
+    private Route getRoute(NodeId peer) {
+      return routes.computeIfAbsent(peer, id -> new Route());
+    }
+
+    private Messenger getMessenger() {
+      return Objects.requireNonNull(messenger, "the endpoint is not open");
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package dev.weir.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.sim.disk.MemoryBlobStore;
+import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.sim.runtime.Simulator;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.HdrHistogram.Histogram;
+import org.junit.jupiter.api.Test;
+
+/** Runs the scheduler against a disk that serves foreground and background requests in order. */
+class SchedulerTest {
+  private static final long MIB = 1 << 20;
+  private static final long DISK_BYTES_PER_SECOND = 400 * MIB;
+  private static final long STEP_BYTES = 256 << 10;
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedLoop loop = new SimulatedLoop(simulator, "n0");
+  private final Histogram latenciesNanos = new Histogram(3);
+  private final Map<WorkClass, Long> completedBytes = new EnumMap<>(WorkClass.class);
+  private long diskFreeAtNanos;
+  private long syncLatencyNanos = 1_000_000;
+  private long pendingSyncMs;
+  private double maintenanceBacklog;
+  private Scheduler scheduler;
+
+  @Test
+  void reachesDiskSpeedWhenIdle() {
+    startScheduler(Map.of());
+    startBackgroundWork(WorkClass.TRANSFER);
+    measureFor(Duration.ofMillis(500));
+    measureFor(Duration.ofSeconds(1));
+    assertThat(completedBytes.get(WorkClass.TRANSFER)).isGreaterThan(380 * MIB);
+  }
+
+  @Test
+  void keepsForegroundLatencyNearBaseline() {
+    double slowdown = measureSlowdown(Map.of());
+    assertThat(slowdown).isLessThan(1.5);
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isGreaterThan(30 * 50 * MIB);
+  }
+
+  @Test
+  void unthrottledModeRaisesForegroundLatency() {
+    assertThat(measureSlowdown(Map.of("scheduler.mode", "unthrottled"))).isGreaterThan(5);
+  }
+
+  @Test
+  void fixedModeHoldsItsRate() {
+    measureSlowdown(Map.of("scheduler.mode", "fixed"));
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isBetween(30 * 30 * MIB, 30 * 33 * MIB);
+  }
+
+  @Test
+  void halvesRateWithin100Milliseconds() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(3));
+    long limitBefore = scheduler.getStatus().limitBytesPerSecond();
+    syncLatencyNanos = 5_000_000;
+    measureFor(Duration.ofMillis(100));
+    assertThat(scheduler.getStatus().limitBytesPerSecond()).isLessThan(limitBefore * 6 / 10);
+  }
+
+  @Test
+  void givesEveryClassItsFloorOnSlowDisk() {
+    startScheduler(Map.of());
+    syncLatencyNanos = 30_000_000;
+    startForegroundWrites();
+    List<WorkClass> classes = List.of(WorkClass.HANDOFF, WorkClass.EXCHANGE, WorkClass.REBUILD);
+    classes.forEach(this::startBackgroundWork);
+    measureFor(Duration.ofSeconds(1));
+    measureFor(Duration.ofSeconds(20));
+    for (WorkClass workClass : classes) {
+      assertThat(completedBytes.get(workClass)).isBetween(9 * MIB, 21 * MIB);
+    }
+  }
+
+  @Test
+  void treatsOverdueSyncAsCongestion() {
+    startScheduler(Map.of());
+    pendingSyncMs = 500;
+    startBackgroundWork(WorkClass.TRANSFER);
+    measureFor(Duration.ofSeconds(1));
+    measureFor(Duration.ofSeconds(1));
+    assertThat(completedBytes.get(WorkClass.TRANSFER)).isLessThan(2 * MIB);
+  }
+
+  @Test
+  void servesRiskierClassFirst() {
+    startScheduler(Map.of());
+    startBackgroundWork(WorkClass.REBUILD);
+    startBackgroundWork(WorkClass.HANDOFF);
+    measureFor(Duration.ofSeconds(2));
+    assertThat(completedBytes.get(WorkClass.HANDOFF))
+        .isGreaterThan(100 * completedBytes.get(WorkClass.REBUILD));
+  }
+
+  @Test
+  void runsOtherClassesWhileStepsHang() {
+    startScheduler(Map.of());
+    for (int i = 0; i < 64; i++) {
+      scheduler.submit(WorkClass.HANDOFF, 0, CompletableFuture::new);
+    }
+    startBackgroundWork(WorkClass.EXCHANGE);
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.EXCHANGE)).isGreaterThan(4 * MIB);
+  }
+
+  @Test
+  void raisesMaintenanceAboveRepairWithBacklog() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.HANDOFF);
+    maintenanceBacklog = 0.05;
+    measureFor(Duration.ofSeconds(5));
+    assertThat(completedBytes.get(WorkClass.MAINTENANCE)).isBetween(2 * MIB, 10 * MIB);
+    maintenanceBacklog = 0.9;
+    measureFor(Duration.ofSeconds(5));
+    assertThat(completedBytes.get(WorkClass.MAINTENANCE))
+        .isGreaterThan(500 * MIB)
+        .isGreaterThan(10 * completedBytes.get(WorkClass.HANDOFF));
+  }
+
+  @Test
+  void reportsOperatingErrorAndStopsNodeOnBug() {
+    startScheduler(Map.of());
+    CompletableFuture<Void> failed =
+        scheduler.submit(
+            WorkClass.EXCHANGE, 0, () -> CompletableFuture.failedFuture(new StoreException("EIO")));
+    measureFor(Duration.ofMillis(100));
+    assertThatThrownBy(failed::join).hasCauseInstanceOf(StoreException.class);
+
+    scheduler.submit(
+        WorkClass.EXCHANGE,
+        0,
+        () -> {
+          throw new IllegalStateException("violated invariant");
+        });
+    assertThatThrownBy(() -> measureFor(Duration.ofMillis(100)))
+        .hasMessageContaining("violated invariant");
+  }
+
+  /** Returns the foreground p99 during 64 concurrent rebuilds, as a multiple of the healthy one. */
+  private double measureSlowdown(Map<String, String> settings) {
+    startScheduler(settings);
+    startForegroundWrites();
+    measureFor(Duration.ofSeconds(3));
+    long healthyNanos = latenciesNanos.getValueAtPercentile(99);
+    startBackgroundWork(WorkClass.REBUILD);
+    measureFor(Duration.ofSeconds(30));
+    return (double) latenciesNanos.getValueAtPercentile(99) / healthyNanos;
+  }
+
+  private void measureFor(Duration duration) {
+    latenciesNanos.reset();
+    completedBytes.clear();
+    simulator.runFor(duration);
+  }
+
+  private void startScheduler(Map<String, String> settings) {
+    var self = new NodeDescriptor(new NodeId("n0"), "h0", 7400, "");
+    scheduler =
+        new Scheduler(
+            NodeContext.create(
+                self,
+                new Settings(settings),
+                loop,
+                new SimulatedNetwork(simulator).createEndpoint(self, loop),
+                createStore(),
+                new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom()))));
+    scheduler.start();
+  }
+
+  /** Returns a store with the only two methods that the scheduler calls. */
+  private Store createStore() {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("getStatus")
+                    ? new StoreStatus(0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null)
+                    : runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0));
+  }
+
+  /** Each write waits for a group commit of up to 2 ms, then for the disk, then for its sync. */
+  private void startForegroundWrites() {
+    loop.scheduleRepeating(
+        1,
+        () -> {
+          long latencyNanos =
+              loop.getRandom().nextLong(2_000_000) + reserveDisk(10 << 10) + syncLatencyNanos;
+          loop.schedule(
+              latencyNanos,
+              () -> {
+                latenciesNanos.recordValue(latencyNanos);
+                scheduler.recordForegroundLatency(latencyNanos);
+              });
+        });
+  }
+
+  private void startBackgroundWork(WorkClass workClass) {
+    for (int i = 0; i < 64; i++) {
+      submitNextStep(workClass);
+    }
+  }
+
+  private void submitNextStep(WorkClass workClass) {
+    scheduler
+        .submit(workClass, STEP_BYTES, () -> runDiskStep(workClass, STEP_BYTES))
+        .thenRun(() -> submitNextStep(workClass));
+  }
+
+  private CompletableFuture<Long> runDiskStep(WorkClass workClass, long bytes) {
+    var result = new CompletableFuture<Long>();
+    loop.schedule(
+        reserveDisk(bytes),
+        () -> {
+          completedBytes.merge(workClass, bytes, Long::sum);
+          result.complete(bytes);
+        });
+    return result;
+  }
+
+  /** Returns the nanoseconds until the disk has served {@code bytes} after its queue. */
+  private long reserveDisk(long bytes) {
+    diskFreeAtNanos =
+        Math.max(diskFreeAtNanos, simulator.getNanos())
+            + bytes * 1_000_000_000 / DISK_BYTES_PER_SECOND;
+    return diskFreeAtNanos - simulator.getNanos();
+  }
+}
