@@ -14,6 +14,8 @@ import java.util.function.Function;
  * the buffer.
  */
 public interface Codec<T> {
+  Codec<Boolean> BOOLEAN = of((value, output) -> output.writeBoolean(value), ByteBuf::readBoolean);
+
   void encode(T value, ByteBuf output);
 
   T decode(ByteBuf input);

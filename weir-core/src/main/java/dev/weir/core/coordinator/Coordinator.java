@@ -1,0 +1,168 @@
+package dev.weir.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
+import java.util.List;
+
+/**
+ * The entry point for client reads and writes, on any key. It admits a request and starts its
+ * operation. It never waits for this node's disk, the metadata log or background work.
+ *
+ * <p>{@code receivedNanos} is the loop's time when the request arrived, where its deadline starts.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Coordinator {
+  public static final Setting<Long> TIMEOUT_MS =
+      Setting.ofLong("request.timeout_ms", 1_500, 100, 1_900);
+  public static final Setting<Integer> MAX_REQUEST_COUNT =
+      Setting.ofInt("admission.max_requests", 8_192, 1, 1_000_000);
+  public static final Setting<Long> MAX_WRITE_BYTES =
+      Setting.ofLong("admission.max_write_bytes", 32L << 20, 1 << 20, Long.MAX_VALUE);
+  public static final Setting<Boolean> SPARE_COPY = Setting.ofBoolean("hint.spare_copy", true);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(TIMEOUT_MS, MAX_REQUEST_COUNT, MAX_WRITE_BYTES, SPARE_COPY);
+
+  public record Status(
+      RequestMetrics.Status writes,
+      RequestMetrics.Status reads,
+      long hedgeCount,
+      long readRepairCount) {}
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Dispatcher dispatcher;
+  private final DeltaFactory deltaFactory;
+  private final ReadRepair readRepair;
+  private final Admission writeAdmission;
+  private final Admission readAdmission;
+  private final RequestMetrics writeMetrics;
+  private final RequestMetrics readMetrics;
+  private final long timeoutNanos;
+  private final boolean sendsSpareCopy;
+
+  public Coordinator(NodeContext context, Topology topology, PeerHealth health) {
+    this.context = context;
+    this.topology = topology;
+    dispatcher = new Dispatcher(context, topology, health);
+    deltaFactory = new DeltaFactory(context);
+    readRepair = new ReadRepair(context, health);
+    int maxRequestCount = context.settings().get(MAX_REQUEST_COUNT);
+    writeAdmission =
+        new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
+    readAdmission = new Admission("reads", maxRequestCount, Long.MAX_VALUE);
+    writeMetrics = new RequestMetrics(context.loop());
+    readMetrics = new RequestMetrics(context.loop());
+    timeoutNanos = MILLISECONDS.toNanos(context.settings().get(TIMEOUT_MS));
+    sendsSpareCopy = context.settings().get(SPARE_COPY);
+  }
+
+  public void start() {
+    dispatcher.start();
+    context
+        .loop()
+        .scheduleRepeating(
+            1_000,
+            () -> {
+              writeMetrics.closeInterval();
+              readMetrics.closeInterval();
+            });
+  }
+
+  public void write(
+      WriteRequest request, long receivedNanos, ResultCallback<WriteOutcome> callback) {
+    ResultCallback<WriteOutcome> metered =
+        writeMetrics.wrapCallback(callback, receivedNanos, outcome -> outcome);
+    WriteOperation operation;
+    try {
+      Operation.Start<WriteOutcome> start =
+          admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      KeyState delta = deltaFactory.createDelta(start.view().getClusterId(), request);
+      operation = new WriteOperation(dispatcher, start, writeAdmission, delta);
+    } catch (RefusedException e) {
+      metered.onFailure(e.code, e.reason);
+      return;
+    }
+    dispatcher.watch(operation);
+    operation.start(sendsSpareCopy);
+  }
+
+  /** A caller with many keys keeps about a thousand reads in flight, to stay within admission. */
+  public void read(
+      Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
+    ResultCallback<ReadResult> metered =
+        readMetrics.wrapCallback(callback, receivedNanos, ReadResult::source);
+    ReadOperation operation;
+    try {
+      Operation.Start<ReadResult> start = admitRequest(key, readAdmission, receivedNanos, metered);
+      operation = new ReadOperation(dispatcher, start, readAdmission, readRepair, allowsStale);
+    } catch (RefusedException e) {
+      metered.onFailure(e.code, e.reason);
+      return;
+    }
+    dispatcher.watch(operation);
+    operation.start();
+  }
+
+  /** Reads this node's own copy, with no coordination and no read repair. */
+  public void readLocal(Key key, ResultCallback<ReadResult> callback) {
+    ClusterView view;
+    try {
+      view = getServingView(key);
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    new LocalRead(context, view.getClusterId(), key, callback)
+        .start(view.getPartitionIndex(key.getSlot()), timeoutNanos);
+  }
+
+  public Status getStatus() {
+    return new Status(
+        writeMetrics.getStatus(writeAdmission.getActiveCount()),
+        readMetrics.getStatus(readAdmission.getActiveCount()),
+        dispatcher.getHedgeCount(),
+        readRepair.getRepairCount());
+  }
+
+  private <T> Operation.Start<T> admitRequest(
+      Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
+    ClusterView view = getServingView(key);
+    admission.checkCapacity();
+    long nowNanos = context.loop().getNanos();
+    if (nowNanos - receivedNanos >= timeoutNanos) {
+      throw new RefusedException(
+          ErrorCode.OVERLOADED,
+          "the request waited " + NANOSECONDS.toMillis(nowNanos - receivedNanos) + " ms to start");
+    }
+    return new Operation.Start<>(key, view, nowNanos, receivedNanos + timeoutNanos, callback);
+  }
+
+  private ClusterView getServingView(Key key) {
+    DeltaFactory.checkLength("key", key.getBytes(), Limits.MAX_KEY_BYTES);
+    ClusterView view = topology.getView();
+    if (view == null) {
+      throw new RefusedException(
+          ErrorCode.UNAVAILABLE,
+          "node "
+              + context.selfId()
+              + " has not joined a cluster; run weir cluster init or weir node add");
+    }
+    if (view.isBanned(context.selfId())) {
+      throw new RefusedException(
+          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was removed from the cluster");
+    }
+    return view;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.weir.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.core.health.Peer;
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.replica.ReplicaProtocol.ReadReply;
+import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.store.ApplyResult;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the attempts of all operations: request ids, windows, replies, the hedge budget, and one
+ * timer in place of a timer per request.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class Dispatcher {
+  /** The resolution of hedges and deadlines. */
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
+
+  private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(8);
+  static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Hedges add at most this share of requests, after a burst that covers one detection time. */
+  private static final double HEDGES_PER_OPERATION = 0.2;
+
+  private static final double MAX_HEDGE_TOKENS = 2_000;
+
+  final NodeContext context;
+  final Topology topology;
+  final PeerHealth health;
+  private final Long2ObjectOpenHashMap<Attempt> pendingAttempts = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
+
+  /** Starts at a random value, so that a reply to an earlier process matches no attempt. */
+  private long nextRequestId;
+
+  private double hedgeTokens = MAX_HEDGE_TOKENS;
+  private long hedgeCount;
+  private boolean isTimerScheduled;
+
+  Dispatcher(NodeContext context, Topology topology, PeerHealth health) {
+    this.context = context;
+    this.topology = topology;
+    this.health = health;
+    this.nextRequestId = context.loop().getRandom().nextLong();
+  }
+
+  void start() {
+    context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
+    context.messenger().register(ReplicaProtocol.READ_REPLY, this::handleReadReply);
+  }
+
+  /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */
+  void watch(Operation<?> operation) {
+    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGES_PER_OPERATION);
+    operations.addLast(operation);
+    scheduleTick();
+  }
+
+  long allocateRequestId() {
+    return nextRequestId++;
+  }
+
+  /** Sends the request of {@code attempt}. If that fails, the attempt never becomes pending. */
+  <M> void send(Attempt attempt, MessageType<M> type, M message, int sizeBytes, long nowNanos) {
+    Peer peer = attempt.peer;
+    if (context.messenger().send(peer.getId(), type, message)) {
+      peer.getWindow().acquire(attempt, sizeBytes, nowNanos);
+      pendingAttempts.put(attempt.requestId, attempt);
+    }
+  }
+
+  void abandon(Attempt attempt) {
+    pendingAttempts.remove(attempt.requestId);
+    attempt.operation.advanceIfActive(context.loop().getNanos());
+  }
+
+  /** Returns how long a request to a usable peer may take before it is hedged. */
+  long getHedgeDelayNanos() {
+    long delayNanos = Math.max(MIN_HEDGE_DELAY_NANOS, 4 * health.getMedianLatencyNanos());
+    return Math.min(MAX_HEDGE_DELAY_NANOS, delayNanos);
+  }
+
+  boolean tryAcquireHedge() {
+    if (hedgeTokens < 1) {
+      return false;
+    }
+    hedgeTokens--;
+    hedgeCount++;
+    return true;
+  }
+
+  long getHedgeCount() {
+    return hedgeCount;
+  }
+
+  private void handleWriteReply(NodeId sender, WriteReply reply) {
+    Attempt attempt = takeAttempt(sender, reply.requestId());
+    if (attempt != null && attempt.operation instanceof WriteOperation write) {
+      long nowNanos = context.loop().getNanos();
+      if (reply.result().status() == ApplyResult.Status.DURABLE) {
+        attempt.peer.recordDurableWrite(nowNanos - attempt.getSentNanos(), nowNanos);
+      } else {
+        attempt.peer.recordReply(nowNanos);
+      }
+      write.handleReply(attempt, reply, nowNanos);
+    }
+  }
+
+  private void handleReadReply(NodeId sender, ReadReply reply) {
+    Attempt attempt = takeAttempt(sender, reply.requestId());
+    if (attempt != null && attempt.operation instanceof ReadOperation read) {
+      long nowNanos = context.loop().getNanos();
+      attempt.peer.recordReply(nowNanos);
+      read.handleReply(attempt, reply, nowNanos);
+    }
+  }
+
+  /** Returns null for a duplicate or late reply, so that no node counts twice. */
+  private @Nullable Attempt takeAttempt(NodeId sender, long requestId) {
+    Attempt attempt = pendingAttempts.get(requestId);
+    if (attempt == null || !attempt.isPending() || !attempt.peer.getId().equals(sender)) {
+      return null;
+    }
+    pendingAttempts.remove(requestId);
+    attempt.peer.getWindow().release(attempt);
+    return attempt;
+  }
+
+  private void scheduleTick() {
+    if (!isTimerScheduled && !operations.isEmpty()) {
+      isTimerScheduled = true;
+      context.loop().schedule(TICK_NANOS, this::runTick);
+    }
+  }
+
+  private void runTick() {
+    long nowNanos = context.loop().getNanos();
+    for (int remaining = operations.size(); remaining > 0; remaining--) {
+      Operation<?> operation = operations.removeFirst();
+      if (operation.onTick(nowNanos)) {
+        operations.addLast(operation);
+      }
+    }
+    isTimerScheduled = false;
+    scheduleTick();
+  }
+}

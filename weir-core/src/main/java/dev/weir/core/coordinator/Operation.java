@@ -1,0 +1,170 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.health.Peer;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client request in flight: its attempts, its deadline and the quorum rule.
+ *
+ * <p>Invariants: a node has at most one attempt, so none counts twice. The callback runs once.
+ */
+abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
+  static final int QUORUM_SIZE = 2;
+
+  /** What all operations have in common at their start. */
+  record Start<T>(
+      Key key, ClusterView view, long nowNanos, long deadlineNanos, ResultCallback<T> callback) {}
+
+  final Dispatcher dispatcher;
+  final Key key;
+  final long startNanos;
+  final List<Attempt> attempts = new ArrayList<>(4);
+  ClusterView view;
+  Placement placement;
+  private final long deadlineNanos;
+  private @Nullable ResultCallback<T> callback;
+
+  Operation(Dispatcher dispatcher, Start<T> start) {
+    this.dispatcher = dispatcher;
+    key = start.key();
+    view = start.view();
+    placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+    startNanos = start.nowNanos();
+    deadlineNanos = start.deadlineNanos();
+    callback = start.callback();
+  }
+
+  /** Finishes the operation if it can, and otherwise sends what it still needs. */
+  abstract void advance(long nowNanos);
+
+  /** Finishes the operation, because its deadline has passed. */
+  abstract void expire();
+
+  /** Drops what only an unfinished operation needs; a slow peer's window may keep this object. */
+  abstract void releaseResources();
+
+  final boolean isActive() {
+    return callback != null;
+  }
+
+  final void advanceIfActive(long nowNanos) {
+    if (isActive()) {
+      advance(nowNanos);
+    }
+  }
+
+  /** Returns whether the operation is still unfinished. */
+  final boolean onTick(long nowNanos) {
+    advanceIfActive(nowNanos);
+    if (isActive() && nowNanos - deadlineNanos >= 0) {
+      expire();
+    }
+    return isActive();
+  }
+
+  final void succeed(T result) {
+    takeCallback().onSuccess(result);
+  }
+
+  final void fail(ErrorCode code, String message) {
+    takeCallback().onFailure(code, message);
+  }
+
+  private ResultCallback<T> takeCallback() {
+    ResultCallback<T> taken = callback;
+    if (taken == null) {
+      throw new IllegalStateException("the operation is already finished");
+    }
+    callback = null;
+    releaseResources();
+    return taken;
+  }
+
+  /** Returns the peer for {@code node} if it has no attempt yet and can take one, else null. */
+  final @Nullable Peer findAvailablePeer(NodeId node) {
+    for (int i = 0; i < attempts.size(); i++) {
+      if (attempts.get(i).peer.getId().equals(node)) {
+        return null;
+      }
+    }
+    if (view.isBanned(node)) {
+      return null;
+    }
+    Peer peer = dispatcher.health.getPeer(node);
+    return peer.getWindow().isFull() ? null : peer;
+  }
+
+  final Attempt addAttempt(Peer peer) {
+    var attempt = new Attempt(dispatcher.allocateRequestId(), peer, this);
+    attempts.add(attempt);
+    return attempt;
+  }
+
+  /** Returns whether {@code replyEpoch} is this operation's, and starts a view exchange if not. */
+  final boolean checkEpoch(Attempt attempt, long replyEpoch) {
+    if (replyEpoch == placement.epoch()) {
+      return true;
+    }
+    dispatcher.topology.onEpochMismatch(attempt.peer.getId());
+    return false;
+  }
+
+  final @Nullable Transfer getFencedTransfer() {
+    Transfer transfer = placement.transfer();
+    return transfer != null && transfer.state() == TransferState.FENCED ? transfer : null;
+  }
+
+  /**
+   * Returns whether the counted attempts include 2 of the replicas and, in a fenced transfer, 2 of
+   * the next replicas.
+   */
+  private boolean hasQuorum(boolean includesPending, long pendingSinceNanos) {
+    Transfer fenced = getFencedTransfer();
+    int replicaCount = 0;
+    int nextReplicaCount = 0;
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      if (attempt.result == Attempt.Result.COUNTED
+          || (includesPending
+              && attempt.isPending()
+              && attempt.getSentNanos() - pendingSinceNanos >= 0)) {
+        NodeId node = attempt.peer.getId();
+        boolean isReplica = placement.isReplica(node);
+        replicaCount += isReplica ? 1 : 0;
+        boolean isNextReplica =
+            fenced == null
+                ? isReplica
+                : node.equals(fenced.target()) || (isReplica && !node.equals(fenced.source()));
+        nextReplicaCount += isNextReplica ? 1 : 0;
+      }
+    }
+    return replicaCount >= QUORUM_SIZE && nextReplicaCount >= QUORUM_SIZE;
+  }
+
+  final boolean hasQuorum() {
+    return hasQuorum(false, 0);
+  }
+
+  /** Returns whether a quorum forms if the attempts sent since {@code sinceNanos} succeed. */
+  final boolean expectsQuorum(long sinceNanos) {
+    return hasQuorum(true, sinceNanos);
+  }
+
+  final boolean hasPendingAttempt() {
+    for (int i = 0; i < attempts.size(); i++) {
+      if (attempts.get(i).isPending()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

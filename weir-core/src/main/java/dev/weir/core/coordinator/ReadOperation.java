@@ -1,0 +1,199 @@
+package dev.weir.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.core.health.Peer;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.replica.ReplicaProtocol.ReadReply;
+import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one key from a quorum of caught-up replicas, hedged to the others. A round that meets a
+ * ring change or a replica that is catching up is repeated with the latest view.
+ *
+ * <p>Invariant: a {@code QUORUM} result merges counted replies only. Any other replica may hold a
+ * value whose tombstone has been collected.
+ */
+final class ReadOperation extends Operation<ReadResult> {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** How long a read that allows a stale result waits for a quorum. */
+  private static final long STALE_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Admission admission;
+  private final ReadRepair readRepair;
+  private final boolean allowsStale;
+  private List<ReadRepair.Copy> countedCopies = new ArrayList<>(QUORUM_SIZE);
+  private @Nullable KeyState staleState;
+  private long roundStartNanos;
+  private int roundCount;
+  private boolean isRetryUseful;
+
+  ReadOperation(
+      Dispatcher dispatcher,
+      Start<ReadResult> start,
+      Admission admission,
+      ReadRepair readRepair,
+      boolean allowsStale) {
+    super(dispatcher, start);
+    this.admission = admission;
+    this.readRepair = readRepair;
+    this.allowsStale = allowsStale;
+    this.roundStartNanos = startNanos;
+  }
+
+  void start() {
+    admission.acquire(0);
+    advance(startNanos);
+  }
+
+  void handleReply(Attempt attempt, ReadReply reply, long nowNanos) {
+    if (!isActive() || !attempts.contains(attempt)) {
+      return;
+    }
+    NodeId node = attempt.peer.getId();
+    boolean isOwner = placement.isReplica(node) || placement.isTransferTarget(node);
+    if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
+      attempt.result = Attempt.Result.COUNTED;
+      countedCopies.add(new ReadRepair.Copy(node, reply.state()));
+    } else {
+      isRetryUseful |= isOwner;
+    }
+    // That a fallback lacks the key says nothing about it.
+    if (allowsStale
+        && reply.status() != ReadStatus.FAILED
+        && (isOwner || !reply.state().isEmpty())) {
+      staleState = staleState == null ? reply.state() : staleState.merge(reply.state());
+    }
+    advance(nowNanos);
+  }
+
+  @Override
+  void advance(long nowNanos) {
+    if (hasQuorum()) {
+      KeyState merged = KeyState.EMPTY;
+      for (ReadRepair.Copy copy : countedCopies) {
+        merged = merged.merge(copy.state());
+      }
+      readRepair.repairCopies(key, merged, countedCopies);
+      succeedWith(merged, ReadSource.QUORUM);
+      return;
+    }
+    while (!expectsQuorum(roundStartNanos)) {
+      Peer next = findBestPeer(nowNanos);
+      if (next == null) {
+        break;
+      }
+      sendRead(next, nowNanos);
+    }
+    if (!expectsQuorum(nowNanos - dispatcher.getHedgeDelayNanos())) {
+      Peer next = findBestPeer(nowNanos);
+      if (next != null && dispatcher.tryAcquireHedge()) {
+        sendRead(next, nowNanos);
+      } else if (next == null) {
+        handleMissingQuorum(nowNanos);
+      }
+    }
+  }
+
+  /** Runs when every replica has been asked, and a quorum is late or impossible in this round. */
+  private void handleMissingQuorum(long nowNanos) {
+    if (allowsStale) {
+      for (NodeId node : placement.fallbacks()) {
+        Peer peer = findAvailablePeer(node);
+        if (peer != null && peer.isUsable()) {
+          sendRead(peer, nowNanos);
+        }
+      }
+    }
+    boolean isStaleDue = staleState != null && nowNanos - startNanos >= STALE_DELAY_NANOS;
+    if (isStaleDue || (!isRetryUseful && !hasPendingAttempt())) {
+      expire();
+    } else if (isRetryUseful && nowNanos - roundStartNanos >= RETRY_DELAY_NANOS << roundCount) {
+      startRound(nowNanos);
+    }
+  }
+
+  private void startRound(long nowNanos) {
+    ClusterView latest = dispatcher.topology.getView();
+    if (latest != null) {
+      view = latest;
+      placement = latest.getPlacement(placement.partitionIndex());
+    }
+    attempts.clear();
+    countedCopies.clear();
+    isRetryUseful = false;
+    roundStartNanos = nowNanos;
+    roundCount++;
+    advance(nowNanos);
+  }
+
+  @Override
+  void expire() {
+    if (staleState != null) {
+      succeedWith(staleState, ReadSource.STALE);
+    } else {
+      fail(
+          ErrorCode.UNAVAILABLE,
+          countedCopies.size()
+              + " of the replicas "
+              + placement.replicas()
+              + " answered and are caught up; a quorum needs 2");
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    admission.release(0);
+    countedCopies = List.of();
+    staleState = null;
+  }
+
+  private void succeedWith(KeyState state, ReadSource source) {
+    long nowMs = dispatcher.context.clock().getMillis();
+    succeed(ReadResult.of(view.getClusterId(), key, state, nowMs, source));
+  }
+
+  private @Nullable Peer findBestPeer(long nowNanos) {
+    Peer best = null;
+    long bestCost = Long.MAX_VALUE;
+    for (NodeId node : placement.replicas()) {
+      Peer peer = findAvailablePeer(node);
+      long cost = peer == null ? Long.MAX_VALUE : estimateCost(peer, nowNanos);
+      if (cost < bestCost) {
+        best = peer;
+        bestCost = cost;
+      }
+    }
+    Transfer fenced = getFencedTransfer();
+    return best != null || fenced == null ? best : findAvailablePeer(fenced.target());
+  }
+
+  /** The oldest unanswered request shows a stall long before the peer is cooled down. */
+  private long estimateCost(Peer peer, long nowNanos) {
+    long cost = peer.getWindow().getOldestAgeNanos(nowNanos);
+    if (peer.getId().equals(dispatcher.context.selfId())) {
+      cost -= dispatcher.getHedgeDelayNanos();
+    }
+    return switch (peer.getState()) {
+      case HEALTHY -> cost;
+      case PROBING -> cost + Dispatcher.MAX_HEDGE_DELAY_NANOS;
+      case COOLING -> cost + Long.MAX_VALUE / 2;
+    };
+  }
+
+  private void sendRead(Peer peer, long nowNanos) {
+    Attempt attempt = addAttempt(peer);
+    var read = new ReplicaProtocol.Read(attempt.requestId, placement.partitionIndex(), key);
+    dispatcher.send(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ReadSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What a client sees of a key.
+ *
+ * @param context the token, in ASCII, that covers what this read saw
+ * @param siblings the live versions with their values, newest first
+ */
+public record ReadResult(byte[] context, List<Version> siblings, ReadSource source) {
+  private static final Comparator<Version> NEWEST_FIRST =
+      Comparator.comparingLong(Version::timestampMs).thenComparing(Version::dot).reversed();
+
+  static ReadResult of(long clusterId, Key key, KeyState state, long nowMs, ReadSource source) {
+    List<Version> siblings = new ArrayList<>(state.versions());
+    siblings.removeIf(version -> !version.isLive(nowMs));
+    siblings.sort(NEWEST_FIRST);
+    return new ReadResult(ContextToken.encode(clusterId, key, state), siblings, source);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.health.Peer;
+import dev.weir.core.health.PeerState;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates one write. It is {@code OK} on a preferred quorum. It is {@code HINTED} on any two
+ * durable copies, once that quorum is impossible or later than the hedge delay.
+ *
+ * <p>Invariant: no acknowledgement without durable replies from two nodes, on distinct hosts if the
+ * cluster spans three.
+ */
+final class WriteOperation extends Operation<WriteOutcome> {
+  private final Admission admission;
+  private final int sizeBytes;
+  private KeyState delta;
+
+  /** Whether every replica was usable at the start, and got the write. */
+  private boolean reachedAllReplicas;
+
+  WriteOperation(
+      Dispatcher dispatcher, Start<WriteOutcome> start, Admission admission, KeyState delta) {
+    super(dispatcher, start);
+    this.admission = admission;
+    this.delta = delta;
+    this.sizeBytes = (int) delta.getValueBytes() + key.getBytes().length;
+  }
+
+  /** Sends the write to the usable replicas, with a fallback in place of each other one. */
+  void start(boolean sendsSpareCopy) {
+    admission.acquire(sizeBytes);
+    List<NodeId> replicas = placement.replicas();
+    for (int i = 0; i < replicas.size(); i++) {
+      Peer peer = findAvailablePeer(replicas.get(i));
+      if (peer != null && isSelected(peer)) {
+        sendWrite(peer, false, startNanos);
+      }
+    }
+    reachedAllReplicas = countExpectedCopies(startNanos) == replicas.size();
+    Transfer transfer = placement.transfer();
+    if (transfer != null) {
+      sendToFirst(List.of(transfer.target()), Peer::isUsable, false, startNanos);
+    }
+    if (!reachedAllReplicas) {
+      // A replica that is slow or returning can still turn a HINTED write into an OK one.
+      while (!expectsQuorum(startNanos)
+          && (sendToFirst(replicas, Peer::isUsable, false, startNanos)
+              || sendToFirst(replicas, Peer::isReachable, false, startNanos))) {}
+      if (sendsSpareCopy && countExpectedCopies(startNanos) == QUORUM_SIZE) {
+        sendToFirst(placement.fallbacks(), Peer::isUsable, true, startNanos);
+      }
+      advance(startNanos);
+    }
+  }
+
+  void handleReply(Attempt attempt, WriteReply reply, long nowNanos) {
+    if (!isActive()) {
+      return;
+    }
+    switch (reply.result().status()) {
+      case DURABLE -> {
+        boolean isCurrent = checkEpoch(attempt, reply.epoch());
+        attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
+      }
+      case SUPERSEDED ->
+          fail(
+              ErrorCode.SUPERSEDED,
+              DeltaFactory.describeSuperseded(
+                  delta.versions().get(0).dot(), reply.result().currentSequence()));
+      case TOO_MANY_SIBLINGS -> {
+        // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
+        if (placement.isReplica(attempt.peer.getId())) {
+          fail(
+              ErrorCode.SIBLINGS,
+              "the key has "
+                  + Limits.MAX_SIBLING_COUNT
+                  + " siblings; read it and write with its context to resolve them");
+        }
+      }
+      case FAILED -> checkEpoch(attempt, reply.epoch());
+    }
+    advanceIfActive(nowNanos);
+  }
+
+  @Override
+  void advance(long nowNanos) {
+    // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
+    // rare, so a brief pause is not worth the weaker HINTED answer.
+    long hedgeDelayNanos =
+        reachedAllReplicas && areAllAttemptsUsable()
+            ? Dispatcher.MAX_HEDGE_DELAY_NANOS
+            : dispatcher.getHedgeDelayNanos();
+    if (hasTwoCopies()) {
+      if (hasQuorum()) {
+        succeed(WriteOutcome.OK);
+      } else if (!expectsQuorum(startNanos) || nowNanos - startNanos >= hedgeDelayNanos) {
+        succeed(WriteOutcome.HINTED);
+      }
+      return;
+    }
+    while (countExpectedCopies(startNanos) < QUORUM_SIZE && sendToNextNode(nowNanos)) {}
+    if (!hasPendingAttempt() && !sendToNextNode(nowNanos)) {
+      expire();
+    } else if (nowNanos - startNanos >= hedgeDelayNanos
+        && countExpectedCopies(nowNanos - hedgeDelayNanos) < QUORUM_SIZE) {
+      Peer next = findNextPeer();
+      if (next != null && dispatcher.tryAcquireHedge()) {
+        sendWrite(next, false, nowNanos);
+      }
+    }
+  }
+
+  @Override
+  void expire() {
+    if (hasTwoCopies()) {
+      succeed(WriteOutcome.HINTED);
+    } else if (attempts.isEmpty()) {
+      fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
+    } else {
+      long durableCount = attempts.stream().filter(WriteOperation::isDurable).count();
+      fail(
+          ErrorCode.UNAVAILABLE,
+          "the write is durable on "
+              + durableCount
+              + " of the 2 required nodes (replicas "
+              + placement.replicas()
+              + "); it may still appear");
+    }
+  }
+
+  @Override
+  void releaseResources() {
+    admission.release(sizeBytes);
+    delta = KeyState.EMPTY;
+  }
+
+  /** A returning peer gets a rising share of the writes. */
+  private boolean isSelected(Peer peer) {
+    return peer.getState() == PeerState.HEALTHY
+        || dispatcher.context.loop().getRandom().nextDouble() < peer.getWriteShare(startNanos);
+  }
+
+  private boolean areAllAttemptsUsable() {
+    for (int i = 0; i < attempts.size(); i++) {
+      if (!attempts.get(i).peer.isUsable()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Counts durable copies, and attempts on usable peers that were sent since {@code sinceNanos}.
+   */
+  private int countExpectedCopies(long sinceNanos) {
+    int count = 0;
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      boolean isExpected =
+          attempt.isPending()
+              && attempt.peer.isUsable()
+              && attempt.getSentNanos() - sinceNanos >= 0;
+      count += isDurable(attempt) || isExpected ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean hasTwoCopies() {
+    NodeId first = null;
+    for (int i = 0; i < attempts.size(); i++) {
+      if (isDurable(attempts.get(i))) {
+        NodeId node = attempts.get(i).peer.getId();
+        if (first == null) {
+          first = node;
+        } else if (!sharesHost(first, node)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean sharesHost(NodeId left, NodeId right) {
+    if (!view.spansThreeHosts()) {
+      return false;
+    }
+    Member leftMember = view.getMember(left);
+    Member rightMember = view.getMember(right);
+    return leftMember == null
+        || rightMember == null
+        || leftMember.descriptor().host().equals(rightMember.descriptor().host());
+  }
+
+  private boolean sendToNextNode(long nowNanos) {
+    Peer peer = findNextPeer();
+    if (peer != null) {
+      sendWrite(peer, false, nowNanos);
+    }
+    return peer != null;
+  }
+
+  /** Prefers usable nodes. A cooled one is still tried when it is the only way to two copies. */
+  private @Nullable Peer findNextPeer() {
+    NodeId selfId = dispatcher.context.selfId();
+    List<NodeId> self = view.getMember(selfId) == null ? List.of() : List.of(selfId);
+    List<List<NodeId>> groups = List.of(placement.replicas(), placement.fallbacks(), self);
+    for (Predicate<Peer> filter : List.<Predicate<Peer>>of(Peer::isUsable, peer -> true)) {
+      for (List<NodeId> nodes : groups) {
+        Peer peer = findFirstPeer(nodes, filter);
+        if (peer != null) {
+          return peer;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean sendToFirst(
+      List<NodeId> nodes, Predicate<Peer> filter, boolean isSpare, long nowNanos) {
+    Peer peer = findFirstPeer(nodes, filter);
+    if (peer != null) {
+      sendWrite(peer, isSpare, nowNanos);
+    }
+    return peer != null;
+  }
+
+  private @Nullable Peer findFirstPeer(List<NodeId> nodes, Predicate<Peer> filter) {
+    for (int i = 0; i < nodes.size(); i++) {
+      Peer peer = findAvailablePeer(nodes.get(i));
+      if (peer != null && filter.test(peer)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  private void sendWrite(Peer peer, boolean isSpare, long nowNanos) {
+    Attempt attempt = addAttempt(peer);
+    var write =
+        new ReplicaProtocol.Write(
+            attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
+    dispatcher.send(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
+  }
+
+  private static boolean isDurable(Attempt attempt) {
+    return attempt.result != Attempt.Result.NONE;
+  }
+}

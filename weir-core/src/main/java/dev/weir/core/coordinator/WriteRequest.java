@@ -1,0 +1,20 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.version.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's put or delete. The coordinator checks the limits, and keeps the arrays.
+ *
+ * @param value null for a delete
+ * @param sequence ignored without a {@code writer}
+ * @param context the token of an earlier read
+ * @param ttlSeconds 0 for no expiry
+ */
+public record WriteRequest(
+    Key key,
+    byte @Nullable [] value,
+    byte @Nullable [] writer,
+    long sequence,
+    byte @Nullable [] context,
+    long ttlSeconds) {}

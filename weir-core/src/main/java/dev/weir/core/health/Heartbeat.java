@@ -1,0 +1,20 @@
+package dev.weir.core.health;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.TrafficClass;
+
+/** A node's report on itself, sent to its replication peers. */
+record Heartbeat(long wallClockMs, long oldestPendingSyncMs, boolean hasDiskError) {
+  static final MessageType<Heartbeat> TYPE =
+      new MessageType<>(
+          6,
+          TrafficClass.FOREGROUND,
+          Codec.of(
+              (heartbeat, output) ->
+                  output
+                      .writeLong(heartbeat.wallClockMs)
+                      .writeLong(heartbeat.oldestPendingSyncMs)
+                      .writeBoolean(heartbeat.hasDiskError),
+              input -> new Heartbeat(input.readLong(), input.readLong(), input.readBoolean())));
+}

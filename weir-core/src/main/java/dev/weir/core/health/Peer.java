@@ -1,0 +1,165 @@
+package dev.weir.core.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.core.net.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The measurements and the {@link PeerState} machine for one node, which may be this node.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Peer {
+  /** One pause spoils at most two consecutive intervals, so three indicate a slow disk. */
+  private static final int SLOW_INTERVAL_LIMIT = 3;
+
+  private static final int REQUIRED_FAST_PROBE_COUNT = 3;
+  private static final long MIN_COOLING_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_COOLING_NANOS = MILLISECONDS.toNanos(4_000);
+  private static final long RAMP_NANOS = MILLISECONDS.toNanos(1_000);
+
+  /** A peer that fails again within this time is cooled for twice as long as before. */
+  private static final long RELAPSE_NANOS = MILLISECONDS.toNanos(10_000);
+
+  private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+  private final NodeId id;
+  private final RequestWindow window;
+  private PeerState state = PeerState.HEALTHY;
+  private @Nullable CoolDownReason reason;
+  private long stateChangeNanos;
+  private long coolingNanos;
+  private int fastProbeCount;
+  private int slowIntervalCount;
+
+  /** The minimum, because a pause delays some writes of an interval and a slow disk delays all. */
+  private long intervalMinLatencyNanos = NO_SAMPLE;
+
+  private long latencyNanos;
+  long lastSampleNanos;
+  long lastHeardNanos;
+  long lastUsedNanos;
+  @Nullable Heartbeat lastHeartbeat;
+  boolean isProbePending;
+  long probeStartNanos;
+
+  Peer(NodeId id, RequestWindow window, long nowNanos) {
+    this.id = id;
+    this.window = window;
+    stateChangeNanos = nowNanos;
+    lastSampleNanos = nowNanos;
+    lastHeardNanos = nowNanos;
+    lastUsedNanos = nowNanos;
+  }
+
+  public NodeId getId() {
+    return id;
+  }
+
+  public RequestWindow getWindow() {
+    return window;
+  }
+
+  public PeerState getState() {
+    return state;
+  }
+
+  public boolean isUsable() {
+    return state != PeerState.COOLING;
+  }
+
+  /** Returns false if a request would almost certainly go unanswered. */
+  public boolean isReachable() {
+    return isUsable() || reason != CoolDownReason.UNREACHABLE;
+  }
+
+  /** Returns the share of the optional writes that this peer gets, from 0 to 1. */
+  public double getWriteShare(long nowNanos) {
+    return switch (state) {
+      case HEALTHY -> 1;
+      case COOLING -> 0;
+      case PROBING -> Math.min(1, (double) (nowNanos - stateChangeNanos) / RAMP_NANOS);
+    };
+  }
+
+  /** Records a reply that is not a sample of the durable-write latency. */
+  public void recordReply(long nowNanos) {
+    lastHeardNanos = nowNanos;
+    lastUsedNanos = nowNanos;
+  }
+
+  public void recordDurableWrite(long sampleNanos, long nowNanos) {
+    recordReply(nowNanos);
+    recordSample(sampleNanos, nowNanos);
+  }
+
+  void recordProbe(long sampleNanos, long fastLimitNanos, long nowNanos) {
+    lastHeardNanos = nowNanos;
+    recordSample(sampleNanos, nowNanos);
+    fastProbeCount = sampleNanos <= fastLimitNanos ? fastProbeCount + 1 : 0;
+  }
+
+  void recordFailedProbe() {
+    fastProbeCount = 0;
+  }
+
+  private void recordSample(long sampleNanos, long nowNanos) {
+    intervalMinLatencyNanos = Math.min(intervalMinLatencyNanos, sampleNanos);
+    lastSampleNanos = nowNanos;
+  }
+
+  /** Ends a measurement interval. One without samples changes nothing. */
+  void closeInterval(long slowLimitNanos) {
+    if (intervalMinLatencyNanos != NO_SAMPLE) {
+      latencyNanos = intervalMinLatencyNanos;
+      intervalMinLatencyNanos = NO_SAMPLE;
+      slowIntervalCount = latencyNanos > slowLimitNanos ? slowIntervalCount + 1 : 0;
+    }
+  }
+
+  /** Returns the lowest durable-write latency of the last interval with samples, or 0. */
+  long getLatencyNanos() {
+    return latencyNanos;
+  }
+
+  boolean isSuspect() {
+    return slowIntervalCount > 0;
+  }
+
+  boolean isSlow() {
+    return slowIntervalCount >= SLOW_INTERVAL_LIMIT;
+  }
+
+  @Nullable CoolDownReason getReason() {
+    return reason;
+  }
+
+  void coolDown(CoolDownReason newReason, long nowNanos) {
+    if (state != PeerState.COOLING) {
+      boolean isRelapse = coolingNanos > 0 && nowNanos - stateChangeNanos < RELAPSE_NANOS;
+      coolingNanos = isRelapse ? Math.min(2 * coolingNanos, MAX_COOLING_NANOS) : MIN_COOLING_NANOS;
+      changeState(PeerState.COOLING, nowNanos);
+    }
+    reason = newReason;
+    fastProbeCount = 0;
+  }
+
+  /** Takes the next step towards {@code HEALTHY}, if it is due. */
+  void advanceRecovery(long nowNanos) {
+    long elapsedNanos = nowNanos - stateChangeNanos;
+    if (state == PeerState.COOLING
+        && fastProbeCount >= REQUIRED_FAST_PROBE_COUNT
+        && elapsedNanos >= coolingNanos) {
+      changeState(PeerState.PROBING, nowNanos);
+    } else if (state == PeerState.PROBING && elapsedNanos >= RAMP_NANOS) {
+      changeState(PeerState.HEALTHY, nowNanos);
+      reason = null;
+    }
+  }
+
+  private void changeState(PeerState newState, long nowNanos) {
+    state = newState;
+    stateChangeNanos = nowNanos;
+  }
+}

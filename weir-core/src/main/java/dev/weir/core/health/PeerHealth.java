@@ -1,0 +1,320 @@
+package dev.weir.core.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.store.StoreStatus;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cools down slow, stalled and unreachable nodes, and probes them for their return. It tracks this
+ * node, its replication peers, and any other node that a request went to recently.
+ *
+ * <p>Limits are multiples of the median latency, so a cluster that is slow everywhere cools no one.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class PeerHealth {
+  /**
+   * Turning this off exists to measure what the cool-down is worth; see journal/cool-down.md.
+   * Unreachable peers are skipped either way.
+   */
+  public static final Setting<Boolean> ENABLED = Setting.ofBoolean("cool_down.enabled", true);
+
+  public static final Setting<Long> SLOW_LATENCY_MS =
+      Setting.ofLong("cool_down.slow_latency_ms", 15, 1, 10_000);
+  public static final Setting<Integer> WINDOW_REQUEST_COUNT =
+      Setting.ofInt("peer.window_requests", 8_192, 1, Integer.MAX_VALUE);
+  public static final Setting<Long> WINDOW_BYTES =
+      Setting.ofLong("peer.window_bytes", 48L << 20, 1 << 20, Long.MAX_VALUE);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(ENABLED, SLOW_LATENCY_MS, WINDOW_REQUEST_COUNT, WINDOW_BYTES);
+
+  /** This node's opinion of {@code node}. {@code reason} is null while it is healthy. */
+  public record PeerStatus(
+      NodeId node,
+      PeerState state,
+      @Nullable CoolDownReason reason,
+      double latencyMs,
+      int pendingRequestCount) {}
+
+  public record Status(long coolDownCount, boolean clockSkewed, List<PeerStatus> peers) {}
+
+  /** The response follows a disk sync. */
+  private static final RpcMethod<Boolean, Boolean> PROBE =
+      new RpcMethod<>(7, "probe", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.BOOLEAN);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerHealth.class);
+  private static final long INTERVAL_MS = 100;
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(2_000);
+  private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
+  private static final long RETENTION_NANOS = MILLISECONDS.toNanos(30_000);
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final boolean isEnabled;
+  private final long minSlowNanos;
+  private final int windowRequestCount;
+  private final long windowBytes;
+  private final Map<NodeId, Peer> peers = new LinkedHashMap<>();
+  private Set<NodeId> replicationPeers = new LinkedHashSet<>();
+  private long medianLatencyNanos;
+  private long lastTickNanos;
+  private long coolDownCount;
+
+  public PeerHealth(NodeContext context, Topology topology) {
+    this.context = context;
+    this.topology = topology;
+    isEnabled = context.settings().get(ENABLED);
+    minSlowNanos = MILLISECONDS.toNanos(context.settings().get(SLOW_LATENCY_MS));
+    windowRequestCount = context.settings().get(WINDOW_REQUEST_COUNT);
+    windowBytes = context.settings().get(WINDOW_BYTES);
+  }
+
+  public void start() {
+    context.messenger().register(Heartbeat.TYPE, this::handleHeartbeat);
+    context.messenger().addPeerUnreachableListener(this::handleUnreachable);
+    context.rpc().register(PROBE, (sender, unused) -> context.store().sync().thenApply(x -> true));
+    topology.addListener(this::updateReplicationPeers);
+    updateReplicationPeers();
+    lastTickNanos = context.loop().getNanos();
+    context.loop().scheduleRepeating(INTERVAL_MS, this::runInterval);
+  }
+
+  /** Returns the record of {@code node}, and starts to track it if necessary. */
+  public Peer getPeer(NodeId node) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      var window = new RequestWindow(windowRequestCount, windowBytes);
+      peer = new Peer(node, window, context.loop().getNanos());
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  /** Returns {@code HEALTHY} for a node that is not tracked. */
+  public PeerState getState(NodeId node) {
+    Peer peer = peers.get(node);
+    return peer == null ? PeerState.HEALTHY : peer.getState();
+  }
+
+  public boolean isUsable(NodeId node) {
+    return getState(node) != PeerState.COOLING;
+  }
+
+  /** Returns true also for a node that is cooled down for its disk but still answers. */
+  public boolean isReachable(NodeId node) {
+    Peer peer = peers.get(node);
+    return peer == null || peer.isReachable();
+  }
+
+  public boolean isLocalDiskSlow() {
+    return !isUsable(context.selfId());
+  }
+
+  /** Returns the typical latency of a durable write to a usable peer, or 0 before any sample. */
+  public long getMedianLatencyNanos() {
+    return medianLatencyNanos;
+  }
+
+  public Status getStatus() {
+    List<PeerStatus> peerStatuses =
+        peers.values().stream()
+            .map(
+                peer ->
+                    new PeerStatus(
+                        peer.getId(),
+                        peer.getState(),
+                        peer.getReason(),
+                        peer.getLatencyNanos() / 1e6,
+                        peer.getWindow().getPendingCount()))
+            .toList();
+    return new Status(coolDownCount, context.clock().isSkewed(), peerStatuses);
+  }
+
+  private void updateReplicationPeers() {
+    ClusterView view = topology.getView();
+    if (view != null) {
+      replicationPeers = new LinkedHashSet<>(view.getPeers(context.selfId()));
+      replicationPeers.forEach(this::getPeer);
+      getPeer(context.selfId());
+    }
+  }
+
+  private void handleHeartbeat(NodeId sender, Heartbeat heartbeat) {
+    Peer peer = peers.get(sender);
+    if (peer != null) {
+      peer.lastHeartbeat = heartbeat;
+      peer.lastHeardNanos = context.loop().getNanos();
+      context.clock().recordPeerTime(sender, heartbeat.wallClockMs());
+    }
+  }
+
+  private void handleUnreachable(NodeId node) {
+    Peer peer = peers.get(node);
+    if (peer != null) {
+      long nowNanos = context.loop().getNanos();
+      coolDown(peer, CoolDownReason.UNREACHABLE, nowNanos);
+      peer.getWindow().abandonRequests(0, nowNanos);
+    }
+  }
+
+  private void runInterval() {
+    long nowNanos = context.loop().getNanos();
+    // After a pause of this process, every peer looks stalled until its replies have been read.
+    boolean wasPaused = nowNanos - lastTickNanos > MILLISECONDS.toNanos(INTERVAL_MS * 3 / 2);
+    lastTickNanos = nowNanos;
+    sendHeartbeats();
+    context.clock().updateMedian(replicationPeers);
+    peers.values().removeIf(peer -> isObsolete(peer, nowNanos));
+    medianLatencyNanos = computeMedianLatencyNanos();
+    for (Peer peer : List.copyOf(peers.values())) {
+      peer.closeInterval(Math.max(minSlowNanos, 4 * medianLatencyNanos));
+      if (!wasPaused) {
+        evaluatePeer(peer, nowNanos);
+      }
+      peer.getWindow().abandonRequests(REQUEST_TIMEOUT_NANOS, nowNanos);
+      boolean needsSample =
+          !peer.isUsable()
+              || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
+              || (isMonitored(peer) && nowNanos - peer.lastSampleNanos > IDLE_PROBE_NANOS);
+      if (needsSample && !peer.isProbePending) {
+        sendProbe(peer, nowNanos);
+      }
+    }
+  }
+
+  private void sendHeartbeats() {
+    StoreStatus store = context.store().getStatus();
+    var heartbeat =
+        new Heartbeat(
+            context.loop().getWallClockMillis(),
+            store.oldestPendingSyncMs(),
+            store.error() != null);
+    for (NodeId node : replicationPeers) {
+      context.messenger().send(node, Heartbeat.TYPE, heartbeat);
+    }
+    Peer self = getPeer(context.selfId());
+    self.lastHeartbeat = heartbeat;
+    self.lastHeardNanos = lastTickNanos;
+  }
+
+  private void evaluatePeer(Peer peer, long nowNanos) {
+    CoolDownReason reason = findCoolDownReason(peer, nowNanos);
+    if (reason == null) {
+      PeerState previousState = peer.getState();
+      peer.advanceRecovery(nowNanos);
+      if (peer.getState() != previousState) {
+        LOG.info("node {} is {}", peer.getId(), peer.getState());
+      }
+    } else if (reason == CoolDownReason.UNREACHABLE
+        || !peer.isUsable()
+        || (isEnabled && countCooledPeers() < Math.max(1, peers.size() / 3))) {
+      coolDown(peer, reason, nowNanos);
+    }
+  }
+
+  private @Nullable CoolDownReason findCoolDownReason(Peer peer, long nowNanos) {
+    long waitNanos =
+        Math.max(
+            peer.getWindow().getOldestAgeNanos(nowNanos),
+            peer.isProbePending ? nowNanos - peer.probeStartNanos : 0);
+    boolean expectsMessage =
+        waitNanos > SILENCE_NANOS / 2 || isMonitored(peer) || !peer.isReachable();
+    if (expectsMessage && nowNanos - peer.lastHeardNanos > SILENCE_NANOS + medianLatencyNanos) {
+      return CoolDownReason.UNREACHABLE;
+    }
+    Heartbeat heartbeat = isMonitored(peer) ? peer.lastHeartbeat : null;
+    if (heartbeat != null) {
+      if (heartbeat.hasDiskError()) {
+        return CoolDownReason.DISK_ERROR;
+      }
+      waitNanos = Math.max(waitNanos, MILLISECONDS.toNanos(heartbeat.oldestPendingSyncMs()));
+    }
+    if (waitNanos > Math.max(MIN_STALL_NANOS, 8 * medianLatencyNanos)) {
+      return CoolDownReason.STALLED;
+    }
+    return peer.isSlow() ? CoolDownReason.SLOW : null;
+  }
+
+  private void coolDown(Peer peer, CoolDownReason reason, long nowNanos) {
+    if (peer.isUsable()) {
+      coolDownCount++;
+      LOG.info(
+          "node {} is COOLING: reason={}, latencyMs={}, medianLatencyMs={}",
+          peer.getId(),
+          reason,
+          NANOSECONDS.toMillis(peer.getLatencyNanos()),
+          NANOSECONDS.toMillis(medianLatencyNanos));
+    }
+    peer.coolDown(reason, nowNanos);
+  }
+
+  private void sendProbe(Peer peer, long nowNanos) {
+    peer.isProbePending = true;
+    peer.probeStartNanos = nowNanos;
+    context
+        .rpc()
+        .call(
+            peer.getId(),
+            PROBE,
+            true,
+            PROBE_TIMEOUT_MS + NANOSECONDS.toMillis(4 * medianLatencyNanos))
+        .whenComplete(
+            (unused, failure) -> {
+              peer.isProbePending = false;
+              long endNanos = context.loop().getNanos();
+              if (failure == null) {
+                // Below the limit for cooling, so that a peer near that limit does not flap.
+                long fastLimitNanos = Math.max(minSlowNanos * 4 / 5, 3 * medianLatencyNanos);
+                peer.recordProbe(endNanos - nowNanos, fastLimitNanos, endNanos);
+              } else {
+                peer.recordFailedProbe();
+              }
+            });
+  }
+
+  /** Cooled peers count too, so that the median follows a cluster that has become slow. */
+  private long computeMedianLatencyNanos() {
+    long[] latencies =
+        peers.values().stream()
+            .mapToLong(Peer::getLatencyNanos)
+            .filter(latency -> latency > 0)
+            .sorted()
+            .toArray();
+    return latencies.length == 0 ? 0 : latencies[latencies.length / 2];
+  }
+
+  private long countCooledPeers() {
+    return peers.values().stream().filter(peer -> !peer.isUsable() && peer.isReachable()).count();
+  }
+
+  /** Returns whether {@code peer} sends heartbeats to this node. */
+  private boolean isMonitored(Peer peer) {
+    return replicationPeers.contains(peer.getId()) || peer.getId().equals(context.selfId());
+  }
+
+  private boolean isObsolete(Peer peer, long nowNanos) {
+    return !isMonitored(peer)
+        && peer.getWindow().getPendingCount() == 0
+        && nowNanos - peer.lastUsedNanos > RETENTION_NANOS;
+  }
+}

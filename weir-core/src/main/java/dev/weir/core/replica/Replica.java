@@ -1,0 +1,185 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol.Read;
+import dev.weir.core.replica.ReplicaProtocol.ReadReply;
+import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
+import dev.weir.core.replica.ReplicaProtocol.Write;
+import dev.weir.core.replica.ReplicaProtocol.WriteReply;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.KeyState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves coordinators from the local store. It stores a write for any partition, whatever the
+ * coordinator's epoch; in a partition that this node does not own, the write is a hint.
+ *
+ * <p>Invariant: a reply carries the durable placement epoch as of the reply. So a write that was
+ * answered in an epoch was durable here before this node was fenced out of that epoch.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Replica {
+  /** Counts since the process started. */
+  public record Status(long writeCount, long hintWriteCount, long readCount) {}
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Scheduler scheduler;
+  private final IntPredicate isCaughtUp;
+  private long writeCount;
+  private long hintWriteCount;
+  private long readCount;
+
+  public Replica(
+      NodeContext context, Topology topology, Scheduler scheduler, IntPredicate isCaughtUp) {
+    this.context = context;
+    this.topology = topology;
+    this.scheduler = scheduler;
+    this.isCaughtUp = isCaughtUp;
+  }
+
+  public void start() {
+    context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
+    context.messenger().register(ReplicaProtocol.READ, this::handleRead);
+    context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
+  }
+
+  public Status getStatus() {
+    return new Status(writeCount, hintWriteCount, readCount);
+  }
+
+  private void handleWrite(NodeId coordinator, Write write) {
+    long requestId = write.requestId();
+    int partitionIndex = write.partitionIndex();
+    Placement placement = findPlacement(coordinator, partitionIndex);
+    if (placement == null || (write.isSpare() && isDiskSpaceLow())) {
+      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
+      return;
+    }
+    boolean isOwner =
+        placement.isReplica(context.selfId()) || placement.isTransferTarget(context.selfId());
+    writeCount++;
+    hintWriteCount += isOwner ? 0 : 1;
+    long startNanos = context.loop().getNanos();
+    context
+        .store()
+        .apply(
+            partitionIndex,
+            write.key(),
+            write.delta(),
+            isOwner ? Origin.CLIENT : Origin.HINT,
+            result -> {
+              scheduler.recordForegroundLatency(context.loop().getNanos() - startNanos);
+              sendWriteReply(coordinator, requestId, partitionIndex, result);
+            });
+  }
+
+  private void sendWriteReply(
+      NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
+    var reply = new WriteReply(requestId, getReplyEpoch(partitionIndex), result);
+    context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
+  }
+
+  private void handleRead(NodeId coordinator, Read read) {
+    int partitionIndex = read.partitionIndex();
+    if (findPlacement(coordinator, partitionIndex) == null) {
+      sendReadReply(coordinator, read, ReplicaProtocol.NO_EPOCH, ReadStatus.FAILED, KeyState.EMPTY);
+      return;
+    }
+    readCount++;
+    // Both conditions must hold throughout the read, or its state could predate them.
+    long startEpoch = getReplyEpoch(partitionIndex);
+    boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
+    context
+        .store()
+        .read(
+            partitionIndex,
+            read.key(),
+            state -> {
+              long epoch =
+                  getReplyEpoch(partitionIndex) == startEpoch
+                      ? startEpoch
+                      : ReplicaProtocol.NO_EPOCH;
+              if (state == null) {
+                sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, KeyState.EMPTY);
+              } else if (wasCaughtUp && isCaughtUp.test(partitionIndex)) {
+                sendReadReply(coordinator, read, epoch, ReadStatus.CAUGHT_UP, state);
+              } else {
+                sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, state);
+              }
+            });
+  }
+
+  private void sendReadReply(
+      NodeId coordinator, Read read, long epoch, ReadStatus status, KeyState state) {
+    var reply = new ReadReply(read.requestId(), epoch, status, state);
+    context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
+  }
+
+  private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {
+    ClusterView view = topology.getView();
+    Placement placement =
+        view == null
+            ? null
+            : findPlacement(coordinator, view.getPartitionIndex(entry.key().getSlot()));
+    if (placement == null || !placement.isReplica(context.selfId())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return scheduler.submit(
+        WorkClass.READ_REPAIR,
+        entry.state().getValueBytes(),
+        () -> {
+          var stored = new CompletableFuture<Boolean>();
+          context
+              .store()
+              .apply(
+                  placement.partitionIndex(),
+                  entry.key(),
+                  entry.state(),
+                  Origin.REPAIR,
+                  result -> stored.complete(result.status() == ApplyResult.Status.DURABLE));
+          return stored;
+        });
+  }
+
+  /** Returns null if this node must refuse the request: a banned node is never a copy. */
+  private @Nullable Placement findPlacement(NodeId coordinator, int partitionIndex) {
+    ClusterView view = topology.getView();
+    if (view == null || partitionIndex >= view.getPartitionCount()) {
+      return null;
+    }
+    if (view.isBanned(coordinator) || view.isBanned(context.selfId())) {
+      topology.onEpochMismatch(coordinator);
+      return null;
+    }
+    return view.getPlacement(partitionIndex);
+  }
+
+  private long getReplyEpoch(int partitionIndex) {
+    ClusterView latest = topology.getView();
+    ClusterView durable = topology.getDurableView();
+    if (latest == null || durable == null || partitionIndex >= durable.getPartitionCount()) {
+      return ReplicaProtocol.NO_EPOCH;
+    }
+    long epoch = durable.getPlacement(partitionIndex).epoch();
+    return latest.getPlacement(partitionIndex).epoch() == epoch ? epoch : ReplicaProtocol.NO_EPOCH;
+  }
+
+  /** Spare copies leave the last quarter of the disk to the hints that a write depends on. */
+  private boolean isDiskSpaceLow() {
+    StoreStatus status = context.store().getStatus();
+    return status.freeDiskBytes() < status.diskBytes() / 3;
+  }
+}

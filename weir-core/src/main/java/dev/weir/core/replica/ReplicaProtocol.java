@@ -1,0 +1,117 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import io.netty.buffer.ByteBuf;
+
+/** The messages between a coordinator and a replica. */
+public final class ReplicaProtocol {
+  /** The epoch of a reply that must not count towards a quorum. */
+  public static final long NO_EPOCH = -1;
+
+  /**
+   * One client write.
+   *
+   * @param isSpare whether this is a third copy for a fallback, which may refuse it to save space
+   */
+  public record Write(
+      long requestId, int partitionIndex, Key key, KeyState delta, boolean isSpare) {
+    private void encode(ByteBuf output) {
+      output.writeLong(requestId).writeShort(partitionIndex).writeBoolean(isSpare);
+      Key.CODEC.encode(key, output);
+      KeyStateCodec.WITH_VALUES.encode(delta, output);
+    }
+
+    private static Write decode(ByteBuf input) {
+      long requestId = input.readLong();
+      int partitionIndex = input.readUnsignedShort();
+      boolean isSpare = input.readBoolean();
+      Key key = Key.CODEC.decode(input);
+      KeyState delta = KeyStateCodec.WITH_VALUES.decode(input);
+      if (delta.versions().size() != 1) {
+        throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
+      }
+      return new Write(requestId, partitionIndex, key, delta, isSpare);
+    }
+  }
+
+  /** {@code epoch} is the replica's durable placement epoch when the write became durable. */
+  public record WriteReply(long requestId, long epoch, ApplyResult result) {
+    private static final ApplyResult.Status[] STATUSES = ApplyResult.Status.values();
+
+    private void encode(ByteBuf output) {
+      output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
+      Wire.writeVarLong(output, result.currentSequence());
+    }
+
+    private static WriteReply decode(ByteBuf input) {
+      return new WriteReply(
+          input.readLong(),
+          input.readLong(),
+          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)));
+    }
+  }
+
+  public record Read(long requestId, int partitionIndex, Key key) {
+    private void encode(ByteBuf output) {
+      Key.CODEC.encode(key, output.writeLong(requestId).writeShort(partitionIndex));
+    }
+
+    private static Read decode(ByteBuf input) {
+      return new Read(input.readLong(), input.readUnsignedShort(), Key.CODEC.decode(input));
+    }
+  }
+
+  /** The ordinal is part of the peer format. */
+  public enum ReadStatus {
+    CAUGHT_UP,
+    /** The state may lack acknowledged writes, so it serves only a stale read. */
+    NOT_CAUGHT_UP,
+    FAILED
+  }
+
+  public record ReadReply(long requestId, long epoch, ReadStatus status, KeyState state) {
+    private static final ReadStatus[] STATUSES = ReadStatus.values();
+
+    private void encode(ByteBuf output) {
+      output.writeLong(requestId).writeLong(epoch).writeByte(status.ordinal());
+      KeyStateCodec.WITH_VALUES.encode(state, output);
+    }
+
+    private static ReadReply decode(ByteBuf input) {
+      return new ReadReply(
+          input.readLong(),
+          input.readLong(),
+          Wire.readEnum(input, STATUSES),
+          KeyStateCodec.WITH_VALUES.decode(input));
+    }
+  }
+
+  public static final MessageType<Write> WRITE =
+      new MessageType<>(1, TrafficClass.FOREGROUND, Codec.of(Write::encode, Write::decode));
+
+  public static final MessageType<WriteReply> WRITE_REPLY =
+      new MessageType<>(
+          2, TrafficClass.FOREGROUND, Codec.of(WriteReply::encode, WriteReply::decode));
+
+  public static final MessageType<Read> READ =
+      new MessageType<>(3, TrafficClass.FOREGROUND, Codec.of(Read::encode, Read::decode));
+
+  public static final MessageType<ReadReply> READ_REPLY =
+      new MessageType<>(4, TrafficClass.FOREGROUND, Codec.of(ReadReply::encode, ReadReply::decode));
+
+  /** The response says whether the state was stored. */
+  public static final RpcMethod<KeyEntry, Boolean> READ_REPAIR =
+      new RpcMethod<>(
+          5, "read repair", TrafficClass.BACKGROUND, KeyEntry.VALUES_CODEC, Codec.BOOLEAN);
+
+  private ReplicaProtocol() {}
+}
