@@ -1,5 +1,6 @@
 package dev.weir.core.replica;
 
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
@@ -16,6 +17,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -37,16 +39,22 @@ public final class Replica {
   private final NodeContext context;
   private final Topology topology;
   private final Scheduler scheduler;
+  private final Handoff handoff;
   private final IntPredicate isCaughtUp;
   private long writeCount;
   private long hintWriteCount;
   private long readCount;
 
   public Replica(
-      NodeContext context, Topology topology, Scheduler scheduler, IntPredicate isCaughtUp) {
+      NodeContext context,
+      Topology topology,
+      Scheduler scheduler,
+      Handoff handoff,
+      IntPredicate isCaughtUp) {
     this.context = context;
     this.topology = topology;
     this.scheduler = scheduler;
+    this.handoff = handoff;
     this.isCaughtUp = isCaughtUp;
   }
 
@@ -72,16 +80,18 @@ public final class Replica {
         placement.isReplica(context.selfId()) || placement.isTransferTarget(context.selfId());
     writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
+    Key key = write.key();
     long startNanos = context.loop().getNanos();
     context
         .store()
         .apply(
             partitionIndex,
-            write.key(),
+            key,
             write.delta(),
             isOwner ? Origin.CLIENT : Origin.HINT,
             result -> {
               scheduler.recordForegroundLatency(context.loop().getNanos() - startNanos);
+              handoff.recordHint(partitionIndex, key);
               sendWriteReply(coordinator, requestId, partitionIndex, result);
             });
   }

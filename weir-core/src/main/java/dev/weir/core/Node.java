@@ -1,0 +1,111 @@
+package dev.weir.core;
+
+import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.health.PeerHealth;
+import dev.weir.core.hint.Handoff;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.ClusterClock;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.scheduler.Scheduler;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wires the protocol components of one node. The server and the simulator both run this class.
+ *
+ * <p>Thread ownership: the event loop, for construction too.
+ */
+public final class Node {
+  public static final List<Setting<?>> SETTINGS =
+      Stream.of(Coordinator.SETTINGS, PeerHealth.SETTINGS, Scheduler.SETTINGS)
+          .flatMap(List::stream)
+          .toList();
+
+  private static final long EXPIRY_INTERVAL_MS = 1_000;
+
+  private final NodeContext context;
+  private final Topology topology;
+  private final Scheduler scheduler;
+  private final PeerHealth health;
+  private final Handoff handoff;
+  private final Replica replica;
+  private final Coordinator coordinator;
+
+  public Node(NodeContext context) {
+    this.context = context;
+    topology = new Unjoined();
+    scheduler = new Scheduler(context);
+    health = new PeerHealth(context, topology);
+    handoff = new Handoff(context, topology, scheduler, health::isUsable);
+    replica = new Replica(context, topology, scheduler, handoff, partitionIndex -> false);
+    coordinator = new Coordinator(context, topology, health);
+  }
+
+  public void start() {
+    scheduler.start();
+    health.start();
+    handoff.start();
+    replica.start();
+    coordinator.start();
+    context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);
+  }
+
+  /** Freeing a value cannot be undone, so it needs a clock that the peers agree with. */
+  private void advanceExpiryTime() {
+    if (context.clock().isVerified() && !context.clock().isSkewed()) {
+      context.store().advanceExpiryTime(context.clock().getMillis() - ClusterClock.MAX_SKEW_MS);
+    }
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public PeerHealth getHealth() {
+    return health;
+  }
+
+  public Handoff getHandoff() {
+    return handoff;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public Coordinator getCoordinator() {
+    return coordinator;
+  }
+
+  /** The topology of a node that has not joined a cluster. */
+  private static final class Unjoined implements Topology {
+    @Override
+    public @Nullable ClusterView getView() {
+      return null;
+    }
+
+    @Override
+    public @Nullable ClusterView getDurableView() {
+      return null;
+    }
+
+    @Override
+    public void addListener(Runnable listener) {}
+
+    @Override
+    public void onEpochMismatch(NodeId peer) {}
+  }
+}
