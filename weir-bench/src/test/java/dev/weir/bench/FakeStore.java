@@ -100,18 +100,17 @@ final class FakeStore implements Store {
   private String applyWrite(Write write) {
     String key = new String(write.key(), US_ASCII);
     KeyState state = states.getOrDefault(key, KeyState.EMPTY);
-    if (write.writer() != null) {
-      long storedSequence = state.sequenceByWriter.getOrDefault(write.writer(), -1L);
-      if (storedSequence >= write.sequence()) {
-        return storedSequence == write.sequence() ? OK : SUPERSEDED;
-      }
-    }
+    long storedSequence =
+        write.writer() == null ? -1 : state.sequenceByWriter.getOrDefault(write.writer(), -1L);
+    // A HINTED write can arrive after its successor. Its value is dropped; its context still
+    // applies.
+    boolean newVersion = write.sequence() > storedSequence;
     if (write.value() == null && defect == Defect.IGNORE_DELETES) {
       return OK;
     }
     List<Version> versions = new ArrayList<>(state.versions);
     Map<String, Long> sequenceByWriter = new HashMap<>(state.sequenceByWriter);
-    if (write.writer() != null) {
+    if (newVersion && write.writer() != null) {
       versions.removeIf(version -> write.writer().equals(version.sibling.writer()));
       sequenceByWriter.put(write.writer(), write.sequence());
     }
@@ -121,10 +120,10 @@ final class FakeStore implements Store {
           version ->
               seenDots.contains(version.dot) || defect == Defect.CONTEXT_COVERS_UNSEEN_WRITES);
     }
-    if (defect == Defect.LAST_WRITE_WINS) {
+    if (newVersion && defect == Defect.LAST_WRITE_WINS) {
       versions.clear();
     }
-    if (write.value() != null) {
+    if (newVersion && write.value() != null) {
       versions.add(
           new Version(nextDot++, new Sibling(write.value(), write.writer(), write.sequence())));
     }
@@ -138,7 +137,7 @@ final class FakeStore implements Store {
         outdatedCopies.remove(List.of("n" + node, key));
       }
     }
-    return OK;
+    return write.sequence() < storedSequence ? SUPERSEDED : OK;
   }
 
   /** Gives every node the writes that it missed. */

@@ -148,6 +148,15 @@ class HistoryTest {
     assertThat(checkRead(value, value)).containsExactly(OBSOLETE_VALUE);
   }
 
+  @Test
+  void contextOfHintedWriteAppliesEvenIfItsValueIsSuperseded() {
+    Write seen = sendShared("trailer", false, Store.OK);
+    sendShared("cab", false, Store.HINTED, seen);
+    Write successor = sendShared("cab", false, Store.HINTED);
+    assertThat(history.findDiscrepancy(beginRead(seen), toSiblings(successor, seen), true, nowMs))
+        .isEqualTo(new Discrepancy(Discrepancy.Type.OBSOLETE, seen.sequence()));
+  }
+
   private static History createHistory() {
     BenchConfig config = new BenchConfig();
     config.vehicleCount = 2;
