@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 
@@ -17,6 +18,7 @@ import java.util.List;
  */
 public final class ContextToken {
   private static final int FORMAT_VERSION = 1;
+  private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private ContextToken() {}
 
@@ -32,7 +34,7 @@ public final class ContextToken {
     output.writeByte(FORMAT_VERSION);
     KeyStateCodec.encodeVector(new VersionVector(entries), output);
     output.writeLong(computeChecksum(clusterId, key, output.array(), output.writerIndex()));
-    return Base64.getUrlEncoder().withoutPadding().encode(ByteBufUtil.getBytes(output));
+    return ENCODER.encode(ByteBufUtil.getBytes(output));
   }
 
   /**
@@ -44,7 +46,9 @@ public final class ContextToken {
     byte[] bytes = Base64.getUrlDecoder().decode(token);
     ByteBuf input = Unpooled.wrappedBuffer(bytes);
     int bodyLength = bytes.length - Long.BYTES;
+    // The decoder ignores the unused bits of the last character, so compare the re-encoded text.
     if (bodyLength < 1
+        || !Arrays.equals(token, ENCODER.encode(bytes))
         || input.getLong(bodyLength) != computeChecksum(clusterId, key, bytes, bodyLength)
         || input.readByte() != FORMAT_VERSION) {
       throw new IllegalArgumentException("checksum or format version mismatch");

@@ -1,0 +1,40 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** Generates the states that replicas reach when each one misses some writes. */
+final class RandomStates {
+  private RandomStates() {}
+
+  static List<KeyState> createReplicaStates(Random random, int replicaCount) {
+    List<KeyState> states = new ArrayList<>(Collections.nCopies(replicaCount, KeyState.EMPTY));
+    List<DotGenerator> generators = List.of(new DotGenerator(random), new DotGenerator(random));
+    for (int remaining = random.nextInt(20); remaining > 0; remaining--) {
+      VersionVector context =
+          random.nextInt(3) == 0
+              ? states.get(random.nextInt(replicaCount)).vector()
+              : VersionVector.EMPTY;
+      byte[] value = random.nextInt(5) == 0 ? null : new byte[] {(byte) random.nextInt(2)};
+      byte[] writer = {(byte) random.nextInt(2)};
+      Dot dot =
+          random.nextBoolean()
+              ? generators.get(random.nextInt(2)).generateDot(Key.of("key"))
+              : DotGenerator.createWriterDot(writer, random.nextInt(4), value, context);
+      if (context.getSequence(dot.actor()).orElse(-1) > dot.sequence()) {
+        continue;
+      }
+      long timestampMs = 1L + random.nextInt(3);
+      long expiresAtMs = random.nextBoolean() ? Version.NEVER_EXPIRES : 10L + random.nextInt(2);
+      Version version =
+          value == null
+              ? Version.ofTombstone(dot, timestampMs)
+              : Version.ofValue(dot, timestampMs, expiresAtMs, value);
+      KeyState write = KeyState.ofWrite(version, context);
+      states.replaceAll(state -> random.nextBoolean() ? state.merge(write) : state);
+    }
+    return states;
+  }
+}
