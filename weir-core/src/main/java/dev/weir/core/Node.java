@@ -3,17 +3,15 @@ package dev.weir.core;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
-import dev.weir.core.net.NodeId;
+import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.metadata.Membership;
 import dev.weir.core.replica.Replica;
-import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.ClusterClock;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Wires the protocol components of one node. The server and the simulator both run this class.
@@ -22,14 +20,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
   public static final List<Setting<?>> SETTINGS =
-      Stream.of(Coordinator.SETTINGS, PeerHealth.SETTINGS, Scheduler.SETTINGS)
+      Stream.of(
+              Coordinator.SETTINGS,
+              PeerHealth.SETTINGS,
+              Scheduler.SETTINGS,
+              ClusterOperations.SETTINGS)
           .flatMap(List::stream)
           .toList();
 
   private static final long EXPIRY_INTERVAL_MS = 1_000;
 
   private final NodeContext context;
-  private final Topology topology;
+  private final Membership topology;
+  private final ClusterOperations operations;
   private final Scheduler scheduler;
   private final PeerHealth health;
   private final Handoff handoff;
@@ -38,7 +41,8 @@ public final class Node {
 
   public Node(NodeContext context) {
     this.context = context;
-    topology = new Unjoined();
+    topology = new Membership(context);
+    operations = new ClusterOperations(context, topology);
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
@@ -47,6 +51,8 @@ public final class Node {
   }
 
   public void start() {
+    topology.start();
+    operations.start();
     scheduler.start();
     health.start();
     handoff.start();
@@ -66,8 +72,12 @@ public final class Node {
     return context;
   }
 
-  public Topology getTopology() {
+  public Membership getTopology() {
     return topology;
+  }
+
+  public ClusterOperations getOperations() {
+    return operations;
   }
 
   public Scheduler getScheduler() {
@@ -88,24 +98,5 @@ public final class Node {
 
   public Coordinator getCoordinator() {
     return coordinator;
-  }
-
-  /** The topology of a node that has not joined a cluster. */
-  private static final class Unjoined implements Topology {
-    @Override
-    public @Nullable ClusterView getView() {
-      return null;
-    }
-
-    @Override
-    public @Nullable ClusterView getDurableView() {
-      return null;
-    }
-
-    @Override
-    public void addListener(Runnable listener) {}
-
-    @Override
-    public void onEpochMismatch(NodeId peer) {}
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.net;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,7 +37,11 @@ public interface Codec<T> {
 
   /** Returns a codec for small, infrequent control records. */
   static <T> Codec<T> json(Class<T> type) {
-    return new JsonCodec<>(type);
+    return json(JsonCodec.DEFAULT_MAPPER, type);
+  }
+
+  static <T> Codec<T> json(ObjectMapper mapper, Class<T> type) {
+    return new JsonCodec<>(mapper, type);
   }
 
   static <T> Codec<List<T>> listOf(Codec<T> elementCodec) {

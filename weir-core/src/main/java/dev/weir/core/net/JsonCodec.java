@@ -9,21 +9,23 @@ import java.io.UncheckedIOException;
 
 /** Length-prefixed JSON. Unknown properties are ignored, so a later version can add some. */
 final class JsonCodec<T> implements Codec<T> {
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper DEFAULT_MAPPER =
       new ObjectMapper()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
 
+  private final ObjectMapper mapper;
   private final Class<T> type;
 
-  JsonCodec(Class<T> type) {
+  JsonCodec(ObjectMapper mapper, Class<T> type) {
+    this.mapper = mapper;
     this.type = type;
   }
 
   @Override
   public void encode(T value, ByteBuf output) {
     try {
-      Wire.writeBytes(output, MAPPER.writeValueAsBytes(value));
+      Wire.writeBytes(output, mapper.writeValueAsBytes(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -32,7 +34,7 @@ final class JsonCodec<T> implements Codec<T> {
   @Override
   public T decode(ByteBuf input) {
     try {
-      return MAPPER.readValue(Wire.readBytes(input), type);
+      return mapper.readValue(Wire.readBytes(input), type);
     } catch (IOException e) {
       throw new IllegalArgumentException("malformed " + type.getSimpleName(), e);
     }

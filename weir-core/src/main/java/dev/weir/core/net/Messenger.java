@@ -24,6 +24,7 @@ public final class Messenger {
   private final @Nullable Route<?>[] routes = new Route<?>[256];
   private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
+  private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -85,6 +86,7 @@ public final class Messenger {
     long senderClusterId = frame.readLong();
     if (senderClusterId != clusterId && senderClusterId != 0 && clusterId != 0) {
       foreignFrameCount++;
+      foreignFrameListeners.forEach(listener -> listener.accept(sender, senderClusterId));
       return;
     }
     dispatchFrame(route, sender, frame);
@@ -107,6 +109,11 @@ public final class Messenger {
 
   public void addPeerUnreachableListener(Consumer<NodeId> listener) {
     unreachableListeners.add(listener);
+  }
+
+  /** Registers a callback for the sender and cluster id of each frame from another cluster. */
+  public void addForeignFrameListener(BiConsumer<NodeId, Long> listener) {
+    foreignFrameListeners.add(listener);
   }
 
   /** Reports a completed handshake, in either direction, with a seed or any other node. */

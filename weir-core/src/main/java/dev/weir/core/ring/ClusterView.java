@@ -25,6 +25,7 @@ public final class ClusterView {
   private final Placement[] placements;
   private final int slotShift;
   private final Map<NodeId, NodeShare> shareCache = new ConcurrentHashMap<>();
+  private volatile @Nullable List<Placement> transferringPlacements;
 
   private record NodeShare(List<Integer> partitionIndexes, List<NodeId> peers) {}
 
@@ -121,6 +122,16 @@ public final class ClusterView {
   /** Returns all placements, ordered by partition index. */
   public List<Placement> getPlacements() {
     return Collections.unmodifiableList(Arrays.asList(placements));
+  }
+
+  /** Returns the placements that have an unfinished transfer, ordered by partition index. */
+  public List<Placement> getTransferringPlacements() {
+    List<Placement> cached = transferringPlacements;
+    if (cached == null) {
+      cached = Arrays.stream(placements).filter(it -> it.transfer() != null).toList();
+      transferringPlacements = cached;
+    }
+    return cached;
   }
 
   /** Returns the members in ring order. The list is the same object until they change. */

@@ -2,6 +2,7 @@ package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public record Placement(
 
   public boolean isTransferTarget(NodeId node) {
     return transfer != null && transfer.target().equals(node);
+  }
+
+  /** Returns the transfer of a placement that is known to have one. */
+  public Transfer requireTransfer() {
+    return Objects.requireNonNull(transfer);
   }
 
   /** Returns the replica set that holds once the transfer, if there is one, has committed. */

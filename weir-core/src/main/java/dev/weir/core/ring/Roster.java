@@ -1,11 +1,13 @@
 package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The members in ring order and the banned ids. Immutable, and shared by successive views. */
@@ -59,6 +61,23 @@ public final class Roster {
 
   public List<NodeId> getBannedIds() {
     return bannedIds;
+  }
+
+  /** Returns this roster with the member of that id replaced; a lost member is banned too. */
+  public Roster withMember(Member member) {
+    List<Member> updated = new ArrayList<>(members);
+    updated.set(getIndex(member.id()), member);
+    return new Roster(
+        updated, member.state() == MemberState.LOST ? addBan(member.id()) : bannedIds);
+  }
+
+  /** Returns this roster with {@code node} deleted and banned. */
+  public Roster withoutMember(NodeId node) {
+    return new Roster(members.stream().filter(it -> !it.id().equals(node)).toList(), addBan(node));
+  }
+
+  private List<NodeId> addBan(NodeId node) {
+    return Stream.concat(bannedIds.stream(), Stream.of(node)).distinct().toList();
   }
 
   boolean spansThreeHosts() {

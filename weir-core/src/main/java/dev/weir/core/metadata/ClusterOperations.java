@@ -1,0 +1,264 @@
+package dev.weir.core.metadata;
+
+import static dev.weir.core.metadata.ClusterOperationException.Code.INVALID;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.TransferState;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.transfer.TransferLog;
+import dev.weir.core.transfer.TransferMonitor;
+import dev.weir.core.transfer.TransferPlanner;
+import dev.weir.core.transfer.TransferStatus;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator commands on membership and transfers. They work on any node, are idempotent, and
+ * fail with {@link ClusterOperationException}.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class ClusterOperations implements TransferLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterOperations.class);
+  public static final List<Setting<?>> SETTINGS = TransferPlanner.SETTINGS;
+
+  private static final long QUERY_TIMEOUT_MS = 700;
+  private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
+  private static final long DESCRIPTOR_CHECK_INTERVAL_MS = 1_000;
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final ClusterInitializer initializer;
+  private final TransferMonitor monitor;
+  private final CommandServer server;
+  private final CommandClient client;
+
+  public ClusterOperations(NodeContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    this.initializer = new ClusterInitializer(context, membership.getViewStore());
+    this.monitor = new TransferMonitor(context, membership);
+    this.server = new CommandServer(context, membership.getViewStore(), monitor);
+    this.client = new CommandClient(context, membership);
+  }
+
+  public void start() {
+    monitor.start();
+    server.start();
+    publishOwnDescriptor();
+  }
+
+  /** Records the address and zone of a member that has restarted with other ones. */
+  private void publishOwnDescriptor() {
+    ClusterView view = membership.getView();
+    Member member =
+        view == null || view.isBanned(context.selfId()) ? null : view.getMember(context.selfId());
+    Runnable checkAgain =
+        () ->
+            context.loop().scheduleMillis(DESCRIPTOR_CHECK_INTERVAL_MS, this::publishOwnDescriptor);
+    if (member == null || member.descriptor().equals(context.self())) {
+      checkAgain.run();
+      return;
+    }
+    Futures.handleOutcome(
+        context.loop(),
+        client.sendCommand(new Command.UpdateNode(context.self(), false)),
+        result -> checkAgain.run(),
+        failure -> {
+          LOGGER.warn("cannot record this node's new address or zone: {}", failure.getMessage());
+          checkAgain.run();
+        });
+  }
+
+  /**
+   * Forms the first ring from the running nodes, unless one of them is in a cluster already.
+   *
+   * @param expectedNodeCount waits up to 60 s for this many nodes; 0 takes those that run now
+   * @param partitionCount a power of two, or 0 for the default
+   */
+  public CompletableFuture<OperationResult> initCluster(
+      int expectedNodeCount, int partitionCount, boolean dryRun) {
+    return initializer.initCluster(expectedNodeCount, partitionCount, dryRun);
+  }
+
+  /** Joins running nodes, and completes once their first transfers are in the view. */
+  public CompletableFuture<OperationResult> addNodes(List<NodeId> nodes, boolean dryRun) {
+    return resolveNodes(nodes, context.loop().getNanos())
+        .thenCompose(descriptors -> client.sendCommand(new Command.AddNodes(descriptors, dryRun)));
+  }
+
+  /** Starts a removal, which is finished when the view no longer lists {@code node}. */
+  public CompletableFuture<OperationResult> removeNode(NodeId node, boolean force, boolean dryRun) {
+    return client.sendCommand(new Command.RemoveNode(node, force, dryRun));
+  }
+
+  /**
+   * Moves the partitions of {@code node} to an unjoined node.
+   *
+   * @param replacement null for the unjoined node of the same name, or else the only unjoined node
+   */
+  public CompletableFuture<OperationResult> replaceNode(
+      NodeId node, @Nullable NodeId replacement, boolean dryRun) {
+    if (replacement != null && !replacement.equals(node)) {
+      return resolveNodes(List.of(replacement), context.loop().getNanos())
+          .thenCompose(
+              found -> client.sendCommand(new Command.ReplaceNode(node, found.get(0), dryRun)));
+    }
+    return listDiscoveredNodes()
+        .thenCompose(
+            discovered -> {
+              for (NodeDescriptor candidate : discovered) {
+                if (candidate.id().equals(node)) {
+                  return client.sendCommand(new Command.UpdateNode(candidate, dryRun));
+                }
+              }
+              if (replacement != null || discovered.size() != 1) {
+                throw new ClusterOperationException(
+                    INVALID,
+                    "cannot choose a replacement for node %s among the unjoined nodes %s; start one, and name it if there are several"
+                        .formatted(node, discovered.stream().map(NodeDescriptor::id).toList()));
+              }
+              return client.sendCommand(new Command.ReplaceNode(node, discovered.get(0), dryRun));
+            });
+  }
+
+  public CompletableFuture<OperationResult> abortTransfer(long transferId, boolean dryRun) {
+    return client.sendCommand(new Command.AbortTransfer(transferId, dryRun));
+  }
+
+  /**
+   * Lets a transfer complete without its source. It has completed when its id is no longer listed.
+   */
+  public CompletableFuture<OperationResult> forceTransfer(long transferId, boolean dryRun) {
+    return client.sendCommand(new Command.ForceTransfer(transferId, dryRun));
+  }
+
+  @Override
+  public CompletableFuture<?> advanceTransfer(long transferId, TransferState finished) {
+    return client.sendCommand(new Command.AdvanceTransfer(transferId, finished));
+  }
+
+  /**
+   * Injects a fault: up to {@code count} transfers, running or later ones, hang halfway through
+   * their copy. The caller checks that fault injection is enabled.
+   *
+   * @param node restricts the fault to transfers to or from this node, which need not exist yet
+   */
+  public CompletableFuture<OperationResult> hangTransfers(@Nullable NodeId node, int count) {
+    if (count < 1) {
+      return ClusterOperationException.createFailedFuture(
+          INVALID, "the number of transfers to hang must be positive, but is " + count);
+    }
+    return client.sendCommand(new Command.SetHangFault(new HangFault(node, count, List.of())));
+  }
+
+  public CompletableFuture<OperationResult> healTransfers() {
+    return client.sendCommand(new Command.SetHangFault(HangFault.NONE));
+  }
+
+  /** Needs no metadata quorum. */
+  public CompletableFuture<List<TransferStatus>> listTransfers() {
+    return monitor.listTransfers();
+  }
+
+  /** Lists, by name, the running nodes that have not joined. Needs no metadata quorum. */
+  public CompletableFuture<List<NodeDescriptor>> listDiscoveredNodes() {
+    return collectDiscoveredNodes(membership.listVoters())
+        .thenApply(nodes -> List.copyOf(nodes.values()));
+  }
+
+  private CompletableFuture<Map<NodeId, NodeDescriptor>> collectDiscoveredNodes(
+      List<NodeId> voters) {
+    Set<NodeId> nodes = new TreeSet<>(voters);
+    nodes.add(context.selfId());
+    return Futures.callAll(context, nodes, Discovery.LIST_ACQUAINTANCES, true, QUERY_TIMEOUT_MS)
+        .thenApply(
+            responses -> {
+              Map<NodeId, NodeDescriptor> discovered = new TreeMap<>();
+              for (Discovery.Acquaintances response : responses.values()) {
+                response.unjoined().forEach(node -> discovered.put(node.id(), node));
+                if (response.epoch() == 0 && response.self().equals(context.self())) {
+                  discovered.put(context.selfId(), context.self());
+                }
+              }
+              return discovered;
+            });
+  }
+
+  /**
+   * Finds the descriptors of members and unjoined nodes, and waits briefly for one that is
+   * starting.
+   */
+  private CompletableFuture<List<NodeDescriptor>> resolveNodes(
+      List<NodeId> nodes, long startNanos) {
+    return collectDiscoveredNodes(membership.listVoters())
+        .thenCompose(
+            known -> {
+              ClusterView view = membership.getView();
+              if (view != null) {
+                view.getMembers().forEach(member -> known.put(member.id(), member.descriptor()));
+                nodes.forEach(node -> MembershipCommands.checkNotBanned(view, node));
+              }
+              List<NodeId> missing =
+                  nodes.stream().filter(node -> !known.containsKey(node)).toList();
+              if (missing.isEmpty()) {
+                return CompletableFuture.completedFuture(nodes.stream().map(known::get).toList());
+              }
+              if (context.loop().getNanos() - startNanos > DISCOVERY_TIMEOUT_NANOS) {
+                throw new ClusterOperationException(
+                    INVALID,
+                    "no running node is named "
+                        + missing.get(0)
+                        + "; start it with an empty directory and --seeds");
+              }
+              return context
+                  .loop()
+                  .delayMillis(DISCOVERY_POLL_INTERVAL_MS)
+                  .thenCompose(unused -> resolveNodes(nodes, startNanos));
+            });
+  }
+
+  public CompletableFuture<QuorumStatus> getQuorumStatus() {
+    List<NodeId> voters = membership.listVoters();
+    return Futures.callAll(context, voters, LocalVoter.GET_STATUS, true, QUERY_TIMEOUT_MS)
+        .thenCombine(
+            Futures.callAll(
+                context, voters, CommandServer.COUNT_PENDING_MOVES, true, QUERY_TIMEOUT_MS),
+            (statuses, moveCounts) -> {
+              var leader = moveCounts.entrySet().stream().findFirst();
+              return new QuorumStatus(
+                  leader.isPresent(),
+                  leader.map(entry -> entry.getKey().name()).orElse(null),
+                  voters.stream()
+                      .map(
+                          voter ->
+                              new QuorumStatus.VoterStatus(
+                                  voter.name(), formatRole(statuses.get(voter))))
+                      .toList(),
+                  leader.map(Map.Entry::getValue).orElse(-1));
+            });
+  }
+
+  private static String formatRole(LocalVoter.@Nullable Status status) {
+    if (status == null) {
+      return "unreachable";
+    }
+    return status.role() == null ? "recovering" : status.role().name().toLowerCase(Locale.ROOT);
+  }
+}

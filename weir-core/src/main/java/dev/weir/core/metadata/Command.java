@@ -1,0 +1,41 @@
+package dev.weir.core.metadata;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.TransferState;
+import java.util.List;
+
+/** A request to the metadata leader. Every command is idempotent. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @Type(Command.AddNodes.class),
+  @Type(Command.RemoveNode.class),
+  @Type(Command.ReplaceNode.class),
+  @Type(Command.UpdateNode.class),
+  @Type(Command.AbortTransfer.class),
+  @Type(Command.ForceTransfer.class),
+  @Type(Command.AdvanceTransfer.class),
+  @Type(Command.SetHangFault.class)
+})
+sealed interface Command {
+  record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements Command {}
+
+  record RemoveNode(NodeId node, boolean force, boolean dryRun) implements Command {}
+
+  record ReplaceNode(NodeId node, NodeDescriptor replacement, boolean dryRun) implements Command {}
+
+  /** Records the new address or zone of a member. */
+  record UpdateNode(NodeDescriptor node, boolean dryRun) implements Command {}
+
+  record AbortTransfer(long transferId, boolean dryRun) implements Command {}
+
+  record ForceTransfer(long transferId, boolean dryRun) implements Command {}
+
+  record AdvanceTransfer(long transferId, TransferState finished) implements Command {}
+
+  record SetHangFault(HangFault fault) implements Command {}
+}

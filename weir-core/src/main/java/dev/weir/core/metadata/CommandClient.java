@@ -1,0 +1,107 @@
+package dev.weir.core.metadata;
+
+import static dev.weir.core.metadata.ClusterOperationException.Code.NOT_JOINED;
+import static dev.weir.core.metadata.ClusterOperationException.Code.NO_QUORUM;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends commands to the metadata leader: to the last known one, or else to all voters at once. */
+final class CommandClient {
+  private static final long CALL_TIMEOUT_MS = 4_000;
+
+  /** Long enough for an election after a call to a frozen leader has timed out. */
+  private static final long RETRY_PERIOD_MS = 7_000;
+
+  private static final long RETRY_DELAY_MS = 200;
+  private static final long VIEW_POLL_INTERVAL_MS = 5;
+  private static final int MAX_VIEW_POLL_COUNT = 200;
+
+  private final NodeContext context;
+  private final Membership membership;
+  private @Nullable NodeId knownLeader;
+
+  CommandClient(NodeContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  /** Completes when the command is committed and, normally, visible in this node's view. */
+  CompletableFuture<OperationResult> sendCommand(Command command) {
+    if (membership.listVoters().isEmpty()) {
+      return ClusterOperationException.createFailedFuture(
+          NOT_JOINED,
+          "node " + context.selfId() + " knows no cluster; run cluster init, or give it --seeds");
+    }
+    var reply = new CompletableFuture<CommandServer.Reply>();
+    sendAttempt(command, reply, context.loop().getNanos());
+    return reply.thenCompose(
+        body ->
+            body.refusal() == null
+                ? awaitView(body.result(), MAX_VIEW_POLL_COUNT)
+                : ClusterOperationException.createFailedFuture(
+                    body.refusal(), body.result().message()));
+  }
+
+  private void sendAttempt(
+      Command command, CompletableFuture<CommandServer.Reply> reply, long startNanos) {
+    List<NodeId> recipients = knownLeader == null ? membership.listVoters() : List.of(knownLeader);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (NodeId voter : recipients) {
+      var call = context.rpc().call(voter, CommandServer.RUN_COMMAND, command, CALL_TIMEOUT_MS);
+      calls.add(
+          Futures.toOptional(context.loop(), call)
+              .thenAccept(response -> response.ifPresent(body -> acceptReply(voter, body, reply))));
+    }
+    Futures.handleOutcome(
+        context.loop(),
+        Futures.awaitAll(calls),
+        unused -> retryIfUnanswered(command, reply, startNanos),
+        context.loop()::fail);
+  }
+
+  private void acceptReply(
+      NodeId leader, CommandServer.Reply body, CompletableFuture<CommandServer.Reply> reply) {
+    knownLeader = leader;
+    membership.onEpochLearned(leader, body.result().epoch());
+    reply.complete(body);
+  }
+
+  private void retryIfUnanswered(
+      Command command, CompletableFuture<CommandServer.Reply> reply, long startNanos) {
+    if (reply.isDone()) {
+      return;
+    }
+    knownLeader = null;
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos);
+    if (elapsedMs < RETRY_PERIOD_MS) {
+      context.loop().scheduleMillis(RETRY_DELAY_MS, () -> sendAttempt(command, reply, startNanos));
+      return;
+    }
+    reply.completeExceptionally(
+        new ClusterOperationException(
+            NO_QUORUM,
+            ("no leader among the metadata voters %s confirmed the command within %d ms; it may still"
+                    + " take effect, and reads and writes do not depend on the voters")
+                .formatted(membership.listVoters(), elapsedMs)));
+  }
+
+  private CompletableFuture<OperationResult> awaitView(
+      OperationResult result, int remainingPollCount) {
+    ClusterView view = membership.getView();
+    if (remainingPollCount == 0 || (view != null && view.getEpoch() >= result.epoch())) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return context
+        .loop()
+        .delayMillis(VIEW_POLL_INTERVAL_MS)
+        .thenCompose(unused -> awaitView(result, remainingPollCount - 1));
+  }
+}

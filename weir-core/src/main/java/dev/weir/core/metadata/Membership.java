@@ -1,0 +1,155 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.ring.Voter;
+import dev.weir.core.runtime.NodeContext;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's membership: its persisted view, the gossip that keeps it current, and discovery while
+ * it has none. It serves the view with no metadata quorum, from the moment it is constructed.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Membership implements Topology {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+
+  /** Long enough to have heard from this node's own cluster, if that is the one around it. */
+  private static final long FOREIGN_CLUSTER_GRACE_MS = 5_000;
+
+  /** Whether this node belongs to a cluster. */
+  public enum State {
+    UNJOINED,
+    MEMBER,
+    REMOVED
+  }
+
+  /** {@code problem} is a misconfiguration that needs an operator. */
+  public record Status(State state, @Nullable String problem, long epoch, long durableEpoch) {}
+
+  private final NodeContext context;
+  private final ViewStore views;
+  private final ViewGossip gossip;
+  private final Discovery discovery;
+  private final Set<NodeId> foreignNodes = new TreeSet<>();
+  private Roster registeredRoster = new Roster(List.of(), List.of());
+
+  /** Throws {@link IllegalArgumentException} if the data directory belongs to another node. */
+  public Membership(NodeContext context) {
+    this.context = context;
+    this.views = new ViewStore(context);
+    this.gossip = new ViewGossip(context, views);
+    this.discovery = new Discovery(context, views, gossip);
+    views.addListener(this::configureNetwork);
+    context.messenger().addForeignFrameListener(this::onForeignFrame);
+    configureNetwork();
+  }
+
+  public void start() {
+    gossip.start();
+    discovery.start();
+  }
+
+  @Override
+  public @Nullable ClusterView getView() {
+    return views.getView();
+  }
+
+  @Override
+  public @Nullable ClusterView getDurableView() {
+    return views.getDurableView();
+  }
+
+  @Override
+  public void addListener(Runnable listener) {
+    views.addListener(listener);
+  }
+
+  @Override
+  public void onEpochMismatch(NodeId peer) {
+    gossip.onEpochMismatch(peer);
+  }
+
+  public Status getStatus() {
+    ClusterView view = getView();
+    State state =
+        view == null
+            ? State.UNJOINED
+            : view.isBanned(context.selfId()) ? State.REMOVED : State.MEMBER;
+    String problem =
+        isSurroundedByForeignNodes() ? describeForeignCluster() : discovery.getProblem();
+    return new Status(state, problem, views.getEpoch(), views.getDurableEpoch());
+  }
+
+  ViewStore getViewStore() {
+    return views;
+  }
+
+  void onEpochLearned(NodeId node, long epoch) {
+    gossip.onEpochAnnounced(node, Math.max(epoch, views.getEpoch()));
+  }
+
+  List<NodeId> listVoters() {
+    ClusterView view = getView();
+    return view == null
+        ? discovery.getClusterVoters()
+        : view.getControl().voters().stream().map(Voter::node).toList();
+  }
+
+  private void configureNetwork() {
+    ClusterView view = getView();
+    if (view == null || view.getRoster().equals(registeredRoster)) {
+      return;
+    }
+    context.messenger().setClusterId(view.getClusterId());
+    for (Member member : view.getMembers()) {
+      Member previous = registeredRoster.getMember(member.id());
+      if (previous == null || !previous.descriptor().equals(member.descriptor())) {
+        context.network().registerAddress(member.descriptor());
+      }
+    }
+    if (view.isBanned(context.selfId()) && !registeredRoster.isBanned(context.selfId())) {
+      LOGGER.warn("node {} has been removed from the cluster for good", context.selfId());
+    }
+    registeredRoster = view.getRoster();
+  }
+
+  private void onForeignFrame(NodeId sender, long clusterId) {
+    if (foreignNodes.add(sender)) {
+      LOGGER.error(
+          "refusing node {}: it belongs to cluster {}, and this node to cluster {}",
+          sender,
+          Long.toHexString(clusterId),
+          Long.toHexString(context.messenger().getClusterId()));
+      // Tells the sender, which would otherwise see only silence.
+      gossip.onEpochMismatch(sender);
+      context.loop().scheduleMillis(FOREIGN_CLUSTER_GRACE_MS, this::stopIfForeign);
+    }
+  }
+
+  /** One foreign node proves nothing: it may be the one with the wrong directory. */
+  private void stopIfForeign() {
+    if (isSurroundedByForeignNodes() && foreignNodes.size() >= 2) {
+      context.loop().fail(new IllegalStateException(describeForeignCluster()));
+    }
+  }
+
+  private boolean isSurroundedByForeignNodes() {
+    return !foreignNodes.isEmpty() && !gossip.hasHeardFromCluster();
+  }
+
+  private String describeForeignCluster() {
+    return ("the data directory of node %s belongs to another cluster than nodes %s;"
+            + " use the right directory or an empty one")
+        .formatted(context.selfId(), foreignNodes);
+  }
+}

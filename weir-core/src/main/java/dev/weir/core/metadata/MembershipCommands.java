@@ -1,0 +1,235 @@
+package dev.weir.core.metadata;
+
+import static dev.weir.core.metadata.ClusterOperationException.Code.INVALID;
+import static dev.weir.core.metadata.ClusterOperationException.Code.REFUSED;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.RingOrder;
+import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.ViewEditor;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.transfer.PlacementGoal;
+import dev.weir.core.transfer.TransferMonitor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks and applies the commands that change the roster, on the metadata leader. */
+final class MembershipCommands {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipCommands.class);
+
+  private final EventLoop loop;
+  private final MetadataLeader leader;
+  private final TransferMonitor monitor;
+
+  MembershipCommands(EventLoop loop, MetadataLeader leader, TransferMonitor monitor) {
+    this.loop = loop;
+    this.leader = leader;
+    this.monitor = monitor;
+  }
+
+  /** Adding a leaving member cancels its removal. */
+  CompletableFuture<OperationResult> addNodes(Command.AddNodes command) {
+    ClusterView view = leader.getView();
+    command.nodes().forEach(node -> checkNotBanned(view, node.id()));
+    List<NodeDescriptor> added =
+        command.nodes().stream()
+            .filter(node -> !view.getRoster().hasState(node.id(), MemberState.ACTIVE))
+            .distinct()
+            .toList();
+    if (added.isEmpty()) {
+      return confirmUnchanged(formatNames(command.nodes()) + ": already in the cluster");
+    }
+    List<NodeDescriptor> unknown =
+        added.stream().filter(node -> view.getMember(node.id()) == null).toList();
+    var roster = new Roster(RingOrder.insertNodes(view, unknown), view.getBannedIds());
+    for (NodeDescriptor node : added) {
+      if (!unknown.contains(node)) {
+        roster = roster.withMember(new Member(node, MemberState.ACTIVE));
+      }
+    }
+    return changeRoster(view, roster, "add " + formatNames(added), command.dryRun());
+  }
+
+  CompletableFuture<OperationResult> removeNode(Command.RemoveNode command) {
+    ClusterView view = leader.getView();
+    NodeId node = command.node();
+    if (view.isBanned(node)
+        || (!command.force() && view.getRoster().hasState(node, MemberState.LEAVING))) {
+      return confirmUnchanged(
+          "node " + node + (view.isBanned(node) ? " is removed" : " is leaving") + " already");
+    }
+    Roster roster = markDeparting(view, view.getRoster(), node, command.force());
+    if (command.force()) {
+      return changeRoster(view, roster, "remove " + node + " by force", command.dryRun());
+    }
+    return checkReachable(node)
+        .thenCompose(
+            reachable -> {
+              if (!reachable) {
+                throw new ClusterOperationException(
+                    REFUSED,
+                    "node "
+                        + node
+                        + " does not answer, so it cannot hand over its data; start it, or use --force if it is destroyed");
+              }
+              return changeRoster(view, roster, "remove " + node, command.dryRun());
+            });
+  }
+
+  /** The replacement takes the ring position of the node, and so about the same partitions. */
+  CompletableFuture<OperationResult> replaceNode(Command.ReplaceNode command) {
+    ClusterView view = leader.getView();
+    NodeId node = command.node();
+    NodeId replacement = command.replacement().id();
+    checkNotBanned(view, replacement);
+    if (view.getMember(replacement) != null) {
+      if (view.isBanned(node) || view.getRoster().hasState(node, MemberState.LEAVING)) {
+        return confirmUnchanged("node " + node + " is replaced already");
+      }
+      throw new ClusterOperationException(
+          INVALID, "node " + replacement + " is a member already; use node remove " + node);
+    }
+    getMember(view, node);
+    List<Member> members = new ArrayList<>(view.getMembers());
+    members.add(
+        view.getRoster().getIndex(node), new Member(command.replacement(), MemberState.ACTIVE));
+    return checkReachable(node)
+        .thenCompose(
+            reachable -> {
+              boolean lost = !reachable || view.isBanned(node);
+              Roster roster =
+                  markDeparting(view, new Roster(members, view.getBannedIds()), node, lost);
+              String action =
+                  "replace %s%s by %s"
+                      .formatted(
+                          node, lost ? " (unreachable, so removed by force)" : "", replacement);
+              return changeRoster(view, roster, action, command.dryRun());
+            });
+  }
+
+  CompletableFuture<OperationResult> updateNode(Command.UpdateNode command) {
+    ClusterView view = leader.getView();
+    NodeDescriptor node = command.node();
+    checkNotBanned(view, node.id());
+    Member member = getMember(view, node.id());
+    String address = "%s:%d, zone '%s'".formatted(node.host(), node.clientPort(), node.zone());
+    if (member.descriptor().equals(node)) {
+      return confirmUnchanged("node " + node.id() + " is at " + address + " already");
+    }
+    Roster roster = view.getRoster().withMember(new Member(node, member.state()));
+    return changeRoster(
+        view, roster, "move node " + node.id() + " to " + address, command.dryRun());
+  }
+
+  private static Roster markDeparting(ClusterView view, Roster roster, NodeId node, boolean lost) {
+    Roster updated =
+        roster.withMember(
+            new Member(
+                getMember(view, node).descriptor(), lost ? MemberState.LOST : MemberState.LEAVING));
+    if (updated.getMembers(MemberState.ACTIVE).size() < Placement.REPLICA_COUNT) {
+      throw new ClusterOperationException(
+          REFUSED,
+          "without node "
+              + node
+              + " fewer than 3 nodes would remain; add a node first, or use node replace");
+    }
+    return updated;
+  }
+
+  /**
+   * Two banned replicas of one partition may both be alive behind a network partition. They would
+   * form a quorum that the survivor cannot fence.
+   */
+  private static void checkSurvivors(Roster roster, List<Placement> placements) {
+    if (roster.getMembers(MemberState.LOST).size() < 2) {
+      return;
+    }
+    placements.forEach(
+        placement -> {
+          List<NodeId> banned = placement.replicas().stream().filter(roster::isBanned).toList();
+          if (banned.size() > 1) {
+            throw new ClusterOperationException(
+                REFUSED,
+                ("partition %d would lose its replicas %s together; wait for the earlier removal to finish or,"
+                        + " if both are destroyed, start one of them with an empty directory")
+                    .formatted(placement.partitionIndex(), banned));
+          }
+        });
+  }
+
+  private static Member getMember(ClusterView view, NodeId node) {
+    Member member = view.getMember(node);
+    if (member == null) {
+      throw new ClusterOperationException(INVALID, "the cluster has no node named " + node);
+    }
+    return member;
+  }
+
+  static void checkNotBanned(ClusterView view, NodeId node) {
+    if (view.isBanned(node)) {
+      throw new ClusterOperationException(
+          REFUSED, "node " + node + " was removed for good; use a new name and an empty directory");
+    }
+  }
+
+  private static String formatNames(List<NodeDescriptor> nodes) {
+    return nodes.stream().map(node -> node.id().name()).collect(Collectors.joining(", "));
+  }
+
+  private CompletableFuture<Boolean> checkReachable(NodeId node) {
+    return monitor.collectReports(List.of(node)).thenApply(reports -> !reports.isEmpty());
+  }
+
+  private CompletableFuture<OperationResult> confirmUnchanged(String message) {
+    return leader.submitEdit(editor -> OperationResult.of(false, message));
+  }
+
+  private CompletableFuture<OperationResult> changeRoster(
+      ClusterView view, Roster roster, String action, boolean dryRun) {
+    return PlacementGoal.solve(loop, roster, view)
+        .thenCompose(
+            goal ->
+                leader.submitEdit(
+                    editor -> {
+                      if (!editor.getRoster().getMembers().equals(view.getMembers())) {
+                        // Not a refusal, so the sender retries.
+                        throw new OperationException(
+                            "the membership changed while planning to " + action);
+                      }
+                      return applyRoster(editor, roster, goal, action, dryRun);
+                    }));
+  }
+
+  private OperationResult applyRoster(
+      ViewEditor editor, Roster roster, PlacementGoal goal, String action, boolean dryRun) {
+    List<Placement> placements = editor.buildView().getPlacements();
+    checkSurvivors(roster, placements);
+    List<OperationResult.Move> moves = new ArrayList<>();
+    for (Placement placement : placements) {
+      for (PlacementGoal.Step step : goal.listSteps(placement, roster)) {
+        moves.add(
+            new OperationResult.Move(
+                placement.partitionIndex(), step.source().name(), step.target().name()));
+      }
+    }
+    String message =
+        "%s %s: %d replicas to move"
+            .formatted(dryRun ? "would" : "started to", action, moves.size());
+    if (!dryRun) {
+      LOGGER.info("{}", message);
+      editor.setRoster(roster);
+      leader.getPlanner().setGoal(goal, editor);
+    }
+    return new OperationResult(!dryRun, 0, message, moves);
+  }
+}

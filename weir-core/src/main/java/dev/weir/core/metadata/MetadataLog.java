@@ -1,0 +1,274 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.metadata.RaftJson.ViewUpdate;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.ViewCodec;
+import dev.weir.core.ring.Voter;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
+import io.microraft.MembershipChangeMode;
+import io.microraft.Ordered;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft on the event loop. Its state machine is the committed view, and a log entry
+ * is a view update that applies only to the epoch it was computed from.
+ */
+final class MetadataLog {
+  /** {@code recipient} keeps a message for an earlier generation from reaching a later one. */
+  record Envelope(Voter recipient, RaftMessage message) {}
+
+  static final MessageType<Envelope> RAFT_MESSAGE =
+      new MessageType<>(25, TrafficClass.CONTROL, RaftJson.createCodec(Envelope.class));
+
+  private static final byte[] NO_UPDATE = new byte[0];
+
+  /** The log is rewritten on every append, so snapshots are frequent. */
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderElectionTimeoutMillis(500)
+          .setLeaderHeartbeatPeriodSecs(1)
+          .setLeaderHeartbeatTimeoutSecs(3)
+          .setCommitCountToTakeSnapshot(50)
+          .setMaxPendingLogEntryCount(200)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .build();
+
+  private final NodeContext context;
+  private final ViewStore views;
+  private final RaftStorage storage;
+  private final Voter self;
+  private final RaftNode raft;
+  private @Nullable ClusterView committedView;
+  private RaftRole role = RaftRole.FOLLOWER;
+  private boolean stopped;
+
+  MetadataLog(NodeContext context, ViewStore views, RaftStorage storage, Voter self) {
+    this.context = context;
+    this.views = views;
+    this.storage = storage;
+    this.self = self;
+    this.raft =
+        RaftNode.newBuilder()
+            .setGroupId("metadata")
+            .setRestoredState(
+                Objects.requireNonNull(storage.getState()).toRestoredState(new RaftMember(self)))
+            .setConfig(CONFIG)
+            .setExecutor(new LoopExecutor())
+            .setTransport(new DurableTransport())
+            .setStateMachine(new ViewStateMachine())
+            .setStore(storage)
+            .setRandom(new Random(context.loop().getRandom().nextLong()))
+            .setClock(new MonotonicClock(context.loop()))
+            .setRaftNodeReportListener(report -> role = report.getRole())
+            .build();
+    raft.start();
+  }
+
+  /** Runs no further MicroRaft task, so the storage is free for another run at once. */
+  void stop() {
+    stopped = true;
+  }
+
+  /** MicroRaft terminates itself when its removal commits. */
+  boolean isTerminated() {
+    return RaftNodeStatus.isTerminal(raft.getStatus());
+  }
+
+  Voter getSelf() {
+    return self;
+  }
+
+  RaftRole getRole() {
+    return role;
+  }
+
+  int getTerm() {
+    return raft.getTerm().getTerm();
+  }
+
+  @Nullable NodeId getLeader() {
+    RaftEndpoint leader = raft.getTerm().getLeaderEndpoint();
+    return leader == null ? null : RaftMember.toVoter(leader).node();
+  }
+
+  /** Returns null until the first leader has proposed epoch 1. */
+  @Nullable ClusterView getCommittedView() {
+    return committedView;
+  }
+
+  RaftGroupMembers getCommittedMembers() {
+    return raft.getCommittedMembers();
+  }
+
+  void receive(Envelope envelope) {
+    if (envelope.recipient().equals(self)) {
+      raft.handle(envelope.message());
+    }
+  }
+
+  /** Commits a {@link ViewCodec} update. Completes with whether it applied. */
+  CompletableFuture<Boolean> proposeUpdate(byte[] update) {
+    return translateOutcome(raft.<Boolean>replicate(new ViewUpdate(update)));
+  }
+
+  /** Commits an empty entry: on success this node was the leader and has applied all before it. */
+  CompletableFuture<Boolean> confirmLeadership() {
+    return proposeUpdate(NO_UPDATE);
+  }
+
+  CompletableFuture<RaftGroupMembers> changeMembers(Voter voter, MembershipChangeMode mode) {
+    return translateOutcome(
+        raft.changeMembership(new RaftMember(voter), mode, getCommittedMembers().getLogIndex()));
+  }
+
+  /** Continues in a later task: MicroRaft completes futures mid-step and swallows exceptions. */
+  private <T> CompletableFuture<T> translateOutcome(CompletableFuture<Ordered<T>> outcome) {
+    var translated = new CompletableFuture<T>();
+    outcome.whenComplete(
+        (ordered, failure) ->
+            context
+                .loop()
+                .execute(
+                    () -> {
+                      if (failure == null) {
+                        translated.complete(ordered.getResult());
+                      } else {
+                        translated.completeExceptionally(
+                            new OperationException("the metadata log did not commit: " + failure));
+                      }
+                    }));
+    return translated;
+  }
+
+  private final class ViewStateMachine implements StateMachine {
+    @Override
+    public Object runOperation(long commitIndex, Object operation) {
+      byte[] update = ((ViewUpdate) operation).bytes();
+      if (update.length == 0) {
+        return true;
+      }
+      ClusterView next = ViewCodec.applyUpdate(committedView, update);
+      if (next != null) {
+        committedView = next;
+        context.loop().execute(() -> publishView(next, update));
+      }
+      return next != null;
+    }
+
+    private void publishView(ClusterView view, byte[] update) {
+      views.applyUpdates(List.of(update));
+      if (views.getEpoch() < view.getEpoch()) {
+        views.applyUpdates(List.of(ViewCodec.encodeSnapshot(view)));
+      }
+    }
+
+    @Override
+    public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+      chunkConsumer.accept(
+          new ViewUpdate(
+              committedView == null ? NO_UPDATE : ViewCodec.encodeSnapshot(committedView)));
+    }
+
+    @Override
+    public void installSnapshot(long commitIndex, List<Object> chunks) {
+      runOperation(commitIndex, chunks.get(0));
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+      return new ViewUpdate(NO_UPDATE);
+    }
+  }
+
+  private final class DurableTransport implements Transport {
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      Voter recipient = RaftMember.toVoter(target);
+      storage.runWhenDurable(
+          () ->
+              context
+                  .messenger()
+                  .send(recipient.node(), RAFT_MESSAGE, new Envelope(recipient, message)));
+    }
+
+    /** Used only to choose followers as snapshot sources, which is disabled. */
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+  }
+
+  private final class LoopExecutor implements RaftNodeExecutor {
+    @Override
+    public void execute(Runnable task) {
+      context.loop().execute(() -> runUnlessStopped(task));
+    }
+
+    @Override
+    public void submit(Runnable task) {
+      execute(task);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+      context.loop().schedule(unit.toNanos(delay), () -> runUnlessStopped(task));
+    }
+
+    private void runUnlessStopped(Runnable task) {
+      if (!stopped) {
+        task.run();
+      }
+    }
+  }
+
+  /** MicroRaft measures timeouts with its clock, and takes time 0 to mean "never". */
+  private static final class MonotonicClock extends Clock {
+    private final EventLoop loop;
+    private final long originNanos;
+
+    MonotonicClock(EventLoop loop) {
+      this.loop = loop;
+      this.originNanos = loop.getNanos() - TimeUnit.DAYS.toNanos(1);
+    }
+
+    @Override
+    public Instant instant() {
+      return Instant.EPOCH.plusNanos(loop.getNanos() - originNanos);
+    }
+
+    @Override
+    public ZoneId getZone() {
+      return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+      return this;
+    }
+  }
+}

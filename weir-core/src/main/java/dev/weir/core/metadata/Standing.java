@@ -1,0 +1,29 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+
+/** What a cluster makes of a node that has an empty data directory. */
+enum Standing {
+  /** The name is new, so the node waits for {@code weir node add}. */
+  UNKNOWN,
+  MEMBER,
+  /** The name is a member's, at another address: possibly a second process with the same name. */
+  ADDRESS_CONFLICT,
+  BANNED;
+
+  static Standing of(ClusterView view, NodeDescriptor node) {
+    Member member = view.getMember(node.id());
+    if (view.isBanned(node.id())) {
+      return BANNED;
+    }
+    if (member == null) {
+      return UNKNOWN;
+    }
+    NodeDescriptor known = member.descriptor();
+    return known.host().equals(node.host()) && known.clientPort() == node.clientPort()
+        ? MEMBER
+        : ADDRESS_CONFLICT;
+  }
+}

@@ -1,0 +1,189 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.ViewCodec;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spreads views. A node announces each new epoch to its overlay neighbours, and a node that is
+ * behind pulls the deltas from one announcer, so that each node downloads a change once.
+ *
+ * <p>The neighbours are the members at ring distance ±1, ±4, ±16, ...: 10 of 1,000 nodes, with at
+ * most 10 hops between any two. One announcement a second repairs what that loses.
+ */
+final class ViewGossip {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewGossip.class);
+  private static final int OVERLAY_BASE = 4;
+  private static final long ANNOUNCE_INTERVAL_MS = 1_000;
+  private static final long PULL_TIMEOUT_MS = 2_000;
+
+  /** After this long a pull no longer holds back one from another node. */
+  private static final long PULL_HEDGE_MS = 200;
+
+  private static final long MISMATCH_INTERVAL_MS = 100;
+
+  private static final Codec<Long> EPOCH_CODEC =
+      Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong);
+  private static final MessageType<Long> ANNOUNCE =
+      new MessageType<>(20, TrafficClass.CONTROL, EPOCH_CODEC);
+  private static final RpcMethod<Long, List<byte[]>> PULL =
+      new RpcMethod<>(21, "pull ring", TrafficClass.CONTROL, EPOCH_CODEC, ViewStore.UPDATES_CODEC);
+
+  private final NodeContext context;
+  private final ViewStore views;
+
+  /** The epochs of nodes that are ahead and have not been pulled from yet. */
+  private final Map<NodeId, Long> announcedEpochs = new LinkedHashMap<>();
+
+  private final Set<NodeId> recentMismatchPeers = new HashSet<>();
+  private @Nullable CompletableFuture<?> exclusivePull;
+  private long lastAnnouncedEpoch;
+  private int announceRound;
+  private boolean heardFromCluster;
+
+  ViewGossip(NodeContext context, ViewStore views) {
+    this.context = context;
+    this.views = views;
+    context.messenger().register(ANNOUNCE, this::onEpochAnnounced);
+    context
+        .rpc()
+        .register(
+            PULL,
+            (sender, epoch) -> CompletableFuture.completedFuture(views.getUpdatesSince(epoch)));
+    context.messenger().addPeerIdentifiedListener(peer -> announceIfKnown(peer.id()));
+  }
+
+  void start() {
+    views.addListener(this::announceNewEpoch);
+    announceNewEpoch();
+    context.loop().scheduleRepeating(ANNOUNCE_INTERVAL_MS, this::announceToNextNode);
+  }
+
+  /** Returns whether any member of this node's cluster has announced an epoch to this process. */
+  boolean hasHeardFromCluster() {
+    return heardFromCluster;
+  }
+
+  /** Whichever of the two nodes is behind pulls: a node that is ahead answers an announcement. */
+  void onEpochMismatch(NodeId peer) {
+    if (recentMismatchPeers.add(peer)) {
+      announceEpoch(peer);
+      context.loop().scheduleMillis(MISMATCH_INTERVAL_MS, () -> recentMismatchPeers.remove(peer));
+    }
+  }
+
+  void onEpochAnnounced(NodeId sender, long epoch) {
+    heardFromCluster |= epoch > 0;
+    if (epoch > views.getEpoch()) {
+      announcedEpochs.put(sender, epoch);
+      pullIfBehind();
+    } else if (epoch < views.getEpoch()) {
+      announceIfKnown(sender);
+    }
+  }
+
+  private void announceIfKnown(NodeId node) {
+    ClusterView view = views.getView();
+    if (view != null && (view.getMember(node) != null || view.isBanned(node))) {
+      announceEpoch(node);
+    }
+  }
+
+  private void announceEpoch(NodeId node) {
+    context.messenger().send(node, ANNOUNCE, views.getEpoch());
+  }
+
+  private void announceNewEpoch() {
+    ClusterView view = views.getView();
+    if (view != null && view.getEpoch() > lastAnnouncedEpoch) {
+      lastAnnouncedEpoch = view.getEpoch();
+      listNeighbours(view).forEach(this::announceEpoch);
+    }
+  }
+
+  private void announceToNextNode() {
+    ClusterView view = views.getView();
+    if (view != null) {
+      Set<NodeId> nodes = listNeighbours(view);
+      nodes.addAll(view.getPeers(context.selfId()));
+      nodes.stream()
+          .skip(Math.floorMod(announceRound++, nodes.size()))
+          .findFirst()
+          .ifPresent(this::announceEpoch);
+    }
+  }
+
+  private Set<NodeId> listNeighbours(ClusterView view) {
+    List<Member> members = view.getMembers();
+    int ownIndex = view.getRoster().getIndex(context.selfId());
+    Set<NodeId> neighbours = new LinkedHashSet<>();
+    for (int distance = 1; distance <= members.size() / 2; distance *= OVERLAY_BASE) {
+      neighbours.add(members.get(Math.floorMod(ownIndex + distance, members.size())).id());
+      neighbours.add(members.get(Math.floorMod(ownIndex - distance, members.size())).id());
+    }
+    if (members.size() < 2 * OVERLAY_BASE) {
+      // A plain circle would be cut by any two failures.
+      members.forEach(member -> neighbours.add(member.id()));
+    }
+    neighbours.remove(context.selfId());
+    return neighbours;
+  }
+
+  private void pullIfBehind() {
+    announcedEpochs.values().removeIf(epoch -> epoch <= views.getEpoch());
+    if (exclusivePull != null || announcedEpochs.isEmpty()) {
+      return;
+    }
+    NodeId source =
+        Collections.max(announcedEpochs.entrySet(), Map.Entry.comparingByValue()).getKey();
+    announcedEpochs.remove(source);
+    var pull = context.rpc().call(source, PULL, views.getEpoch(), PULL_TIMEOUT_MS);
+    exclusivePull = pull;
+    Runnable release =
+        () -> {
+          if (pull.equals(exclusivePull)) {
+            exclusivePull = null;
+            pullIfBehind();
+          }
+        };
+    context.loop().scheduleMillis(PULL_HEDGE_MS, release);
+    Futures.handleOutcome(
+        context.loop(),
+        pull,
+        updates -> {
+          applyUpdates(source, updates);
+          release.run();
+        },
+        failure -> release.run());
+  }
+
+  private void applyUpdates(NodeId source, List<byte[]> updates) {
+    if (views.getView() == null && !updates.isEmpty()) {
+      ClusterView first = ViewCodec.applyUpdate(null, updates.get(0));
+      if (first == null || Standing.of(first, context.self()) != Standing.MEMBER) {
+        return;
+      }
+      LOGGER.info("joined the cluster of node {} at epoch={}", source, first.getEpoch());
+    }
+    views.applyUpdates(updates);
+  }
+}

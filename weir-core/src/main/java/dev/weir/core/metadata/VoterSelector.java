@@ -1,0 +1,170 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.Voter;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import io.microraft.MembershipChangeMode;
+import io.microraft.report.RaftGroupMembers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the metadata log on 5 nodes, or on 3 in a cluster of fewer than 5, spread over zones and
+ * hosts. It runs on the leader and makes one change at a time: a successor joins as a learner and
+ * is promoted before its predecessor is removed.
+ */
+final class VoterSelector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoterSelector.class);
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+
+  /** Longer than a restart, so that routine maintenance moves no voter. */
+  private static final long REPLACE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final NodeContext context;
+  private final MetadataLog log;
+
+  /** Since when each voter has been unreachable or outside the log. */
+  private final Map<Voter, Long> absentSinceNanos = new HashMap<>();
+
+  private final Set<NodeId> unreachableCandidates = new HashSet<>();
+
+  VoterSelector(NodeContext context, MetadataLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  static List<Voter> chooseInitialVoters(Roster roster) {
+    List<Voter> voters = new ArrayList<>();
+    while (voters.size() < getRequiredCount(roster)) {
+      voters.add(new Voter(findCandidate(roster, voters, Set.of()).orElseThrow(), 1));
+    }
+    return voters;
+  }
+
+  private static int getRequiredCount(Roster roster) {
+    return roster.getMembers(MemberState.ACTIVE).size() >= 5 ? 5 : 3;
+  }
+
+  /** Returns the active non-voter that shares a host, and then a zone, with the fewest voters. */
+  private static Optional<NodeId> findCandidate(
+      Roster roster, List<Voter> voters, Set<NodeId> excluded) {
+    List<NodeDescriptor> taken =
+        voters.stream()
+            .map(it -> roster.getMember(it.node()))
+            .filter(Objects::nonNull)
+            .map(Member::descriptor)
+            .toList();
+    return roster.getMembers(MemberState.ACTIVE).stream()
+        .map(Member::descriptor)
+        .filter(node -> !taken.contains(node) && !excluded.contains(node.id()))
+        .min(
+            Comparator.<NodeDescriptor>comparingLong(
+                    node -> taken.stream().filter(it -> it.host().equals(node.host())).count())
+                .thenComparingLong(
+                    node -> taken.stream().filter(it -> it.zone().equals(node.zone())).count()))
+        .map(NodeDescriptor::id);
+  }
+
+  /** Returns the committed members of the log, learners included. */
+  List<Voter> getVoters() {
+    return log.getCommittedMembers().getMembers().stream().map(RaftMember::toVoter).toList();
+  }
+
+  /** Probes the voters, and makes the next change that they need, if any. */
+  CompletableFuture<?> runRound(ClusterView view) {
+    List<Voter> voters = getVoters();
+    List<NodeId> nodes = voters.stream().map(Voter::node).toList();
+    return Futures.callAll(context, nodes, LocalVoter.GET_STATUS, true, PROBE_TIMEOUT_MS)
+        .thenCompose(
+            statuses -> {
+              absentSinceNanos.keySet().retainAll(voters);
+              for (Voter voter : voters) {
+                LocalVoter.Status status = statuses.get(voter.node());
+                if (status != null && status.role() != null) {
+                  absentSinceNanos.remove(voter);
+                } else {
+                  absentSinceNanos.putIfAbsent(voter, context.loop().getNanos());
+                }
+              }
+              return makeNextChange(view, voters);
+            });
+  }
+
+  private CompletableFuture<?> makeNextChange(ClusterView view, List<Voter> voters) {
+    Roster roster = view.getRoster();
+    for (Voter voter : voters) {
+      if (!log.getCommittedMembers().getVotingMembers().contains(new RaftMember(voter))) {
+        if (needsReplacement(roster, voter)) {
+          return changeMembers(voter, MembershipChangeMode.REMOVE_MEMBER);
+        }
+        return absentSinceNanos.containsKey(voter)
+            ? CompletableFuture.completedFuture(null)
+            : changeMembers(voter, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+      }
+    }
+    Voter worst =
+        Collections.max(
+            voters,
+            Comparator.<Voter, Boolean>comparing(absentSinceNanos::containsKey)
+                .thenComparing(voter -> needsReplacement(roster, voter))
+                .thenComparing(voter -> !voter.equals(log.getSelf())));
+    int requiredCount = getRequiredCount(roster);
+    if (voters.size() > requiredCount) {
+      return changeMembers(worst, MembershipChangeMode.REMOVE_MEMBER);
+    }
+    boolean needsLearner =
+        voters.size() < requiredCount
+            || voters.stream().anyMatch(it -> needsReplacement(roster, it));
+    return needsLearner ? addLearner(view, voters) : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean needsReplacement(Roster roster, Voter voter) {
+    long now = context.loop().getNanos();
+    return !roster.hasState(voter.node(), MemberState.ACTIVE)
+        || now - absentSinceNanos.getOrDefault(voter, now) > REPLACE_AFTER_NANOS;
+  }
+
+  private CompletableFuture<?> addLearner(ClusterView view, List<Voter> voters) {
+    Optional<NodeId> candidate = findCandidate(view.getRoster(), voters, unreachableCandidates);
+    if (candidate.isEmpty()) {
+      unreachableCandidates.clear();
+      return CompletableFuture.completedFuture(null);
+    }
+    NodeId node = candidate.get();
+    return Futures.toOptional(
+            context.loop(), context.rpc().call(node, LocalVoter.GET_STATUS, true, PROBE_TIMEOUT_MS))
+        .thenCompose(
+            status -> {
+              if (status.isEmpty() || status.get().durableEpoch() == 0) {
+                unreachableCandidates.add(node);
+                return CompletableFuture.completedFuture(null);
+              }
+              return changeMembers(
+                  new Voter(node, view.getEpoch() + 1), MembershipChangeMode.ADD_LEARNER);
+            });
+  }
+
+  private CompletableFuture<RaftGroupMembers> changeMembers(
+      Voter voter, MembershipChangeMode mode) {
+    LOGGER.info("changing the metadata voters: {} {}", mode, voter.node());
+    return log.changeMembers(voter, mode);
+  }
+}

@@ -1,0 +1,261 @@
+package dev.weir.core.ring;
+
+import static dev.weir.core.ring.Placement.REPLICA_COUNT;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.Slots;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Computes the placements that a roster should have, as close as possible to the current ones. It
+ * repairs replica sets that violate a constraint, equalizes replicas, then first replicas, and
+ * chooses fallbacks. The result is deterministic, and carries no epochs or transfers.
+ */
+public final class PlacementSolver {
+  private static final int MAX_FALLBACK_COUNT = 4;
+  private static final int MIN_PARTITIONS_PER_NODE = 64;
+
+  /** Keeps a small cluster balanced until it has grown to about 40 nodes. */
+  private static final int MIN_DEFAULT_PARTITION_COUNT = 256;
+
+  /** Replicas move only for a larger deviation than this. Every move copies a partition. */
+  private static final double TOLERANCE = 0.08;
+
+  private static final double INITIAL_TOLERANCE = 0.02;
+
+  /** Offsets of the second and third replica. Distinct modulo 3, to suit 3 interleaved zones. */
+  private static final int[][] OFFSET_PATTERNS = {
+    {1, 2}, {2, 4}, {1, 5}, {4, 5}, {2, 7}, {5, 7}, {3, 6}, {1, 3}, {2, 5}
+  };
+
+  private static final int PREFERRED_PATTERN_COUNT = 6;
+
+  /** Work per event loop task, in inspected moves: about 0.5 ms. A step counts as 100. */
+  private static final int SLICE_WORK = 25_000;
+
+  private static final int STEP_WORK = 100;
+
+  private final NodeLayout layout;
+  private final int partitionCount;
+
+  /** Empty for a new cluster. */
+  private final List<Placement> current;
+
+  private final ReplicaTable table;
+  private final List<int[]> peersByNode = new ArrayList<>();
+  private final List<Placement> result = new ArrayList<>();
+
+  /** Each phase runs one step per call, and returns false when it has finished. */
+  private final Deque<BooleanSupplier> phases = new ArrayDeque<>();
+
+  private PlacementSolver(Roster roster, int partitionCount, List<Placement> current) {
+    this.layout = new NodeLayout(roster);
+    this.partitionCount = partitionCount;
+    this.current = current;
+    this.table = new ReplicaTable(layout, partitionCount);
+    double tolerance = current.isEmpty() ? INITIAL_TOLERANCE : TOLERANCE;
+    addLoopPhase(partitionCount, index -> table.addPartition(index, getStartingReplicas(index)));
+    addLoopPhase(partitionCount, this::repairPartition);
+    addEqualizerPhases(table.replicaAssignment, partitionCount, tolerance);
+    addEqualizerPhases(
+        table.firstReplicaAssignment, (double) partitionCount / REPLICA_COUNT, tolerance);
+    addLoopPhase(layout.getActiveCount(), node -> peersByNode.add(table.computePeers(node)));
+    addLoopPhase(partitionCount, index -> result.add(buildPlacement(index)));
+  }
+
+  public static PlacementSolver forNewCluster(Roster roster, int partitionCount) {
+    return new PlacementSolver(roster, partitionCount, List.of());
+  }
+
+  /** Starts from the replica sets that hold once the running transfers have committed. */
+  public static PlacementSolver forChange(Roster roster, List<Placement> current) {
+    return new PlacementSolver(roster, current.size(), current);
+  }
+
+  public static int getDefaultPartitionCount(int nodeCount) {
+    int count = MIN_DEFAULT_PARTITION_COUNT;
+    while (count < Slots.SLOT_COUNT
+        && (1 - TOLERANCE) * count * REPLICA_COUNT < MIN_PARTITIONS_PER_NODE * nodeCount) {
+      count *= 2;
+    }
+    return count;
+  }
+
+  /** Solves in the calling thread. */
+  public List<Placement> solve() {
+    while (!phases.isEmpty()) {
+      runSlice();
+    }
+    return result;
+  }
+
+  /** Solves in short tasks, between which {@code loop} serves its sockets. */
+  public CompletableFuture<List<Placement>> solveInSlices(EventLoop loop) {
+    var solved = new CompletableFuture<List<Placement>>();
+    continueSolving(loop, solved);
+    return solved;
+  }
+
+  private void continueSolving(EventLoop loop, CompletableFuture<List<Placement>> solved) {
+    runSlice();
+    if (phases.isEmpty()) {
+      solved.complete(result);
+    } else {
+      loop.scheduleMillis(1, () -> continueSolving(loop, solved));
+    }
+  }
+
+  private void runSlice() {
+    long limit = table.getInspectionCount() + SLICE_WORK;
+    for (; !phases.isEmpty() && table.getInspectionCount() < limit; limit -= STEP_WORK) {
+      if (!phases.getFirst().getAsBoolean()) {
+        phases.removeFirst();
+      }
+    }
+  }
+
+  private void addLoopPhase(int count, IntConsumer body) {
+    var indexes = IntStream.range(0, count).iterator();
+    phases.add(
+        () -> {
+          body.accept(indexes.nextInt());
+          return indexes.hasNext();
+        });
+  }
+
+  /** The second pass handles nodes that a broken path of the first left outside the tolerance. */
+  private void addEqualizerPhases(
+      LoadEqualizer.Assignment assignment, double totalPerShare, double tolerance) {
+    for (int pass = 0; pass < 2; pass++) {
+      phases.add(new LoadEqualizer(layout, assignment, totalPerShare, tolerance)::runStep);
+    }
+  }
+
+  private int[] getStartingReplicas(int partitionIndex) {
+    if (!current.isEmpty()) {
+      List<NodeId> replicas = current.get(partitionIndex).getNextReplicas();
+      return replicas.stream().mapToInt(layout::getNumber).toArray();
+    }
+    int nodeCount = layout.getActiveCount();
+    int round = partitionIndex / nodeCount;
+    int roundSize = Math.min(nodeCount, partitionCount - round * nodeCount);
+    int first = partitionIndex % nodeCount * nodeCount / roundSize;
+    for (int i = 0; i < OFFSET_PATTERNS.length; i++) {
+      int[] offsets =
+          OFFSET_PATTERNS[i < PREFERRED_PATTERN_COUNT ? (round + i) % PREFERRED_PATTERN_COUNT : i];
+      int second = (first + offsets[0]) % nodeCount;
+      int third = (first + offsets[1]) % nodeCount;
+      if (first != second
+          && first != third
+          && second != third
+          && layout.getPenalty(first, second, third) == 0) {
+        return new int[] {first, second, third};
+      }
+    }
+    return new int[] {first, (first + 1) % nodeCount, (first + 2) % nodeCount};
+  }
+
+  private void repairPartition(int partitionIndex) {
+    boolean improved = true;
+    while (improved && table.getPenalty(partitionIndex) > 0) {
+      improved =
+          replaceWorstReplica(partitionIndex, 2 * layout.getSpan())
+              || (table.getPenalty(partitionIndex) >= NodeLayout.ZONE_PENALTY
+                  && replaceWorstReplica(partitionIndex, layout.getActiveCount()));
+    }
+  }
+
+  /** Makes the move within {@code distance} that lowers the penalty most, and then evens loads. */
+  private boolean replaceWorstReplica(int partitionIndex, int distance) {
+    int bestPenalty = table.getPenalty(partitionIndex);
+    double bestGain = Double.POSITIVE_INFINITY;
+    int bestFrom = -1;
+    int bestTo = -1;
+    for (int rank = 0; rank < REPLICA_COUNT; rank++) {
+      int from = table.getReplica(partitionIndex, rank);
+      int anchor = table.getReplica(partitionIndex, (rank + 1) % REPLICA_COUNT);
+      // Index -1 is the node at the anchor's position, which differs from a departing anchor.
+      for (int index = -1; index < layout.getNeighbourCount(distance); index++) {
+        int to = layout.getNeighbour(anchor, index);
+        int penalty = table.getPenaltyAfterMove(partitionIndex, from, to);
+        double gain = getExcess(from) - getExcess(to);
+        if (penalty < bestPenalty || (penalty == bestPenalty && gain > bestGain)) {
+          bestPenalty = penalty;
+          bestGain = gain;
+          bestFrom = from;
+          bestTo = to;
+        }
+      }
+    }
+    if (bestTo >= 0) {
+      table.moveReplica(partitionIndex, bestFrom, bestTo);
+    }
+    return bestTo >= 0;
+  }
+
+  private double getExcess(int node) {
+    double target = layout.isActive(node) ? layout.getShare(node) * partitionCount : 0;
+    return table.replicaAssignment.getLoad(node) - target;
+  }
+
+  private Placement buildPlacement(int partitionIndex) {
+    var chosen = new IntArrayList();
+    for (int rank = 0; rank < REPLICA_COUNT; rank++) {
+      chosen.add(table.getReplica(partitionIndex, rank));
+    }
+    int[] candidates = listFallbackCandidates(partitionIndex);
+    // The first pass takes only nodes on a host that has no copy yet.
+    for (int pass = 0; pass < 2; pass++) {
+      for (int candidate : candidates) {
+        if (chosen.size() < REPLICA_COUNT + MAX_FALLBACK_COUNT
+            && !chosen.contains(candidate)
+            && (pass == 1 || !sharesHostWithAny(candidate, chosen))) {
+          chosen.add(candidate);
+        }
+      }
+    }
+    List<NodeId> ids = chosen.intStream().mapToObj(layout::getId).toList();
+    return new Placement(
+        partitionIndex,
+        0,
+        ids.subList(0, REPLICA_COUNT),
+        ids.subList(REPLICA_COUNT, ids.size()),
+        null);
+  }
+
+  private boolean sharesHostWithAny(int candidate, IntArrayList nodes) {
+    for (int i = 0; i < nodes.size(); i++) {
+      if (layout.sharesHost(candidate, nodes.getInt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lists the peers of the first replica, which coordinates most writes, in a rotated order. */
+  private int[] listFallbackCandidates(int partitionIndex) {
+    int first = table.getReplica(partitionIndex, 0);
+    var peers = new IntLinkedOpenHashSet(peersByNode.get(first));
+    int neighbourCount = layout.getNeighbourCount(layout.getSpan());
+    for (int i = 0; i < neighbourCount && peers.size() < REPLICA_COUNT + MAX_FALLBACK_COUNT; i++) {
+      peers.add(layout.getNeighbour(first, i));
+    }
+    int[] others =
+        peers.intStream().filter(peer -> table.findRank(partitionIndex, peer) < 0).toArray();
+    int rotation = HashCommon.murmurHash3(partitionIndex) >>> 2;
+    return IntStream.range(0, others.length)
+        .map(i -> others[(rotation + i) % others.length])
+        .toArray();
+  }
+}

@@ -1,0 +1,178 @@
+package dev.weir.core.ring;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binary form of a view update, on the wire, in the metadata log and on disk. A snapshot is an
+ * update with base epoch 0; a delta holds what changed since its base epoch.
+ *
+ * <p>Layout: format version, cluster id, base epoch, epoch, the roster if it changed, the control
+ * state, changed placements. A placement names nodes by their index in the roster.
+ */
+public final class ViewCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private static final Codec<NodeId> NODE_ID =
+      Codec.of(
+          (node, output) -> Wire.writeString(output, node.name()),
+          input -> new NodeId(Wire.readString(input)));
+  private static final Codec<List<NodeId>> NODE_IDS = Codec.listOf(NODE_ID);
+  private static final Codec<List<Member>> MEMBERS =
+      Codec.listOf(Codec.of(ViewCodec::writeMember, ViewCodec::readMember));
+  private static final Codec<ControlState> CONTROL = Codec.json(ControlState.class);
+
+  private ViewCodec() {}
+
+  public static byte[] encodeSnapshot(ClusterView view) {
+    return encodeUpdate(0, view, true, view.getPlacements());
+  }
+
+  /** Encodes the difference between {@code base} and {@code next}, which derives from it. */
+  @SuppressWarnings("ReferenceEquality") // Views share what is unchanged.
+  public static byte[] encodeDelta(ClusterView base, ClusterView next) {
+    List<Placement> changed =
+        next.getPlacements().stream()
+            .filter(placement -> placement != base.getPlacement(placement.partitionIndex()))
+            .toList();
+    return encodeUpdate(base.getEpoch(), next, base.getRoster() != next.getRoster(), changed);
+  }
+
+  /** Returns whether {@code update} applies to any older view, and not to one epoch only. */
+  public static boolean isSnapshot(byte[] update) {
+    return Wire.readVarLong(Unpooled.wrappedBuffer(update).skipBytes(1 + Long.BYTES)) == 0;
+  }
+
+  private static byte[] encodeUpdate(
+      long baseEpoch, ClusterView view, boolean includesRoster, List<Placement> placements) {
+    ByteBuf output = Unpooled.buffer(256 + 20 * placements.size());
+    output.writeByte(FORMAT_VERSION).writeLong(view.getClusterId());
+    Wire.writeVarLong(output, baseEpoch);
+    Wire.writeVarLong(output, view.getEpoch());
+    output.writeBoolean(includesRoster);
+    if (includesRoster) {
+      MEMBERS.encode(view.getMembers(), output);
+      NODE_IDS.encode(view.getBannedIds(), output);
+    }
+    CONTROL.encode(view.getControl(), output);
+    createPlacementsCodec(view.getRoster()).encode(placements, output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /**
+   * Returns the view after {@code update}, or null if the update is not newer than {@code base}, is
+   * a delta from another epoch, or belongs to another cluster. Throws as {@link Codec#decode}.
+   */
+  public static @Nullable ClusterView applyUpdate(@Nullable ClusterView base, byte[] update) {
+    ByteBuf input = Unpooled.wrappedBuffer(update);
+    int version = input.readUnsignedByte();
+    if (version != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "the ring has format version " + version + ", but this release reads " + FORMAT_VERSION);
+    }
+    long clusterId = input.readLong();
+    long baseEpoch = Wire.readVarLong(input);
+    long epoch = Wire.readVarLong(input);
+    if (base != null && (base.getClusterId() != clusterId || base.getEpoch() >= epoch)) {
+      return null;
+    }
+    Roster roster =
+        input.readBoolean() ? new Roster(MEMBERS.decode(input), NODE_IDS.decode(input)) : null;
+    ControlState control = CONTROL.decode(input);
+    if (baseEpoch == 0 && roster != null) {
+      return new ClusterView(
+          clusterId, epoch, roster, control, createPlacementsCodec(roster).decode(input));
+    }
+    if (base == null || base.getEpoch() != baseEpoch) {
+      return null;
+    }
+    roster = roster == null ? base.getRoster() : roster;
+    return base.withChanges(epoch, roster, control, createPlacementsCodec(roster).decode(input));
+  }
+
+  private static void writeMember(Member member, ByteBuf output) {
+    NODE_ID.encode(member.id(), output);
+    Wire.writeString(output, member.descriptor().host());
+    Wire.writeVarLong(output, member.descriptor().clientPort());
+    Wire.writeString(output, member.descriptor().zone());
+    Wire.writeVarLong(output, member.state().ordinal());
+  }
+
+  private static Member readMember(ByteBuf input) {
+    var descriptor =
+        new NodeDescriptor(
+            NODE_ID.decode(input),
+            Wire.readString(input),
+            Wire.readVarInt(input),
+            Wire.readString(input));
+    return new Member(descriptor, Wire.readEnum(input, MemberState.values()));
+  }
+
+  private static Codec<List<Placement>> createPlacementsCodec(Roster roster) {
+    return Codec.listOf(
+        Codec.of(
+            (placement, output) -> writePlacement(placement, roster, output),
+            input -> readPlacement(roster, input)));
+  }
+
+  private static void writePlacement(Placement placement, Roster roster, ByteBuf output) {
+    Wire.writeVarLong(output, placement.partitionIndex());
+    Wire.writeVarLong(output, placement.epoch());
+    writeNodes(placement.replicas(), roster, output);
+    writeNodes(placement.fallbacks(), roster, output);
+    Transfer transfer = placement.transfer();
+    output.writeBoolean(transfer != null);
+    if (transfer != null) {
+      writeNodes(List.of(transfer.source(), transfer.target()), roster, output);
+      Wire.writeVarLong(output, transfer.id());
+      Wire.writeVarLong(output, transfer.state().ordinal());
+      output.writeBoolean(transfer.forced());
+    }
+  }
+
+  private static Placement readPlacement(Roster roster, ByteBuf input) {
+    return new Placement(
+        Wire.readVarInt(input),
+        Wire.readVarLong(input),
+        readNodes(roster, input),
+        readNodes(roster, input),
+        input.readBoolean() ? readTransfer(roster, input) : null);
+  }
+
+  private static Transfer readTransfer(Roster roster, ByteBuf input) {
+    List<NodeId> ends = readNodes(roster, input);
+    return new Transfer(
+        Wire.readVarLong(input),
+        ends.get(0),
+        ends.get(1),
+        Wire.readEnum(input, TransferState.values()),
+        input.readBoolean());
+  }
+
+  private static void writeNodes(List<NodeId> nodes, Roster roster, ByteBuf output) {
+    Wire.writeVarLong(output, nodes.size());
+    for (NodeId node : nodes) {
+      int index = roster.getIndex(node);
+      if (index < 0) {
+        throw new IllegalStateException("a placement names node " + node + ", which is no member");
+      }
+      Wire.writeVarLong(output, index);
+    }
+  }
+
+  private static List<NodeId> readNodes(Roster roster, ByteBuf input) {
+    List<NodeId> nodes = new ArrayList<>(4);
+    for (int remaining = Wire.readCount(input); remaining > 0; remaining--) {
+      nodes.add(roster.getMembers().get(Wire.readVarInt(input)).id());
+    }
+    return nodes;
+  }
+}

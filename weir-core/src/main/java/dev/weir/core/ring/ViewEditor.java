@@ -1,0 +1,173 @@
+package dev.weir.core.ring;
+
+import dev.weir.core.net.NodeId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accumulates the changes that lead from one view to the next, and is the only code that changes a
+ * replica set or a placement epoch.
+ *
+ * <p>Transfer transitions: start → COPYING → FENCED → commit, or abort from either state. Each is a
+ * compare-and-set on the transfer's id and state, and returns whether it took effect.
+ */
+public final class ViewEditor {
+  private final ClusterView base;
+  private final Map<Integer, Placement> changed = new TreeMap<>();
+  private final Map<Long, Placement> placementsByTransferId = new TreeMap<>();
+  private Roster roster;
+  private List<Voter> voters;
+  private long nextTransferId;
+  private HangFault hangFault;
+
+  public ViewEditor(ClusterView base) {
+    this.base = base;
+    this.roster = base.getRoster();
+    this.voters = base.getControl().voters();
+    this.nextTransferId = base.getControl().nextTransferId();
+    this.hangFault = base.getControl().hangFault();
+    for (Placement placement : base.getTransferringPlacements()) {
+      placementsByTransferId.put(placement.requireTransfer().id(), placement);
+    }
+  }
+
+  public ClusterView getBase() {
+    return base;
+  }
+
+  public Roster getRoster() {
+    return roster;
+  }
+
+  public void setRoster(Roster roster) {
+    this.roster = roster;
+  }
+
+  public void setVoters(List<Voter> voters) {
+    this.voters = voters;
+  }
+
+  /** Replaces the fault, and lets it select among the transfers that are copying now. */
+  public void setHangFault(HangFault fault) {
+    hangFault = fault;
+    for (Placement placement : placementsByTransferId.values()) {
+      hangFault = hangFault.selectIfMatching(placement.requireTransfer());
+    }
+  }
+
+  public Placement getPlacement(int partitionIndex) {
+    return changed.getOrDefault(partitionIndex, base.getPlacement(partitionIndex));
+  }
+
+  /** Returns a copy of the placements with an unfinished transfer, oldest transfer first. */
+  public List<Placement> getTransferringPlacements() {
+    return List.copyOf(placementsByTransferId.values());
+  }
+
+  public @Nullable Placement findTransfer(long transferId) {
+    return placementsByTransferId.get(transferId);
+  }
+
+  /** Changes the order of the replicas and the fallbacks, neither of which affects a quorum. */
+  public void setPreferences(
+      int partitionIndex, List<NodeId> replicas, Collection<NodeId> fallbacks) {
+    Placement old = getPlacement(partitionIndex);
+    if (!replicas.containsAll(old.replicas())) {
+      throw new IllegalStateException(replicas + " is no permutation of " + old.replicas());
+    }
+    putPlacement(old, old.epoch(), replicas, fallbacks, old.transfer());
+  }
+
+  public void startTransfer(int partitionIndex, NodeId source, NodeId target, boolean forced) {
+    Placement old = getPlacement(partitionIndex);
+    if (old.transfer() != null || !old.isReplica(source) || old.isReplica(target)) {
+      throw new IllegalStateException("cannot transfer " + source + " to " + target + " in " + old);
+    }
+    var transfer = new Transfer(nextTransferId++, source, target, TransferState.COPYING, forced);
+    hangFault = hangFault.selectIfMatching(transfer);
+    putPlacement(old, old.epoch(), old.replicas(), old.fallbacks(), transfer);
+  }
+
+  /** Fences a transfer that is copying or commits a fenced one, if it is in {@code expected}. */
+  public boolean advanceTransfer(long transferId, TransferState expected) {
+    Placement old = findTransfer(transferId);
+    if (old == null || old.requireTransfer().state() != expected) {
+      return false;
+    }
+    if (expected == TransferState.FENCED) {
+      finishTransfer(old, old.getNextReplicas());
+    } else {
+      updateTransfer(old, old.epoch() + 1, TransferState.FENCED, old.requireTransfer().forced());
+    }
+    return true;
+  }
+
+  public boolean abortTransfer(long transferId) {
+    Placement old = findTransfer(transferId);
+    if (old != null) {
+      finishTransfer(old, old.replicas());
+    }
+    return old != null;
+  }
+
+  public boolean forceTransfer(long transferId) {
+    Placement old = findTransfer(transferId);
+    if (old == null || old.requireTransfer().forced()) {
+      return false;
+    }
+    updateTransfer(old, old.epoch(), old.requireTransfer().state(), true);
+    return true;
+  }
+
+  private void updateTransfer(Placement old, long epoch, TransferState state, boolean forced) {
+    Transfer transfer = old.requireTransfer();
+    var updated = new Transfer(transfer.id(), transfer.source(), transfer.target(), state, forced);
+    putPlacement(old, epoch, old.replicas(), old.fallbacks(), updated);
+  }
+
+  private void finishTransfer(Placement old, List<NodeId> replicas) {
+    long transferId = old.requireTransfer().id();
+    placementsByTransferId.remove(transferId);
+    hangFault = hangFault.withoutTransfer(transferId);
+    putPlacement(old, old.epoch() + 1, replicas, old.fallbacks(), null);
+  }
+
+  private void putPlacement(
+      Placement old,
+      long epoch,
+      List<NodeId> replicas,
+      Collection<NodeId> fallbacks,
+      @Nullable Transfer transfer) {
+    List<NodeId> nonOwners = new ArrayList<>(fallbacks);
+    nonOwners.removeIf(
+        node -> replicas.contains(node) || (transfer != null && transfer.target().equals(node)));
+    var placement = new Placement(old.partitionIndex(), epoch, replicas, nonOwners, transfer);
+    if (!placement.equals(old)) {
+      changed.put(placement.partitionIndex(), placement);
+      if (transfer != null) {
+        placementsByTransferId.put(transfer.id(), placement);
+      }
+    }
+  }
+
+  public int getChangedPlacementCount() {
+    return changed.size();
+  }
+
+  /** Returns the next view, or the base if nothing changed. */
+  public ClusterView buildView() {
+    var control = new ControlState(voters, nextTransferId, hangFault);
+    boolean unchanged =
+        changed.isEmpty()
+            && Objects.equals(roster, base.getRoster())
+            && control.equals(base.getControl());
+    return unchanged
+        ? base
+        : base.withChanges(base.getEpoch() + 1, roster, control, changed.values());
+  }
+}

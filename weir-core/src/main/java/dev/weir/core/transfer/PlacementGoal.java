@@ -1,0 +1,80 @@
+package dev.weir.core.transfer;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.PlacementSolver;
+import dev.weir.core.ring.Roster;
+import dev.weir.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The placements that the solver chose for a set of active members. */
+public record PlacementGoal(List<Member> activeMembers, List<Placement> placements) {
+  /** One replica's move. */
+  public record Step(NodeId source, NodeId target) {}
+
+  /** Solves for {@code roster}, starting from the placements of {@code view}. */
+  public static CompletableFuture<PlacementGoal> solve(
+      EventLoop loop, Roster roster, ClusterView view) {
+    return PlacementSolver.forChange(roster, view.getPlacements())
+        .solveInSlices(loop)
+        .thenApply(
+            placements -> new PlacementGoal(roster.getMembers(MemberState.ACTIVE), placements));
+  }
+
+  public boolean isValidFor(Roster roster) {
+    return activeMembers.equals(roster.getMembers(MemberState.ACTIVE));
+  }
+
+  /**
+   * Returns the moves from {@code current} to the goal, lost replicas first. Each source is paired
+   * with a target on its host or in its zone where possible, so the sets in between stay spread.
+   */
+  public List<Step> listSteps(Placement current, Roster roster) {
+    List<NodeId> goal = placements.get(current.partitionIndex()).replicas();
+    if (goal.containsAll(current.replicas())) {
+      return List.of();
+    }
+    List<Step> pairs = new ArrayList<>();
+    for (NodeId source : current.replicas()) {
+      for (NodeId target : goal) {
+        if (!goal.contains(source) && !current.isReplica(target)) {
+          pairs.add(new Step(source, target));
+        }
+      }
+    }
+    pairs.sort(
+        Comparator.<Step, Boolean>comparing(step -> !roster.isBanned(step.source()))
+            .thenComparingInt(step -> countConflicts(current, step, roster, NodeDescriptor::host))
+            .thenComparingInt(step -> countConflicts(current, step, roster, NodeDescriptor::zone)));
+    List<Step> steps = new ArrayList<>();
+    for (Step pair : pairs) {
+      if (steps.stream()
+          .noneMatch(
+              it -> it.source().equals(pair.source()) || it.target().equals(pair.target()))) {
+        steps.add(pair);
+      }
+    }
+    return steps;
+  }
+
+  private static int countConflicts(
+      Placement current, Step step, Roster roster, Function<NodeDescriptor, String> getDomain) {
+    Function<NodeId, String> getNodeDomain =
+        node -> getDomain.apply(Objects.requireNonNull(roster.getMember(node)).descriptor());
+    return (int)
+        current.replicas().stream()
+            .filter(replica -> !replica.equals(step.source()))
+            .map(getNodeDomain)
+            .filter(getNodeDomain.apply(step.target())::equals)
+            .count();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.weir.core.transfer;
+
+import dev.weir.core.ring.TransferState;
+import java.util.concurrent.CompletableFuture;
+
+/** Where a target records that it has finished a state of its transfer. */
+@FunctionalInterface
+public interface TransferLog {
+  /**
+   * Fences or commits the transfer if it is still in {@code finished}. The view shows the result.
+   */
+  CompletableFuture<?> advanceTransfer(long transferId, TransferState finished);
+}

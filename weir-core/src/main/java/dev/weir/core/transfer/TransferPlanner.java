@@ -1,0 +1,230 @@
+package dev.weir.core.transfer;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.ViewEditor;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts the transfers that lead to the placement goal, and aborts stalled ones. It runs on the
+ * metadata leader and persists nothing: a new leader derives the same work from the view.
+ */
+public final class TransferPlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransferPlanner.class);
+
+  public static final Setting<OptionalLong> STALL_TIMEOUT_MS =
+      Setting.ofLongOrOff("transfer.stall_timeout_ms", "30000", 1, TimeUnit.DAYS.toMillis(30));
+  public static final Setting<Integer> CONCURRENCY =
+      Setting.ofInt("transfer.concurrency_per_node", 4, 1, 64);
+  public static final List<Setting<?>> SETTINGS = List.of(STALL_TIMEOUT_MS, CONCURRENCY);
+
+  /** A transfer that is idle for this long gives up its concurrency slot, so it blocks no other. */
+  private static final long IDLE_AFTER_MS = 3_000;
+
+  /** Idle transfers still double their partition's writes, so their number is bounded too. */
+  private static final int MAX_TOTAL_PER_SLOT = 4;
+
+  private static final int MAX_CLUSTER_TRANSFER_COUNT = 1_024;
+  private static final long REPLAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Bounds the size of a delta and the time of one round. */
+  private static final int MAX_PARTITIONS_PER_ROUND = 1_024;
+
+  private final EventLoop loop;
+  private final TransferMonitor monitor;
+  private final OptionalLong stallTimeoutMs;
+  private final int concurrency;
+
+  /** The partitions whose placement differs from the goal, in the order of their next visit. */
+  private final IntLinkedOpenHashSet pendingPartitions = new IntLinkedOpenHashSet();
+
+  private final Map<Integer, Long> abortNanosByPartition = new HashMap<>();
+  private final Set<NodeId> unreachableNodes = new TreeSet<>();
+
+  /** Unreachable nodes from which a transfer has stalled. Later transfers do without them. */
+  private final Set<NodeId> bypassedSources = new HashSet<>();
+
+  private @Nullable PlacementGoal goal;
+
+  public TransferPlanner(NodeContext context, TransferMonitor monitor) {
+    this.loop = context.loop();
+    this.monitor = monitor;
+    this.stallTimeoutMs = context.settings().get(STALL_TIMEOUT_MS);
+    this.concurrency = context.settings().get(CONCURRENCY);
+  }
+
+  public boolean hasGoalFor(Roster roster) {
+    return goal != null && goal.isValidFor(roster);
+  }
+
+  public void setGoal(PlacementGoal newGoal, ViewEditor editor) {
+    goal = newGoal;
+    pendingPartitions.clear();
+    for (Placement next : newGoal.placements()) {
+      Placement current = editor.getPlacement(next.partitionIndex());
+      if (isReached(current, next)) {
+        continue;
+      }
+      if (current.replicas().stream().anyMatch(editor.getRoster()::isBanned)) {
+        pendingPartitions.addAndMoveToFirst(next.partitionIndex());
+      } else {
+        pendingPartitions.add(next.partitionIndex());
+      }
+    }
+  }
+
+  private static boolean isReached(Placement current, Placement next) {
+    return current.transfer() == null
+        && current.replicas().equals(next.replicas())
+        && current.fallbacks().equals(next.fallbacks());
+  }
+
+  /** Returns the replica moves left, started or not; -1 while the goal is being computed. */
+  public int countPendingMoves(ClusterView view) {
+    PlacementGoal current = goal;
+    if (current == null || !current.isValidFor(view.getRoster())) {
+      return -1;
+    }
+    return pendingPartitions
+        .intStream()
+        .map(
+            index ->
+                (int)
+                    current.placements().get(index).replicas().stream()
+                        .filter(node -> !view.getPlacement(index).isReplica(node))
+                        .count())
+        .sum();
+  }
+
+  /** Returns the nodes whose reports {@link #recordReports} needs. */
+  public Set<NodeId> listWatchedNodes(ClusterView view) {
+    unreachableNodes.removeIf(node -> view.getMember(node) == null);
+    Set<NodeId> nodes = new TreeSet<>(unreachableNodes);
+    for (Placement placement : view.getTransferringPlacements()) {
+      nodes.add(placement.requireTransfer().source());
+      nodes.add(placement.requireTransfer().target());
+    }
+    return nodes;
+  }
+
+  public void recordReports(Set<NodeId> askedNodes, Map<NodeId, NodeReport> reports) {
+    unreachableNodes.addAll(askedNodes);
+    unreachableNodes.removeAll(reports.keySet());
+    bypassedSources.retainAll(unreachableNodes);
+  }
+
+  /** Aborts the transfer, and delays the partition's next one. */
+  public void abortTransfer(ViewEditor editor, Placement placement, String reason) {
+    Transfer transfer = placement.requireTransfer();
+    LOGGER.warn(
+        "aborting transfer id={} of partition={} from {} to {}: {}",
+        transfer.id(),
+        placement.partitionIndex(),
+        transfer.source(),
+        transfer.target(),
+        reason);
+    editor.abortTransfer(transfer.id());
+    abortNanosByPartition.put(placement.partitionIndex(), loop.getNanos());
+  }
+
+  /** Adds the next round of changes to {@code editor}. */
+  public void planTransfers(ViewEditor editor) {
+    abortNanosByPartition.values().removeIf(nanos -> loop.getNanos() - nanos > REPLAN_DELAY_NANOS);
+    editor.getTransferringPlacements().forEach(placement -> superviseTransfer(editor, placement));
+    if (goal == null || !goal.isValidFor(editor.getRoster())) {
+      return;
+    }
+    var slots = new Slots();
+    editor
+        .getTransferringPlacements()
+        .forEach(placement -> slots.occupy(placement.requireTransfer()));
+    for (int count = Math.min(pendingPartitions.size(), MAX_PARTITIONS_PER_ROUND);
+        count > 0;
+        count--) {
+      int partitionIndex = pendingPartitions.removeFirstInt();
+      planPartition(editor, goal, partitionIndex, slots);
+      if (!isReached(editor.getPlacement(partitionIndex), goal.placements().get(partitionIndex))) {
+        pendingPartitions.add(partitionIndex);
+      }
+    }
+  }
+
+  private void superviseTransfer(ViewEditor editor, Placement placement) {
+    Transfer transfer = placement.requireTransfer();
+    long idleMs = monitor.getIdleMs(transfer);
+    if (!editor.getRoster().hasState(transfer.target(), MemberState.ACTIVE)) {
+      editor.abortTransfer(transfer.id());
+    } else if (editor.getRoster().isBanned(transfer.source()) && !transfer.forced()) {
+      editor.forceTransfer(transfer.id());
+    } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE)) {
+      abortTransfer(editor, placement, "no progress for " + idleMs + " ms");
+      if (unreachableNodes.contains(transfer.source())) {
+        bypassedSources.add(transfer.source());
+      }
+    }
+  }
+
+  private void planPartition(
+      ViewEditor editor, PlacementGoal current, int partitionIndex, Slots slots) {
+    Placement placement = editor.getPlacement(partitionIndex);
+    Placement next = current.placements().get(partitionIndex);
+    List<PlacementGoal.Step> steps = current.listSteps(placement, editor.getRoster());
+    editor.setPreferences(
+        partitionIndex, steps.isEmpty() ? next.replicas() : placement.replicas(), next.fallbacks());
+    if (placement.transfer() != null || abortNanosByPartition.containsKey(partitionIndex)) {
+      return;
+    }
+    for (PlacementGoal.Step step : steps) {
+      boolean forced =
+          editor.getRoster().isBanned(step.source()) || bypassedSources.contains(step.source());
+      if (!unreachableNodes.contains(step.target())
+          && slots.hasFreeSlot(step.target())
+          && (forced || slots.hasFreeSlot(step.source()))) {
+        editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
+        slots.occupy(editor.getPlacement(partitionIndex).requireTransfer());
+        return;
+      }
+    }
+  }
+
+  /** Counts the transfers of each node, in either direction. */
+  private final class Slots {
+    private final Map<NodeId, Integer> totalCounts = new HashMap<>();
+    private final Map<NodeId, Integer> activeCounts = new HashMap<>();
+    private int clusterActiveCount;
+
+    void occupy(Transfer transfer) {
+      int active = monitor.getIdleMs(transfer) < IDLE_AFTER_MS ? 1 : 0;
+      clusterActiveCount += active;
+      for (NodeId node : List.of(transfer.source(), transfer.target())) {
+        totalCounts.merge(node, 1, Integer::sum);
+        activeCounts.merge(node, active, Integer::sum);
+      }
+    }
+
+    boolean hasFreeSlot(NodeId node) {
+      int maxTotal = unreachableNodes.contains(node) ? 1 : concurrency * MAX_TOTAL_PER_SLOT;
+      return clusterActiveCount < MAX_CLUSTER_TRANSFER_COUNT
+          && activeCounts.getOrDefault(node, 0) < concurrency
+          && totalCounts.getOrDefault(node, 0) < maxTotal;
+    }
+  }
+}

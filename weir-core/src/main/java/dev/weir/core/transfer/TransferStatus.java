@@ -1,0 +1,19 @@
+package dev.weir.core.transfer;
+
+/**
+ * An unfinished transfer, for operators.
+ *
+ * @param state {@code copying} or {@code fenced}
+ * @param idleMs the time since it last made progress
+ * @param hung whether the injected fault holds it
+ */
+public record TransferStatus(
+    long id,
+    int partition,
+    String source,
+    String target,
+    String state,
+    long idleMs,
+    long copiedBytes,
+    boolean forced,
+    boolean hung) {}
