@@ -54,6 +54,7 @@ public final class SimulatedLoop implements EventLoop {
 
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
   private long clockSkewMs;
+  private long pauseCount;
   private boolean isPaused;
   private boolean isKilled;
 
@@ -103,6 +104,11 @@ public final class SimulatedLoop implements EventLoop {
   /** Defers every task, as SIGSTOP does. Time still passes. */
   public void pause() {
     isPaused = true;
+    pauseCount++;
+  }
+
+  public long getPauseCount() {
+    return pauseCount;
   }
 
   public void resume() {

@@ -1,0 +1,43 @@
+package dev.weir.sim;
+
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a client request, which arrives while the simulation runs. */
+public final class Response<T> implements ResultCallback<T> {
+  private @Nullable T result;
+  private @Nullable ErrorCode errorCode;
+  private String errorMessage = "no answer yet";
+
+  @Override
+  public void onSuccess(T value) {
+    result = value;
+  }
+
+  @Override
+  public void onFailure(ErrorCode code, String message) {
+    errorCode = code;
+    errorMessage = code + " " + message;
+  }
+
+  public boolean isDone() {
+    return result != null || errorCode != null;
+  }
+
+  public boolean isSuccess() {
+    return result != null;
+  }
+
+  /** Throws {@link AssertionError} unless the request has succeeded. */
+  public T getResult() {
+    if (result == null) {
+      throw new AssertionError("the request has not succeeded: " + errorMessage);
+    }
+    return result;
+  }
+
+  public @Nullable ErrorCode getErrorCode() {
+    return errorCode;
+  }
+}

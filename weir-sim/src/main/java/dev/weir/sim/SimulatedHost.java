@@ -1,0 +1,121 @@
+package dev.weir.sim;
+
+import dev.weir.core.Node;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Settings;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.MemoryStore;
+import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.runtime.SimulatedLoop;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: a disk and a clock that persist, and at most one process with a production node. */
+public final class SimulatedHost {
+  private final SimulatedCluster cluster;
+  private final NodeDescriptor descriptor;
+  private final Settings settings;
+  private final SimulatedDisk disk;
+  private long clockSkewMs;
+  private @Nullable SimulatedProcess process;
+  private @Nullable Node node;
+
+  SimulatedHost(SimulatedCluster cluster, NodeDescriptor descriptor, Settings settings) {
+    this.cluster = cluster;
+    this.descriptor = descriptor;
+    this.settings = settings;
+    this.disk = new SimulatedDisk(cluster.getSimulator().getRandom().split());
+  }
+
+  /** Starts a process on whatever the disk holds, unless one is running. */
+  public void start() {
+    if (isRunning()) {
+      return;
+    }
+    var loop = new SimulatedLoop(cluster.getSimulator(), getId().name());
+    loop.setClockSkewMs(clockSkewMs);
+    process =
+        SimulatedProcess.start(
+            descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getNodeIds());
+    var started = new Node(process.context());
+    node = started;
+    started.getTopology().addListener(() -> cluster.checkView(this));
+    started.start();
+  }
+
+  /** Kills the process. Peers see their connections reset. */
+  public void crash() {
+    stop(false);
+  }
+
+  /** Kills the process. Peers see only silence. */
+  public void cutPower() {
+    stop(true);
+  }
+
+  /** Kills the process and replaces the disk's content: a new image, or an earlier copy. */
+  public void replaceDisk(DiskImage image) {
+    crash();
+    disk.setImage(image);
+  }
+
+  private void stop(boolean isPowerLoss) {
+    if (process != null) {
+      process.crash(isPowerLoss);
+      process = null;
+      node = null;
+    }
+  }
+
+  public void setClockSkewMs(long skewMs) {
+    clockSkewMs = skewMs;
+    if (process != null) {
+      process.loop().setClockSkewMs(skewMs);
+    }
+  }
+
+  public NodeId getId() {
+    return descriptor.id();
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Returns whether the process runs and is not paused. */
+  public boolean isResponsive() {
+    return process != null && !process.loop().isPaused();
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public Node getNode() {
+    return Objects.requireNonNull(node, "the node is not running");
+  }
+
+  public SimulatedProcess getProcess() {
+    return Objects.requireNonNull(process, "the node is not running");
+  }
+
+  public SimulatedLoop getLoop() {
+    return getProcess().loop();
+  }
+
+  public MemoryStore getStore() {
+    return getProcess().store();
+  }
+
+  /** Returns null if the node is not running or has not joined. */
+  public @Nullable ClusterView getView() {
+    return node == null ? null : node.getTopology().getView();
+  }
+
+  @Override
+  public String toString() {
+    return getId().name();
+  }
+}

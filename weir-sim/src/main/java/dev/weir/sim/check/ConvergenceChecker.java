@@ -1,0 +1,86 @@
+package dev.weir.sim.check;
+
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Inspects every member's store directly, so that the check triggers no read repair. */
+public final class ConvergenceChecker {
+  private ConvergenceChecker() {}
+
+  /**
+   * Returns a reason why the cluster has not converged, if there is one. In a converged cluster all
+   * members run and are caught up, no ring change is unfinished, no hint is left, and the replicas
+   * of each selected key hold the same live versions.
+   */
+  public static Optional<String> findDivergence(
+      SimulatedCluster cluster, Predicate<Key> isSelected) {
+    ClusterView view = cluster.getView();
+    return view.getMembers().stream()
+        .flatMap(member -> checkMember(cluster.getHost(member.id()), member, view).stream())
+        .findFirst()
+        .or(
+            () ->
+                view.getPlacements().stream()
+                    .flatMap(placement -> checkPartition(cluster, placement, isSelected).stream())
+                    .findFirst());
+  }
+
+  private static Optional<String> checkMember(SimulatedHost host, Member member, ClusterView view) {
+    if (member.state() != MemberState.ACTIVE) {
+      return Optional.of("node " + host + " is " + member.state());
+    }
+    ClusterView durableView =
+        host.isRunning() ? host.getNode().getTopology().getDurableView() : null;
+    if (durableView == null || durableView.getEpoch() != view.getEpoch()) {
+      return Optional.of("node " + host + " lacks the view with epoch=" + view.getEpoch());
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> checkPartition(
+      SimulatedCluster cluster, Placement placement, Predicate<Key> isSelected) {
+    if (placement.transfer() != null) {
+      return Optional.of("unfinished transfer in " + placement);
+    }
+    int partitionIndex = placement.partitionIndex();
+    Set<Key> keys = new TreeSet<>();
+    for (Member member : cluster.getView().getMembers()) {
+      SimulatedHost host = cluster.getHost(member.id());
+      List<Key> heldKeys =
+          host.getStore().getStates(partitionIndex).keySet().stream().filter(isSelected).toList();
+      if (!heldKeys.isEmpty() && !placement.isReplica(member.id())) {
+        return Optional.of("node " + host + " holds a hint for key " + heldKeys.get(0));
+      }
+      keys.addAll(heldKeys);
+    }
+    long nowMs = cluster.getSimulator().getWallClockMillis();
+    for (Key key : keys) {
+      List<List<Version>> copies =
+          placement.replicas().stream()
+              .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
+              .map(state -> getLiveVersions(state, nowMs))
+              .toList();
+      if (!copies.stream().allMatch(copies.get(0)::equals)) {
+        return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Replicas collect tombstones and expired versions at different times, so those may differ. */
+  public static List<Version> getLiveVersions(KeyState state, long nowMs) {
+    return state.versions().stream().filter(version -> version.isLive(nowMs)).toList();
+  }
+}
