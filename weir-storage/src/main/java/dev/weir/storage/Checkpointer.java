@@ -1,0 +1,233 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.StoreException;
+import dev.weir.storage.index.CheckpointWriter;
+import dev.weir.storage.index.CheckpointWriter.Checkpoint;
+import dev.weir.storage.index.Generation;
+import dev.weir.storage.index.Manifest;
+import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.CommitWriter;
+import dev.weir.storage.log.ReplayPosition;
+import dev.weir.storage.log.SegmentTable.Segment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the index durable, which bounds the replay and frees segments. In order: snapshot the
+ * cache, the summaries and the segment table in one task; sync every value that they refer to;
+ * ingest them atomically; remove the segments that they no longer refer to. Event loop only.
+ */
+final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long RETRY_DELAY_MS = 500;
+  private static final long SLICE_PAUSE_NANOS = 2_000_000;
+
+  /** A checkpoint runs without pauses once the next one is this close to due. */
+  private static final double URGENT_BACKLOG = 0.25;
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final CommitLog log;
+  private final DiskSpace diskSpace;
+  private final DataLoss dataLoss;
+  private final Supplier<ReplayPosition> replayStartSupplier;
+  private final long maxLogBytes;
+  private final long maxCacheBytes;
+  private final long intervalNanos;
+  private Manifest durableManifest;
+
+  /** {@link CommitLog#getAppendedBytes} at the last snapshot; negative for replayed bytes. */
+  private long snapshotLogBytes;
+
+  private long snapshotNanos = System.nanoTime();
+  private long expiryTimeMs;
+  private @Nullable CompletableFuture<Void> running;
+  private @Nullable String error;
+  private volatile boolean isUrgent;
+
+  Checkpointer(
+      StoreResources resources,
+      Recovery recovery,
+      CommitLog log,
+      DiskSpace diskSpace,
+      Supplier<ReplayPosition> replayStartSupplier) {
+    this.resources = resources;
+    this.index = recovery.index;
+    this.dataLoss = recovery.dataLoss;
+    this.durableManifest = recovery.manifest;
+    this.snapshotLogBytes = -recovery.getReplayedBytes();
+    this.log = log;
+    this.diskSpace = diskSpace;
+    this.replayStartSupplier = replayStartSupplier;
+    maxLogBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
+    maxCacheBytes = (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4;
+    intervalNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS));
+  }
+
+  void setExpiryTimeMs(long nowMs) {
+    expiryTimeMs = nowMs;
+  }
+
+  long getExpiryTimeMs() {
+    return expiryTimeMs;
+  }
+
+  /** Returns the work since the last snapshot, where 1 makes a checkpoint due. */
+  double getBacklog() {
+    return Math.max(
+        (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
+        (double) index.cache.getActiveBytes() / maxCacheBytes);
+  }
+
+  void startIfLarge() {
+    double backlog = getBacklog();
+    if (running != null) {
+      isUrgent = backlog > URGENT_BACKLOG;
+    } else if (backlog >= 1) {
+      startCheckpoint();
+    }
+  }
+
+  void startIfDue() {
+    long timeoutNanos = diskSpace.isLow() ? intervalNanos / 10 : intervalNanos;
+    if (running == null && System.nanoTime() - snapshotNanos >= timeoutNanos && hasChanges()) {
+      startCheckpoint();
+    }
+    startIfLarge();
+  }
+
+  private boolean hasChanges() {
+    index.valueLog.closeExpiringSegments(expiryTimeMs);
+    return log.getAppendedBytes() > snapshotLogBytes
+        || durableManifest.hasDataLoss() != dataLoss.isLossRecent()
+        || index.summaries.values().stream().anyMatch(PartitionSummary::isDirty)
+        || !listFreeSegments(replayStartSupplier.get()).isEmpty();
+  }
+
+  boolean isFree(Segment segment) {
+    return segment.liveBytes() == 0 || segment.lastExpiryMs() <= expiryTimeMs;
+  }
+
+  private List<Segment> listFreeSegments(ReplayPosition replayStart) {
+    return resources.segments.listReclaimable(replayStart).stream().filter(this::isFree).toList();
+  }
+
+  /** Completes when a checkpoint of the present state is durable and its segments are removed. */
+  CompletableFuture<Void> forceCheckpoint() {
+    return running == null ? startCheckpoint() : running.thenCompose(unused -> forceCheckpoint());
+  }
+
+  private CompletableFuture<Void> startCheckpoint() {
+    var completion = new CompletableFuture<Void>();
+    running = completion;
+    log.flush();
+    index.valueLog.closeExpiringSegments(expiryTimeMs);
+    index.valueLog.flush();
+    snapshotLogBytes = log.getAppendedBytes();
+    snapshotNanos = System.nanoTime();
+    isUrgent = false;
+
+    var partitions = new ArrayList<PartitionSummary.Snapshot>();
+    for (int partitionIndex : index.listPartitionIndexes()) {
+      PartitionSummary summary = index.summaries.get(partitionIndex);
+      if (summary.isDirty()) {
+        partitions.add(summary.takeSnapshot(partitionIndex, expiryTimeMs));
+      }
+    }
+    ReplayPosition replayStart = replayStartSupplier.get();
+    List<Segment> freeSegments = listFreeSegments(replayStart);
+    List<Segment> retainedSegments = resources.segments.listSegments();
+    retainedSegments.removeAll(new HashSet<>(freeSegments));
+    Generation generation = index.cache.freezeGeneration();
+    var manifest =
+        new Manifest(
+            generation.number,
+            replayStart,
+            index.valueLog.getNextSegmentId(),
+            dataLoss.isLossRecent(),
+            retainedSegments);
+
+    writeUntilDurable(new Checkpoint(generation, partitions, manifest), false)
+        .thenCompose(
+            unused -> {
+              error = null;
+              durableManifest = manifest;
+              index.cache.markFrozenDurable();
+              return diskSpace.removeSegments(freeSegments);
+            })
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                resources.loop.fail(failure);
+              }
+              running = null;
+              completion.complete(null);
+              startIfLarge();
+            });
+    return completion;
+  }
+
+  private CompletableFuture<Void> writeUntilDurable(Checkpoint checkpoint, boolean isRetry) {
+    return CompletableFuture.allOf(
+            awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
+        .thenCompose(
+            unused ->
+                resources.checkpointThread.run(
+                    () ->
+                        new CheckpointWriter(resources.database, checkpoint, this::pauseSlice)
+                            .writeCheckpoint(isRetry, resources.faults::awaitSyncDelay)))
+        .exceptionallyCompose(
+            failure -> {
+              String message = resources.translateFailure(failure).getMessage();
+              if (error == null) {
+                LOG.error("checkpoint failed and will be retried: {}", message);
+              }
+              error = message;
+              return resources
+                  .loop
+                  .delayMillis(RETRY_DELAY_MS)
+                  .thenCompose(unused -> writeUntilDurable(checkpoint, true));
+            });
+  }
+
+  private void pauseSlice() {
+    if (!isUrgent && !resources.checkpointThread.isClosed()) {
+      LockSupport.parkNanos(SLICE_PAUSE_NANOS);
+    }
+  }
+
+  /** Completes when the commits that {@code writer} has begun are durable. */
+  static CompletableFuture<Void> awaitCommits(CommitWriter writer) {
+    var future = new CompletableFuture<Void>();
+    writer.awaitDurable(
+        writer.getLastSequence(),
+        isDurable -> {
+          if (isDurable) {
+            future.complete(null);
+          } else {
+            future.completeExceptionally(new StoreException("sync failed: " + writer.getError()));
+          }
+        });
+    return future;
+  }
+
+  Manifest getDurableManifest() {
+    return durableManifest;
+  }
+
+  /** Returns why the running checkpoint is being retried, or null. */
+  @Nullable String getError() {
+    return error;
+  }
+}

@@ -1,0 +1,273 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.ReplayPosition;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The foreground write path. A write to a cached key is decided and then logged. A write to any
+ * other key is logged at once, and its index lookup runs beside the commit. If the lookup exceeds
+ * its timeout, the write is acknowledged unchecked and merged later. Event loop only.
+ */
+final class ClientWrites {
+  private static final int LOOKUP_BATCH_SIZE = 128;
+  private static final long LOOKUP_RETRY_DELAY_MS = 100;
+  private static final long MAX_UNMERGED_BYTES = 32 << 20;
+  private static final int WRITE_OVERHEAD_BYTES = 512;
+
+  /** A write that is in the log but not yet in the index. */
+  private static final class Write extends OperationQueue.Operation {
+    final PartitionKey key;
+    final KeyState delta;
+    final Origin origin;
+    final ReplayPosition position;
+    final long startNanos;
+    final Consumer<ApplyResult> callback;
+    boolean isAnswered;
+    @Nullable Write nextOfKey;
+    Write lastOfKey = this;
+
+    Write(
+        PartitionKey key,
+        KeyState delta,
+        Origin origin,
+        ReplayPosition position,
+        long startNanos,
+        Consumer<ApplyResult> callback) {
+      this.key = key;
+      this.delta = delta;
+      this.origin = origin;
+      this.position = position;
+      this.startNanos = startNanos;
+      this.callback = callback;
+    }
+
+    long getHeapBytes() {
+      return delta.getValueBytes() + WRITE_OVERHEAD_BYTES;
+    }
+  }
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final CommitLog log;
+  private final DeltaWriter writer;
+  private final long timeoutNanos;
+  private final OperationQueue<Write> unmergedWrites = new OperationQueue<>();
+  private final ArrayDeque<Write> unansweredWrites = new ArrayDeque<>();
+  private final Map<PartitionKey, Write> firstWriteByKey = new HashMap<>();
+  private List<PartitionKey> nextBatch = new ArrayList<>();
+  private long unmergedBytes;
+  private int answeredUnmergedCount;
+  private boolean isTimerSet;
+
+  ClientWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
+    this.resources = resources;
+    this.index = index;
+    this.log = log;
+    this.writer = writer;
+    this.timeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(resources.settings.get(StorageSettings.LOOKUP_TIMEOUT_MS));
+  }
+
+  void applyWrite(PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    if (!writer.canAccept(delta, origin)) {
+      writer.refuseWrite(callback);
+      return;
+    }
+    Write firstWrite = firstWriteByKey.isEmpty() ? null : firstWriteByKey.get(key);
+    KeyState current = firstWrite == null ? index.getCachedState(key) : null;
+    if (current != null) {
+      writer.applyDelta(key, current, delta, origin, callback);
+      return;
+    }
+    long watermarkMs = index.getWatermarkMs(key.partitionIndex());
+    if (unmergedBytes > MAX_UNMERGED_BYTES
+        || WriteRule.decide(KeyState.EMPTY, delta, origin, watermarkMs).loggedDelta() == null) {
+      writer.refuseWrite(callback);
+      return;
+    }
+    KeyState located = writer.appendDelta(key, delta);
+    var write =
+        new Write(key, located, origin, log.getPosition(), resources.loop.getNanos(), callback);
+    unmergedWrites.addOperation(write);
+    unmergedBytes += write.getHeapBytes();
+    if (firstWrite != null) {
+      firstWrite.lastOfKey.nextOfKey = write;
+      firstWrite.lastOfKey = write;
+    } else {
+      firstWriteByKey.put(key, write);
+      nextBatch.add(key);
+    }
+    if (isIndexOverdue(write.startNanos)) {
+      answerUnchecked(write);
+    } else {
+      unansweredWrites.add(write);
+      scheduleTimeout();
+    }
+    if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
+      submitLookups();
+    }
+  }
+
+  /** Returns whether a lookup has timed out and is still running, so that another would too. */
+  private boolean isIndexOverdue(long nowNanos) {
+    Write oldest = unmergedWrites.getOldestUnfinished();
+    return oldest != null && oldest.isAnswered && nowNanos - oldest.startNanos >= timeoutNanos;
+  }
+
+  /** Starts the waiting lookups. Called once per commit, so they share its wake-up of the loop. */
+  void submitLookups() {
+    if (!nextBatch.isEmpty()) {
+      lookUpKeys(nextBatch);
+      nextBatch = new ArrayList<>();
+    }
+  }
+
+  private void lookUpKeys(List<PartitionKey> keys) {
+    long generation = index.cache.getDurableGeneration();
+    long sequence = resources.logWriter.getLastSequence();
+    resources.lookupThread.execute(
+        () -> {
+          try {
+            List<KeyState> states = resources.database.readStates(keys);
+            resources.mailbox.postWithoutWakeup(() -> mergeBatch(keys, states, generation));
+            if (resources.logWriter.isSynced(sequence)) {
+              resources.mailbox.wakeOwner();
+            }
+          } catch (IOException e) {
+            resources.mailbox.post(
+                () -> {
+                  resources.translateFailure(e);
+                  resources.loop.scheduleMillis(LOOKUP_RETRY_DELAY_MS, () -> lookUpKeys(keys));
+                });
+          }
+        });
+  }
+
+  private void mergeBatch(List<PartitionKey> keys, List<KeyState> states, long generation) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (!index.cache.isReadCurrent(generation)) {
+        lookUpKeys(keys.subList(i, keys.size()));
+        break;
+      }
+      PartitionKey key = keys.get(i);
+      for (Write write = firstWriteByKey.remove(key); write != null; write = write.nextOfKey) {
+        mergeWrite(write, index.getCurrentState(key, states.get(i)));
+      }
+    }
+    while (!unansweredWrites.isEmpty() && unansweredWrites.getFirst().isAnswered) {
+      unansweredWrites.remove();
+    }
+  }
+
+  private void mergeWrite(Write write, KeyState current) {
+    if (write.isAnswered) {
+      index.mergeDelta(write.key, current, write.delta);
+      answeredUnmergedCount--;
+    } else {
+      write.isAnswered = true;
+      // The watermark was checked before the append.
+      WriteRule.Decision decision = WriteRule.decide(current, write.delta, write.origin, 0);
+      long sequence = write.position.sequence();
+      if (decision.loggedDelta() != null) {
+        index.replaceState(write.key, current, decision.state(), false);
+      } else {
+        index.cacheLoadedState(write.key, current);
+        sequence = resources.logWriter.getLastSequence();
+      }
+      writer.answerWhenDurable(sequence, decision.result(), write.callback);
+    }
+    unmergedBytes -= write.getHeapBytes();
+    unmergedWrites.finishOperation(write);
+  }
+
+  private void answerUnchecked(Write write) {
+    write.isAnswered = true;
+    answeredUnmergedCount++;
+    writer.answerWhenDurable(write.position.sequence(), ApplyResult.DURABLE, write.callback);
+  }
+
+  private void scheduleTimeout() {
+    if (!isTimerSet && !unansweredWrites.isEmpty()) {
+      isTimerSet = true;
+      long elapsedNanos = resources.loop.getNanos() - unansweredWrites.getFirst().startNanos;
+      resources.loop.schedule(Math.max(0, timeoutNanos - elapsedNanos), this::answerOverdueWrites);
+    }
+  }
+
+  private void answerOverdueWrites() {
+    resources.mailbox.drain(); // Results may be waiting for the wake-up of a slow commit.
+    long nowNanos = resources.loop.getNanos();
+    Write oldest = unansweredWrites.peekFirst();
+    if (oldest != null && nowNanos - oldest.startNanos >= timeoutNanos) {
+      if (resources.logWriter.getDurableSequence() < oldest.position.sequence()) {
+        // The log is the slower of the two, so the lookup delays nothing yet.
+        resources.logWriter.awaitDurable(
+            oldest.position.sequence(),
+            isDurable -> {
+              if (isDurable) {
+                resources.loop.schedule(timeoutNanos / 8, this::answerOverdueWrites);
+              } else {
+                answerAllUnchecked();
+              }
+            });
+      } else {
+        answerAllUnchecked();
+      }
+      return;
+    }
+    isTimerSet = false;
+    scheduleTimeout();
+  }
+
+  private void answerAllUnchecked() {
+    isTimerSet = false;
+    for (Write write; (write = unansweredWrites.poll()) != null; ) {
+      if (!write.isAnswered) {
+        answerUnchecked(write);
+      }
+    }
+  }
+
+  /** Completes when the index holds every write that has been applied so far. */
+  CompletableFuture<Void> awaitMerged() {
+    return unmergedWrites.awaitEarlierOperations();
+  }
+
+  /** Returns whether a write may have been acknowledged that the index does not show yet. */
+  boolean hasUnmergedAnswers() {
+    return answeredUnmergedCount > 0;
+  }
+
+  boolean hasUnmergedAnswers(PartitionKey key) {
+    return hasUnmergedAnswers() && firstWriteByKey.containsKey(key);
+  }
+
+  Set<Integer> listUnmergedPartitions() {
+    return firstWriteByKey.keySet().stream()
+        .map(PartitionKey::partitionIndex)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the position of the oldest log record whose effect may be missing from the index. */
+  ReplayPosition getReplayStart() {
+    Write oldest = unmergedWrites.getOldestUnfinished();
+    return oldest == null ? log.getPosition() : oldest.position;
+  }
+}

@@ -1,0 +1,125 @@
+package dev.weir.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's locked data directory, checked for its format version and node name. */
+public final class DataDirectory implements AutoCloseable {
+  private static final String FORMAT_VERSION = "1";
+  private static final String IDENTITY_FILE = "identity";
+
+  /** Closing any descriptor of a file releases the process's POSIX lock, so never open it twice. */
+  private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /**
+   * Opens or creates the data directory of {@code nodeName}.
+   *
+   * @throws IOException with a message for the operator
+   */
+  public static DataDirectory open(Path path, String nodeName) throws IOException {
+    try {
+      DurableFiles.createDirectories(path);
+      DataDirectory directory = lock(path.toRealPath());
+      try {
+        directory.checkIdentity(nodeName);
+      } catch (IOException | RuntimeException e) {
+        directory.close();
+        throw e;
+      }
+      return directory;
+    } catch (FileSystemException e) {
+      throw new IOException("cannot use " + path + " as a data directory: " + e, e);
+    }
+  }
+
+  private static DataDirectory lock(Path path) throws IOException {
+    if (OPEN_DIRECTORIES.add(path)) {
+      FileChannel channel = null;
+      boolean isLocked = false;
+      try {
+        channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+        isLocked = channel.tryLock() != null;
+        if (isLocked) {
+          return new DataDirectory(path, channel);
+        }
+      } finally {
+        if (!isLocked) {
+          if (channel != null) {
+            channel.close();
+          }
+          OPEN_DIRECTORIES.remove(path);
+        }
+      }
+    }
+    throw new IOException("data directory " + path + " is in use by another running node");
+  }
+
+  private void checkIdentity(String nodeName) throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    var identity = new Properties();
+    if (!Files.exists(file)) {
+      if (Files.exists(getStoreDirectory()) || Files.exists(getBlobDirectory())) {
+        throw new IOException(
+            "data directory %s has a store or blobs entry but no %s file: restore the file or use an empty directory"
+                .formatted(path, IDENTITY_FILE));
+      }
+      identity.setProperty("format_version", FORMAT_VERSION);
+      identity.setProperty("node_name", nodeName);
+      var text = new StringWriter();
+      identity.store(text, "Weir data directory");
+      DurableFiles.replaceFile(file, text.toString().getBytes(UTF_8));
+      return;
+    }
+    identity.load(new StringReader(new String(Files.readAllBytes(file), UTF_8)));
+    String formatVersion = identity.getProperty("format_version");
+    if (!FORMAT_VERSION.equals(formatVersion)) {
+      throw new IOException(
+          "%s has format_version=%s, but this release reads format_version=%s"
+              .formatted(file, formatVersion, FORMAT_VERSION));
+    }
+    String storedName = identity.getProperty("node_name");
+    if (!nodeName.equals(storedName)) {
+      throw new IOException(
+          "data directory %s belongs to node '%s', not '%s'".formatted(path, storedName, nodeName));
+    }
+  }
+
+  /** Returns the directory for {@code LogStore}. */
+  public Path getStoreDirectory() {
+    return path.resolve("store");
+  }
+
+  /** Returns the directory for {@code FileBlobStore}. */
+  public Path getBlobDirectory() {
+    return path.resolve("blobs");
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (lockChannel.isOpen()) {
+      lockChannel.close();
+      OPEN_DIRECTORIES.remove(path);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.log.CommitLog;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a delta to a key whose state is known, and admits or refuses writes. Event loop only. */
+final class DeltaWriter {
+  /** Bounds the memory that a stalled disk pins, for the log and for the value segments each. */
+  private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final CommitLog log;
+  private final DiskSpace diskSpace;
+
+  DeltaWriter(StoreResources resources, KeyIndex index, CommitLog log, DiskSpace diskSpace) {
+    this.resources = resources;
+    this.index = index;
+    this.log = log;
+    this.diskSpace = diskSpace;
+  }
+
+  /** Returns the disk error that fails all appends now, or null. */
+  @Nullable String getDiskError() {
+    String error = resources.logWriter.getError();
+    return error != null ? error : resources.valueWriter.getError();
+  }
+
+  /** Returns whether the buffers have room. Other origins are refused before client writes. */
+  boolean hasBufferSpace(Origin origin) {
+    long maxBytes = origin == Origin.REPAIR ? MAX_UNSYNCED_BYTES / 2 : MAX_UNSYNCED_BYTES;
+    return getDiskError() == null
+        && log.getUnsyncedBytes() < maxBytes
+        && resources.valueWriter.getSubmittedBytes() < maxBytes
+        && !index.cache.isFull();
+  }
+
+  boolean canAccept(KeyState delta, Origin origin) {
+    return hasBufferSpace(origin) && diskSpace.hasQuota(origin, delta.getValueBytes());
+  }
+
+  void applyDelta(
+      PartitionKey key,
+      KeyState current,
+      KeyState delta,
+      Origin origin,
+      Consumer<ApplyResult> callback) {
+    WriteRule.Decision decision =
+        WriteRule.decide(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
+    if (decision.loggedDelta() != null) {
+      index.mergeDelta(key, current, appendDelta(key, decision.loggedDelta()));
+    }
+    // An unchanged state may rest on any record that is not durable yet.
+    answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
+  }
+
+  KeyState appendDelta(PartitionKey key, KeyState delta) {
+    return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta);
+  }
+
+  void answerWhenDurable(long sequence, ApplyResult result, Consumer<ApplyResult> callback) {
+    resources.logWriter.awaitDurable(
+        sequence, isDurable -> callback.accept(isDurable ? result : ApplyResult.FAILED));
+  }
+
+  void refuseWrite(Consumer<ApplyResult> callback) {
+    resources.mailbox.post(() -> callback.accept(ApplyResult.FAILED));
+  }
+}

@@ -1,0 +1,244 @@
+package dev.weir.storage;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.Generation;
+import dev.weir.storage.index.Manifest;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.index.StateCache;
+import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.ValueLog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current state of every key. All changes pass through {@link #replaceState}, which keeps the
+ * cache, the partition summaries and the segment table consistent with each other. Event loop only.
+ */
+final class KeyIndex {
+  /** A tree under reconstruction. It covers the keys whose unsigned hash is below nextHash. */
+  static final class TreeRebuild {
+    final HashTree tree = new HashTree();
+    long nextHash;
+  }
+
+  /** Receives the current state of the key at {@code keyIndex}, and may replace it. */
+  interface StateVisitor {
+    void visit(int keyIndex, KeyState state);
+  }
+
+  final StateCache cache;
+  final ValueLog valueLog;
+  final Int2ObjectMap<PartitionSummary> summaries;
+  final Int2ObjectMap<TreeRebuild> rebuilds = new Int2ObjectOpenHashMap<>();
+  private final StoreResources resources;
+  private long keyCount;
+
+  KeyIndex(StoreResources resources, long durableGeneration, int nextValueSegmentId)
+      throws IOException {
+    this.resources = resources;
+    cache =
+        new StateCache(
+            resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20, durableGeneration);
+    valueLog =
+        new ValueLog(
+            resources.format,
+            resources.pages,
+            resources.segments,
+            resources.valueWriter,
+            nextValueSegmentId);
+    summaries = new Int2ObjectOpenHashMap<>(Manifest.loadSummaries(resources.database));
+    keyCount = summaries.values().stream().mapToLong(PartitionSummary::getKeyCount).sum();
+  }
+
+  static List<PartitionKey> toPartitionKeys(int partitionIndex, List<Key> keys) {
+    return keys.stream().map(key -> new PartitionKey(partitionIndex, key)).toList();
+  }
+
+  PartitionSummary getOrCreateSummary(int partitionIndex) {
+    return summaries.computeIfAbsent(partitionIndex, unused -> new PartitionSummary());
+  }
+
+  int[] listPartitionIndexes() {
+    return summaries.keySet().intStream().sorted().toArray();
+  }
+
+  long getWatermarkMs(int partitionIndex) {
+    PartitionSummary summary = summaries.get(partitionIndex);
+    return summary == null ? 0 : summary.getWatermarkMs();
+  }
+
+  long getKeyCount() {
+    return keyCount;
+  }
+
+  @Nullable KeyState getCachedState(PartitionKey key) {
+    return cache.getState(key.partitionIndex(), key.key());
+  }
+
+  /** Returns the cached state, or else {@code storedState}, which must be current for that case. */
+  KeyState getCurrentState(PartitionKey key, KeyState storedState) {
+    return Objects.requireNonNullElse(getCachedState(key), storedState);
+  }
+
+  /** Caches a state that was just loaded, unless the key is cached or the cache is full. */
+  void cacheLoadedState(PartitionKey key, KeyState state) {
+    if (!cache.isFull() && getCachedState(key) == null) {
+      cache.putState(key.partitionIndex(), key.key(), state, 0);
+    }
+  }
+
+  /** Returns the states of {@code keys}, current in the task that completes the future. */
+  CompletableFuture<List<KeyState>> loadStates(List<PartitionKey> keys, IoExecutor readers) {
+    var states = new ArrayList<KeyState>(keys.size());
+    var missingKeys = new ArrayList<PartitionKey>();
+    var missingIndexes = new IntArrayList();
+    for (PartitionKey key : keys) {
+      KeyState state = getCachedState(key);
+      if (state == null) {
+        missingKeys.add(key);
+        missingIndexes.add(states.size());
+      }
+      states.add(Objects.requireNonNullElse(state, KeyState.EMPTY));
+    }
+    if (missingKeys.isEmpty()) {
+      return CompletableFuture.completedFuture(states);
+    }
+    long generation = cache.getDurableGeneration();
+    return readers
+        .call(() -> resources.database.readStates(missingKeys))
+        .thenCompose(
+            storedStates -> {
+              if (!cache.isReadCurrent(generation)) {
+                return loadStates(keys, readers);
+              }
+              for (int i = 0; i < storedStates.size(); i++) {
+                states.set(missingIndexes.getInt(i), storedStates.get(i));
+              }
+              for (int i = 0; i < states.size(); i++) {
+                states.set(i, getCurrentState(keys.get(i), states.get(i)));
+              }
+              return CompletableFuture.completedFuture(states);
+            });
+  }
+
+  /** Visits the current states of {@code keys}, in order and in one task, as background work. */
+  CompletableFuture<Void> visitStates(List<PartitionKey> keys, StateVisitor visitor) {
+    return loadStates(keys, resources.backgroundReaders)
+        .thenAccept(
+            states -> {
+              for (int i = 0; i < keys.size(); i++) {
+                // The visitor may have changed an earlier occurrence of this key.
+                visitor.visit(i, getCurrentState(keys.get(i), states.get(i)));
+              }
+            });
+  }
+
+  /**
+   * Changes a key from {@code oldState}, which must be current, to {@code newState}. A new version
+   * has a location; if it expires and is in the log, its value is loaded and moves to a value
+   * segment.
+   *
+   * @param needsCollectionRow whether the key's collection row has just been consumed
+   */
+  void replaceState(
+      PartitionKey owner, KeyState oldState, KeyState newState, boolean needsCollectionRow) {
+    int partitionIndex = owner.partitionIndex();
+    Key key = owner.key();
+    KeyState stored = newState;
+    for (Version version : newState.versions()) {
+      if (isStaged(version)) {
+        stored = newState.mapVersions(each -> isStaged(each) ? moveValue(owner, each) : each);
+        break;
+      }
+    }
+    for (Version version : stored.versions()) {
+      if (version.location() != 0 && findVersionAt(oldState, version.location()) == null) {
+        resources.segments.addValue(
+            version.location(),
+            RecordFormat.getValueFrameBytes(key, version),
+            version.expiresAtMs());
+      }
+    }
+    for (Version version : oldState.versions()) {
+      if (version.location() != 0 && findVersionAt(stored, version.location()) == null) {
+        resources.segments.removeValue(
+            version.location(), RecordFormat.getValueFrameBytes(key, version));
+      }
+    }
+    int flags = Generation.DIRTY;
+    PartitionSummary summary = getOrCreateSummary(partitionIndex);
+    keyCount -= summary.getKeyCount();
+    if (summary.updateKey(key, oldState, stored)) {
+      flags |= Generation.NEW_VERSION;
+    }
+    keyCount += summary.getKeyCount();
+    // An earlier row suffices: when it is due, the key is listed again for its time by then.
+    if (needsCollectionRow || stored.getCollectionTimeMs() < oldState.getCollectionTimeMs()) {
+      flags |= Generation.NEW_COLLECTION_TIME;
+    }
+    TreeRebuild rebuild = rebuilds.get(partitionIndex);
+    if (rebuild != null && Long.compareUnsigned(key.getHash(), rebuild.nextHash) < 0) {
+      rebuild.tree.update(key, oldState, stored);
+    }
+    cache.putState(partitionIndex, key, stored, flags);
+  }
+
+  /** Merges a logged delta into {@code current}. */
+  @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.
+  void mergeDelta(PartitionKey key, KeyState current, KeyState locatedDelta) {
+    KeyState merged = current.merge(locatedDelta);
+    if (merged != current) {
+      replaceState(key, current, merged, false);
+    }
+  }
+
+  private static boolean isStaged(Version version) {
+    return version.expiresAtMs() != Version.NEVER_EXPIRES
+        && version.location() != 0
+        && Addresses.isLogSegment(Addresses.getSegmentId(version.location()));
+  }
+
+  /** Copies the loaded value of {@code version} to a value segment. */
+  Version moveValue(PartitionKey owner, Version version) {
+    byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
+    return resources.records.appendValue(
+        valueLog, owner.partitionIndex(), owner.key(), version, value);
+  }
+
+  static @Nullable Version findVersionAt(KeyState state, long location) {
+    for (Version version : state.versions()) {
+      if (version.location() == location) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  /** Returns {@code state} with kind EXPIRED for each value whose segment has been freed. */
+  KeyState markFreedValues(KeyState state) {
+    for (Version version : state.versions()) {
+      if (isFreed(version)) {
+        return state.mapVersions(each -> isFreed(each) ? each.toExpired() : each);
+      }
+    }
+    return state;
+  }
+
+  private boolean isFreed(Version version) {
+    return version.expiresAtMs() != Version.NEVER_EXPIRES
+        && version.location() != 0
+        && !resources.segments.hasSegment(Addresses.getSegmentId(version.location()));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Compare-and-delete for handoff. It is not logged, because a hint that a crash brings back is only
+ * delivered again. Event loop only.
+ */
+final class KeyRemover {
+  private final KeyIndex index;
+  private final OperationQueue<OperationQueue.Operation> removals = new OperationQueue<>();
+
+  /** The latest unfinished removal of each key, unless a write has cancelled it. */
+  private final Map<PartitionKey, OperationQueue.Operation> removalByKey = new HashMap<>();
+
+  KeyRemover(KeyIndex index) {
+    this.index = index;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Operations have identity.
+  CompletableFuture<Integer> removeIfUnchanged(
+      int partitionIndex, List<KeyEntry> entries, CompletableFuture<Void> barrier) {
+    List<PartitionKey> keys =
+        KeyIndex.toPartitionKeys(partitionIndex, entries.stream().map(KeyEntry::key).toList());
+    var removal = new OperationQueue.Operation();
+    removals.addOperation(removal);
+    keys.forEach(key -> removalByKey.put(key, removal));
+    int[] removedCount = {0};
+    KeyIndex.StateVisitor visitor =
+        (i, state) -> {
+          if (removalByKey.get(keys.get(i)) == removal
+              && !state.isEmpty()
+              && state.equals(entries.get(i).state())) {
+            index.replaceState(keys.get(i), state, KeyState.EMPTY, false);
+            removedCount[0]++;
+          }
+        };
+    return barrier
+        .thenCompose(unused -> index.visitStates(keys, visitor))
+        .whenComplete(
+            (unused, failure) -> {
+              keys.forEach(key -> removalByKey.remove(key, removal));
+              removals.finishOperation(removal);
+            })
+        .thenApply(unused -> removedCount[0]);
+  }
+
+  /**
+   * Keeps {@code key} for a write that overtakes its removal. A duplicate leaves the state
+   * unchanged, so the comparison alone would delete an acknowledged copy.
+   */
+  void cancelRemoval(PartitionKey key) {
+    if (!removalByKey.isEmpty()) {
+      removalByKey.remove(key);
+    }
+  }
+
+  /** Completes when every removal called so far has taken effect. */
+  CompletableFuture<Void> awaitRemovals() {
+    return removals.awaitEarlierOperations();
+  }
+}

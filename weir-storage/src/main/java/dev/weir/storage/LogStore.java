@@ -1,0 +1,393 @@
+package dev.weir.storage;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.DirectIo;
+import dev.weir.storage.log.SegmentFiles.ChannelOpener;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link Store}: a group-committed log that holds the values, and a RocksDB index
+ * behind a write-back cache. docs/storage.md describes the design and the file formats.
+ */
+public final class LogStore implements Store, AutoCloseable {
+  private static final long TICK_INTERVAL_MS = 1_000;
+  private static final int MAX_PENDING_READ_COUNT = 32_768;
+  private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final DataLoss dataLoss;
+  private final CommitLog log;
+  private final DiskSpace diskSpace;
+  private final DeltaWriter writer;
+  private final ClientWrites clientWrites;
+  private final RepairWrites repairWrites;
+  private final KeyRemover remover;
+  private final ValueReader reader;
+  private final KeyScanner scanner;
+  private final Checkpointer checkpointer;
+  private final Maintenance maintenance;
+  private final LogPosition recoveredPosition;
+  private final long incarnation;
+  private int pendingReadCount;
+  private volatile boolean isClosed;
+
+  private LogStore(StoreResources resources) throws IOException {
+    this.resources = resources;
+    var recovery = new Recovery(resources);
+    recovery.recoverState();
+    recoveredPosition = recovery.getRecoveredPosition();
+    incarnation = resources.identity.startIncarnation(resources.directory);
+    index = recovery.index;
+    dataLoss = recovery.dataLoss;
+    log =
+        new CommitLog(
+            resources.loop,
+            resources.format,
+            resources.pages,
+            resources.segments,
+            resources.logWriter,
+            recovery.getLogStart(),
+            TimeUnit.MICROSECONDS.toNanos(
+                resources.settings.get(StorageSettings.COMMIT_INTERVAL_US)));
+    diskSpace = new DiskSpace(resources);
+    writer = new DeltaWriter(resources, index, log, diskSpace);
+    clientWrites = new ClientWrites(resources, index, log, writer);
+    repairWrites = new RepairWrites(resources, index, writer);
+    remover = new KeyRemover(index);
+    reader = new ValueReader(resources, index, dataLoss);
+    scanner = new KeyScanner(resources, index);
+    checkpointer =
+        new Checkpointer(resources, recovery, log, diskSpace, clientWrites::getReplayStart);
+    maintenance =
+        new Maintenance(
+            writer,
+            dataLoss,
+            new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss),
+            new TombstoneCollector(resources, index),
+            new Scrubber(resources, recovery, scanner, reader, checkpointer));
+  }
+
+  /**
+   * Opens or creates a store, and replays its log. Blocks, so it must not run on {@code loop}.
+   *
+   * @throws IOException with a message for the operator
+   */
+  public static LogStore open(Path directory, Settings settings, EventLoop loop, DiskFaults faults)
+      throws IOException {
+    DurableFiles.createDirectories(directory);
+    return open(directory, settings, loop, faults, DirectIo.createOpener(directory));
+  }
+
+  static LogStore open(
+      Path directory, Settings settings, EventLoop loop, DiskFaults faults, ChannelOpener opener)
+      throws IOException {
+    var resources = new StoreResources(directory, settings, loop, faults, opener);
+    try {
+      var store = new LogStore(resources);
+      store.log.setSealListener(store::handleSealedCommit);
+      resources.mailbox.post(store::runTick);
+      resources.mailbox.attach(loop);
+      return store;
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  private void handleSealedCommit() {
+    clientWrites.submitLookups();
+    // A commit can be sealed in the middle of an apply, where the index lags the log.
+    resources.mailbox.postWithoutWakeup(checkpointer::startIfLarge);
+    if (log.isSegmentHalfFull()) {
+      diskSpace.prepareSpare();
+    }
+  }
+
+  private void runTick() {
+    if (!isClosed) {
+      diskSpace.refreshUsage();
+      checkpointer.startIfDue();
+      maintenance.refreshBacklog();
+      resources.loop.scheduleMillis(
+          Math.min(
+              TICK_INTERVAL_MS, resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS)),
+          this::runTick);
+    }
+  }
+
+  /** Runs {@code operation} after {@code barrier}, and completes as the interface requires. */
+  private <T> CompletableFuture<T> runAfter(
+      CompletableFuture<Void> barrier, Supplier<CompletableFuture<T>> operation) {
+    var future = new CompletableFuture<T>();
+    barrier
+        .thenCompose(unused -> operation.get())
+        .whenComplete(
+            (result, failure) ->
+                resources.mailbox.post(
+                    failure == null
+                        ? () -> future.complete(result)
+                        : () -> future.completeExceptionally(resources.translateFailure(failure))));
+    return future;
+  }
+
+  private CompletableFuture<Void> awaitAnsweredWrites() {
+    return clientWrites.hasUnmergedAnswers() ? clientWrites.awaitMerged() : COMPLETED;
+  }
+
+  /** Runs {@code query} once the index shows every acknowledged write and every removal. */
+  private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
+    return runAfter(CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()), query);
+  }
+
+  @Override
+  public void apply(
+      int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    var owner = new PartitionKey(partitionIndex, key);
+    remover.cancelRemoval(owner);
+    if (origin == Origin.REPAIR) {
+      repairWrites.applyWrite(owner, delta, callback);
+    } else {
+      clientWrites.applyWrite(owner, delta, origin, callback);
+    }
+  }
+
+  @Override
+  public void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
+    if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
+      resources.mailbox.post(() -> callback.accept(null));
+      return;
+    }
+    pendingReadCount++;
+    var owner = new PartitionKey(partitionIndex, key);
+    (clientWrites.hasUnmergedAnswers(owner) ? clientWrites.awaitMerged() : COMPLETED)
+        .thenCompose(unused -> reader.readForClient(owner))
+        .whenComplete(
+            (states, failure) -> {
+              pendingReadCount--;
+              if (failure != null) {
+                resources.translateFailure(failure);
+              }
+              resources.mailbox.post(() -> callback.accept(failure == null ? states.get(0) : null));
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
+    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
+    return runQuery(() -> reader.readStates(owners, resources.backgroundReaders));
+  }
+
+  @Override
+  public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
+    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
+    return runQuery(
+        () ->
+            index
+                .loadStates(owners, resources.backgroundReaders)
+                .thenApply(states -> states.stream().map(index::markFreedValues).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return runAfter(
+        CompletableFuture.allOf(clientWrites.awaitMerged(), repairWrites.awaitLogged()),
+        () -> appendDurably(() -> resources.records.appendSync(log)));
+  }
+
+  private CompletableFuture<Void> appendDurably(Runnable append) {
+    String error = writer.getDiskError();
+    if (error != null) {
+      return CompletableFuture.failedFuture(new StoreException(error));
+    }
+    append.run();
+    return Checkpointer.awaitCommits(resources.logWriter);
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanByHash(
+      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+    return runQuery(
+        () ->
+            scanner.scanByHash(
+                partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit), state -> true));
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanByTime(
+      int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
+    return runQuery(
+        () -> scanner.scanByTime(partitionIndex, fromMs, toMs, cursor, Math.max(1, limit)));
+  }
+
+  @Override
+  public CompletableFuture<HashTree> copyTree(int partitionIndex) {
+    return readTree(partitionIndex, HashTree::copy);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> treeReader) {
+    return runQuery(
+        () -> {
+          PartitionSummary summary = index.summaries.get(partitionIndex);
+          return CompletableFuture.completedFuture(
+              treeReader.apply(summary == null ? new HashTree() : summary.getTree()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
+    return runQuery(() -> scanner.rebuildTreeStep(partitionIndex, Math.max(1, keyLimit)));
+  }
+
+  @Override
+  public CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries) {
+    checkpointer.startIfLarge();
+    return runAfter(
+        COMPLETED,
+        () ->
+            index.cache.isFull()
+                ? CompletableFuture.failedFuture(new StoreException(describeFullCache()))
+                : remover.removeIfUnchanged(partitionIndex, entries, awaitAnsweredWrites()));
+  }
+
+  @Override
+  public List<Integer> getPartitionsWithData() {
+    var partitions = new TreeSet<Integer>();
+    for (int partitionIndex : index.listPartitionIndexes()) {
+      if (index.summaries.get(partitionIndex).getKeyCount() > 0) {
+        partitions.add(partitionIndex);
+      }
+    }
+    if (clientWrites.hasUnmergedAnswers()) {
+      partitions.addAll(clientWrites.listUnmergedPartitions());
+    }
+    return List.copyOf(partitions);
+  }
+
+  @Override
+  public long getKeyCount(int partitionIndex) {
+    PartitionSummary summary = index.summaries.get(partitionIndex);
+    if (summary != null && summary.getKeyCount() > 0) {
+      return summary.getKeyCount();
+    }
+    // An acknowledged write whose lookup is overdue must not leave the partition looking empty.
+    return clientWrites.hasUnmergedAnswers()
+            && clientWrites.listUnmergedPartitions().contains(partitionIndex)
+        ? 1
+        : 0;
+  }
+
+  @Override
+  public long getWatermarkMs(int partitionIndex) {
+    return index.getWatermarkMs(partitionIndex);
+  }
+
+  @Override
+  public CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs) {
+    PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
+    summary.setWatermarkMs(watermarkMs);
+    return runAfter(
+        COMPLETED,
+        () ->
+            appendDurably(() -> resources.records.appendWatermark(log, partitionIndex, watermarkMs))
+                .thenRun(() -> summary.setDurableWatermarkMs(watermarkMs)));
+  }
+
+  @Override
+  public void advanceExpiryTime(long nowMs) {
+    checkpointer.setExpiryTimeMs(nowMs);
+  }
+
+  @Override
+  public CompletableFuture<Long> runMaintenance(long maxBytes) {
+    checkpointer.startIfLarge();
+    return runAfter(COMPLETED, () -> maintenance.runStep(maxBytes));
+  }
+
+  /** Completes when the index is durable as of this call, and unreferenced segments are removed. */
+  public CompletableFuture<Void> writeCheckpoint() {
+    return runQuery(checkpointer::forceCheckpoint);
+  }
+
+  @Override
+  public LogPosition getRecoveredPosition() {
+    return recoveredPosition;
+  }
+
+  @Override
+  public LogPosition getDurablePosition() {
+    return new LogPosition(incarnation, resources.logWriter.getDurableSequence());
+  }
+
+  @Override
+  public void addDataLossListener(IntConsumer listener) {
+    dataLoss.addListener(listener);
+  }
+
+  @Override
+  public StoreStatus getStatus() {
+    return new StoreStatus(
+        index.getKeyCount(),
+        diskSpace.getUsedBytes(),
+        diskSpace.getFreeBytes(),
+        resources.logWriter.getSyncCount(),
+        dataLoss.getCorruptionCount(),
+        TimeUnit.NANOSECONDS.toMillis(resources.logWriter.getOldestPendingNanos()),
+        maintenance.getBacklog(),
+        describeError());
+  }
+
+  private @Nullable String describeError() {
+    if (writer.getDiskError() != null) {
+      return writer.getDiskError();
+    }
+    if (!diskSpace.hasQuota(Origin.CLIENT, 1)) {
+      return "disk is full: freeBytes=%d, reservedBytes=%d"
+          .formatted(diskSpace.getFreeBytes(), diskSpace.getReservedBytes());
+    }
+    return index.cache.isFull() ? describeFullCache() : null;
+  }
+
+  private String describeFullCache() {
+    String cause = checkpointer.getError();
+    return "the state cache is full until a checkpoint finishes"
+        + (cause == null ? "" : ": " + cause);
+  }
+
+  /**
+   * Stops the threads and closes the files, after the event loop has stopped using the store. It
+   * writes nothing: the next start replays the log, as after a crash.
+   */
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    resources.close();
+  }
+}

@@ -1,0 +1,70 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.Origin;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Rotates through the deferrable jobs, one step at a time. Event loop only. */
+final class Maintenance {
+  /** Keeps a step's share of the event loop under a millisecond. */
+  private static final long MAX_STEP_BYTES = 1 << 20;
+
+  private static final double PENDING_BACKLOG = 0.05;
+  private static final double MAX_COLLECTION_LAG_MS = 3_600_000;
+
+  private final DeltaWriter writer;
+  private final DataLoss dataLoss;
+  private final SegmentCleaner cleaner;
+  private final TombstoneCollector collector;
+  private final List<LongFunction<CompletableFuture<Long>>> jobs;
+  private int nextJobIndex;
+  private boolean isRunning;
+
+  Maintenance(
+      DeltaWriter writer,
+      DataLoss dataLoss,
+      SegmentCleaner cleaner,
+      TombstoneCollector collector,
+      Scrubber scrubber) {
+    this.writer = writer;
+    this.dataLoss = dataLoss;
+    this.cleaner = cleaner;
+    this.collector = collector;
+    this.jobs =
+        List.of(
+            cleaner::runStep, collector::runStep, scrubber::runSweepStep, scrubber::runScrubStep);
+  }
+
+  CompletableFuture<Long> runStep(long maxBytes) {
+    if (isRunning || !writer.hasBufferSpace(Origin.REPAIR)) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    isRunning = true;
+    return runNextJob(Math.max(1, Math.min(maxBytes, MAX_STEP_BYTES)), jobs.size())
+        .whenComplete((unused, failure) -> isRunning = false);
+  }
+
+  private CompletableFuture<Long> runNextJob(long maxBytes, int remainingJobCount) {
+    var job = jobs.get(nextJobIndex);
+    nextJobIndex = (nextJobIndex + 1) % jobs.size();
+    return job.apply(maxBytes)
+        .thenCompose(
+            byteCount ->
+                byteCount > 0 || remainingJobCount == 1
+                    ? CompletableFuture.completedFuture(byteCount)
+                    : runNextJob(maxBytes, remainingJobCount - 1));
+  }
+
+  void refreshBacklog() {
+    cleaner.selectVictim();
+  }
+
+  /** Reaches 1 at twice the allowed garbage, or with collection an hour behind a watermark. */
+  double getBacklog() {
+    double backlog =
+        Math.max(cleaner.getPressure() - 1, collector.getLagMs() / MAX_COLLECTION_LAG_MS);
+    boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
+    return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
+  }
+}

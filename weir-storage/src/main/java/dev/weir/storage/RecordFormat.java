@@ -1,0 +1,117 @@
+package dev.weir.storage;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.FrameFormat;
+import dev.weir.storage.log.ValueLog;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+
+/**
+ * The payloads of frames. An instance owns a scratch buffer for encoding.
+ *
+ * <pre>
+ * payload      = type:u8 partition:u16 keyBytes:u16 key body
+ * VALUE          body = the value
+ * STAGED_VALUE   body = an expiring value, which the index finds in a value segment instead
+ * DELTA          body = a key state whose locations are the value frames just before it
+ * WATERMARK      no key; body = watermarkMs:i64
+ * SYNC           no key, no body
+ * </pre>
+ */
+final class RecordFormat {
+  static final byte VALUE = 1;
+  static final byte STAGED_VALUE = 2;
+  static final byte DELTA = 3;
+  static final byte WATERMARK = 4;
+  static final byte SYNC = 5;
+
+  private static final int FIXED_HEAD_BYTES = 5;
+  private static final int ESTIMATED_METADATA_BYTES = 256;
+  private static final byte[] NO_BYTES = {};
+
+  /** A decoded payload. {@code body} shares the payload's memory. */
+  record Frame(byte type, PartitionKey owner, ByteBuffer body) {
+    byte[] copyBody() {
+      byte[] bytes = new byte[body.remaining()];
+      body.get(body.position(), bytes);
+      return bytes;
+    }
+  }
+
+  private final ByteBuf head = Unpooled.buffer();
+
+  static int getValueFrameBytes(Key key, Version version) {
+    return FrameFormat.FRAME_HEADER_BYTES
+        + FIXED_HEAD_BYTES
+        + key.getBytes().length
+        + version.valueLength();
+  }
+
+  static Frame decodeFrame(ByteBuffer payload) {
+    byte type = payload.get();
+    int partitionIndex = payload.getChar();
+    byte[] key = new byte[payload.getChar()];
+    payload.get(key);
+    return new Frame(type, new PartitionKey(partitionIndex, new Key(key)), payload);
+  }
+
+  private ByteBuf encodeHead(byte type, int partitionIndex, byte[] key) {
+    return head.clear()
+        .writeByte(type)
+        .writeShort(partitionIndex)
+        .writeShort(key.length)
+        .writeBytes(key);
+  }
+
+  /** Logs {@code delta} and returns it with locations. Its values stay loaded. */
+  KeyState appendDelta(CommitLog log, int partitionIndex, Key key, KeyState delta) {
+    log.beginRecord(delta.getValueBytes() + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
+    KeyState located =
+        delta.mapVersions(
+            version -> {
+              if (version.kind() != Version.Kind.VALUE) {
+                return version;
+              }
+              byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
+              byte type = version.expiresAtMs() == Version.NEVER_EXPIRES ? VALUE : STAGED_VALUE;
+              encodeHead(type, partitionIndex, key.getBytes());
+              long address = log.appendFrame(head.array(), head.writerIndex(), value);
+              return version.withLocation(address).withValue(value);
+            });
+    KeyStateCodec.WITH_LOCATIONS.encode(located, encodeHead(DELTA, partitionIndex, key.getBytes()));
+    log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
+    return located;
+  }
+
+  void appendWatermark(CommitLog log, int partitionIndex, long watermarkMs) {
+    appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
+  }
+
+  void appendSync(CommitLog log) {
+    appendRecord(log, encodeHead(SYNC, 0, NO_BYTES));
+  }
+
+  private static void appendRecord(CommitLog log, ByteBuf payload) {
+    log.beginRecord(ESTIMATED_METADATA_BYTES);
+    log.appendFrame(payload.array(), payload.writerIndex(), NO_BYTES);
+  }
+
+  /** Copies {@code value} to a value segment and returns {@code version} with that location. */
+  Version appendValue(ValueLog log, int partitionIndex, Key key, Version version, byte[] value) {
+    encodeHead(VALUE, partitionIndex, key.getBytes());
+    return version.withLocation(
+        log.appendFrame(
+            head.array(),
+            head.writerIndex(),
+            value,
+            version.expiresAtMs(),
+            System.currentTimeMillis()));
+  }
+}

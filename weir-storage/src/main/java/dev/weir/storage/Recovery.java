@@ -1,0 +1,215 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.RecordFormat.Frame;
+import dev.weir.storage.index.Manifest;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.index.Rows;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.SegmentReader;
+import dev.weir.storage.log.SegmentTable.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the last checkpoint and replays the log after it, on the thread that opens the store.
+ *
+ * <p>A commit is written only after its predecessor is durable, and a new incarnation reuses the
+ * sequence of an incomplete last commit. An incomplete commit is therefore a torn tail, unless a
+ * higher sequence follows it: then it was durable, and data is lost.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final int BATCH_SIZE = 256;
+  private static final long MAX_UNWRITTEN_VALUE_BYTES = 8 << 20;
+
+  final Manifest manifest;
+  final KeyIndex index;
+  final DataLoss dataLoss;
+  private final StoreResources resources;
+  private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
+  private final List<PartitionKey> batchKeys = new ArrayList<>();
+  private final List<KeyState> batchDeltas = new ArrayList<>();
+  private long batchBytes;
+  private long nextSequence;
+  private int lastLogSegmentId;
+  private long replayedBytes;
+
+  Recovery(StoreResources resources) throws IOException {
+    this.resources = resources;
+    manifest = Manifest.load(resources.database);
+    nextSequence = manifest.replayStart().sequence();
+    int nextValueSegmentId = manifest.nextValueSegmentId();
+    lastLogSegmentId = manifest.replayStart().getSegmentId();
+    for (int segmentId : resources.files.getInitialSegmentIds()) {
+      if (Addresses.isLogSegment(segmentId)) {
+        lastLogSegmentId = Math.max(lastLogSegmentId, segmentId);
+      } else {
+        nextValueSegmentId = Math.max(nextValueSegmentId, segmentId + Addresses.ID_STEP);
+      }
+    }
+    index = new KeyIndex(resources, manifest.generation(), nextValueSegmentId);
+    dataLoss = new DataLoss(index);
+  }
+
+  void recoverState() throws IOException {
+    if (manifest.hasDataLoss()) {
+      dataLoss.recordLoss();
+    }
+    var reader = new SegmentReader(resources.files, resources.format);
+    for (int segmentId : loadSegments()) {
+      resources.files.syncSegment(segmentId); // A killed process may have left unsynced commits.
+      reader.seek(Math.max(manifest.replayStart().address(), Addresses.of(segmentId, 0)));
+      while (reader.nextCommit()) {
+        replayCommit(reader, segmentId);
+      }
+    }
+    mergeBatch();
+    if (dataLoss.getCorruptionCount() > 0) {
+      index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
+    }
+  }
+
+  /** Fills the segment table, removes unreferenced files and returns the ids to replay. */
+  private IntList loadSegments() throws IOException {
+    var fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
+    for (Segment segment : manifest.segments()) {
+      boolean exists = fileIds.contains(segment.id());
+      long fileBytes = exists ? resources.files.getFileBytes(segment.id()) : 0;
+      if (segment.liveBytes() > 0 && fileBytes < segment.fileBytes()) {
+        LOG.error(
+            "segment is missing or truncated: segmentId={}, fileBytes={}, expectedBytes={}",
+            segment.id(),
+            fileBytes,
+            segment.fileBytes());
+        dataLoss.recordLoss();
+        dataLoss.damagedSegmentIds.add(segment.id());
+      }
+      if (exists || segment.liveBytes() > 0) {
+        resources.segments.addSegment(segment);
+      }
+      if (Addresses.isLogSegment(segment.id())) {
+        lastLogSegmentId = Math.max(lastLogSegmentId, segment.id());
+      }
+    }
+    var replayIds = new IntArrayList();
+    for (int segmentId : resources.files.getInitialSegmentIds()) {
+      boolean isKnown = resources.segments.hasSegment(segmentId);
+      if (Addresses.isLogSegment(segmentId) && segmentId >= manifest.replayStart().getSegmentId()) {
+        replayIds.add(segmentId);
+        if (!isKnown) {
+          resources.segments.addSegment(new Segment(segmentId, 0, 0, 0));
+        }
+        resources.segments.setFileBytes(segmentId, resources.files.getFileBytes(segmentId));
+      } else if (!isKnown) {
+        resources.files.removeSegment(segmentId, false);
+      }
+    }
+    return replayIds;
+  }
+
+  private void replayCommit(SegmentReader reader, int segmentId) throws IOException {
+    if (reader.getCommitSequence() != nextSequence) {
+      LOG.error(
+          "log commits are lost: segmentId={}, expectedSequence={}, foundSequence={}",
+          segmentId,
+          nextSequence,
+          reader.getCommitSequence());
+      dataLoss.recordLoss();
+    }
+    int startOffset = reader.getOffset();
+    for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
+      replayFrame(RecordFormat.decodeFrame(payload), reader.getFrameAddress());
+    }
+    stagedValues.clear();
+    replayedBytes += reader.getOffset() - startOffset;
+    nextSequence = reader.getCommitSequence() + (reader.isCommitComplete() ? 1 : 0);
+  }
+
+  private void replayFrame(Frame frame, long address) throws IOException {
+    switch (frame.type()) {
+      case RecordFormat.VALUE, RecordFormat.SYNC -> {}
+      case RecordFormat.STAGED_VALUE -> {
+        stagedValues.put(address, frame.copyBody());
+        batchBytes += frame.body().remaining();
+      }
+      case RecordFormat.DELTA -> {
+        KeyState delta = Rows.decodeState(frame.copyBody());
+        batchKeys.add(frame.owner());
+        batchDeltas.add(
+            stagedValues.isEmpty()
+                ? delta
+                : delta.mapVersions(
+                    version -> {
+                      byte[] value = stagedValues.remove(version.location());
+                      return value == null ? version : version.withValue(value);
+                    }));
+        if (batchKeys.size() >= BATCH_SIZE || batchBytes >= MAX_UNWRITTEN_VALUE_BYTES) {
+          mergeBatch();
+        }
+      }
+      case RecordFormat.WATERMARK -> {
+        PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
+        summary.setWatermarkMs(frame.body().getLong());
+        summary.setDurableWatermarkMs(summary.getWatermarkMs());
+      }
+      default ->
+          throw new IOException(
+              "unknown log record: type=%d, segmentId=%d"
+                  .formatted(frame.type(), Addresses.getSegmentId(address)));
+    }
+  }
+
+  private void mergeBatch() throws IOException {
+    List<PartitionKey> missingKeys =
+        batchKeys.stream().filter(key -> index.getCachedState(key) == null).toList();
+    List<KeyState> storedStates = resources.database.readStates(missingKeys);
+    int missingIndex = 0;
+    for (int i = 0; i < batchKeys.size(); i++) {
+      // Nothing is evicted during recovery, because no chunk is clean before the first checkpoint.
+      PartitionKey key = batchKeys.get(i);
+      boolean isMissing =
+          missingIndex < missingKeys.size() && missingKeys.get(missingIndex).equals(key);
+      KeyState stored = isMissing ? storedStates.get(missingIndex++) : KeyState.EMPTY;
+      index.mergeDelta(key, index.getCurrentState(key, stored), batchDeltas.get(i));
+    }
+    batchKeys.clear();
+    batchDeltas.clear();
+    batchBytes = 0;
+    resources.mailbox.drain();
+    while (resources.valueWriter.getSubmittedBytes() > MAX_UNWRITTEN_VALUE_BYTES) {
+      if (resources.valueWriter.getError() != null) {
+        throw new IOException("cannot replay the log: " + resources.valueWriter.getError());
+      }
+      LockSupport.parkNanos(200_000);
+      resources.mailbox.drain();
+    }
+  }
+
+  CommitLog.Start getLogStart() {
+    return new CommitLog.Start(nextSequence - 1, lastLogSegmentId + Addresses.ID_STEP);
+  }
+
+  LogPosition getRecoveredPosition() {
+    return dataLoss.getCorruptionCount() > 0
+        ? LogPosition.EMPTY
+        : new LogPosition(resources.identity.incarnation(), nextSequence - 1);
+  }
+
+  long getReplayedBytes() {
+    return replayedBytes;
+  }
+}

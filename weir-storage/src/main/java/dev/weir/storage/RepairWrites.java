@@ -1,0 +1,107 @@
+package dev.weir.storage;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The append queue of repair, handoff and transfer. It looks keys up first, and appends one bounded
+ * batch per commit, so that a client write shares its sync with little else. Event loop only.
+ */
+final class RepairWrites {
+  /** Adds about 0.1 ms to a commit. */
+  private static final long MAX_BATCH_BYTES = 256 << 10;
+
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+  private static final int WRITE_OVERHEAD_BYTES = 256;
+
+  private static final class Write extends OperationQueue.Operation {
+    final PartitionKey key;
+    final KeyState delta;
+    final Consumer<ApplyResult> callback;
+    final long byteCount;
+
+    Write(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+      this.key = key;
+      this.delta = delta;
+      this.callback = callback;
+      this.byteCount = delta.getValueBytes() + WRITE_OVERHEAD_BYTES;
+    }
+  }
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final DeltaWriter writer;
+  private final ArrayDeque<Write> queue = new ArrayDeque<>();
+  private final OperationQueue<Write> unfinishedWrites = new OperationQueue<>();
+  private long queuedBytes;
+  private boolean isRunning;
+
+  RepairWrites(StoreResources resources, KeyIndex index, DeltaWriter writer) {
+    this.resources = resources;
+    this.index = index;
+    this.writer = writer;
+  }
+
+  void applyWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+    if (queuedBytes > MAX_QUEUED_BYTES) {
+      writer.refuseWrite(callback);
+      return;
+    }
+    var write = new Write(key, delta, callback);
+    queue.add(write);
+    unfinishedWrites.addOperation(write);
+    queuedBytes += write.byteCount;
+    if (!isRunning) {
+      isRunning = true;
+      resources.mailbox.post(this::runBatch);
+    }
+  }
+
+  private void runBatch() {
+    var batch = new ArrayList<Write>();
+    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+      batchBytes += queue.getFirst().byteCount;
+      batch.add(queue.remove());
+    }
+    isRunning = !batch.isEmpty();
+    if (!isRunning) {
+      return;
+    }
+    List<PartitionKey> keys = batch.stream().map(write -> write.key).toList();
+    index
+        .visitStates(keys, (keyIndex, current) -> applyQueuedWrite(batch.get(keyIndex), current))
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                resources.translateFailure(failure);
+                batch.forEach(write -> writer.refuseWrite(write.callback));
+              }
+              for (Write write : batch) {
+                queuedBytes -= write.byteCount;
+                unfinishedWrites.finishOperation(write);
+              }
+              resources.logWriter.awaitDurable(
+                  resources.logWriter.getLastSequence(), isDurable -> runBatch());
+            });
+  }
+
+  private void applyQueuedWrite(Write write, KeyState current) {
+    if (writer.canAccept(write.delta, Origin.REPAIR)) {
+      writer.applyDelta(write.key, current, write.delta, Origin.REPAIR, write.callback);
+    } else {
+      writer.refuseWrite(write.callback);
+    }
+  }
+
+  /** Completes when every write applied so far has been logged or refused. */
+  CompletableFuture<Void> awaitLogged() {
+    return unfinishedWrites.awaitEarlierOperations();
+  }
+}

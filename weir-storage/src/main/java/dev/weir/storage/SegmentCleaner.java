@@ -1,0 +1,136 @@
+package dev.weir.storage;
+
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.SegmentScan.StoredValue;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.SegmentTable.Segment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Garbage collection: moves the live values of the emptiest segment to a value segment. The next
+ * checkpoint syncs the copies and frees the old segment. Event loop only; one step at a time.
+ */
+final class SegmentCleaner {
+  /**
+   * Garbage of this many checkpoints is free to keep, so overwritten segments empty by themselves.
+   */
+  private static final int ALLOWED_CHECKPOINT_COUNT = 6;
+
+  /** A fuller segment costs more to move than it frees. */
+  private static final double MAX_LIVE_FRACTION = 0.8;
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final Checkpointer checkpointer;
+  private final DiskSpace diskSpace;
+  private final DataLoss dataLoss;
+  private final SegmentScan scan;
+  private final long allowedGarbageBytes;
+  private double pressure;
+
+  SegmentCleaner(
+      StoreResources resources,
+      KeyIndex index,
+      Checkpointer checkpointer,
+      DiskSpace diskSpace,
+      DataLoss dataLoss) {
+    this.resources = resources;
+    this.index = index;
+    this.checkpointer = checkpointer;
+    this.diskSpace = diskSpace;
+    this.dataLoss = dataLoss;
+    this.scan = new SegmentScan(resources);
+    this.allowedGarbageBytes =
+        ALLOWED_CHECKPOINT_COUNT * (resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10);
+  }
+
+  /** Returns the garbage as a multiple of what is allowed, as of the last selection. */
+  double getPressure() {
+    return pressure;
+  }
+
+  /** Updates the pressure and returns the segment to clean, or 0. */
+  int selectVictim() {
+    List<Segment> segments =
+        resources.segments.listReclaimable(checkpointer.getDurableManifest().replayStart()).stream()
+            .filter(segment -> !checkpointer.isFree(segment))
+            .filter(segment -> !dataLoss.damagedSegmentIds.contains(segment.id()))
+            .toList();
+    int victimId = 0;
+    pressure = 0;
+    // Each kind has its own allowance: terabytes of history must not excuse garbage in the log.
+    for (boolean isLog : new boolean[] {true, false}) {
+      List<Segment> candidates =
+          segments.stream().filter(each -> Addresses.isLogSegment(each.id()) == isLog).toList();
+      long liveBytes = candidates.stream().mapToLong(Segment::liveBytes).sum();
+      long garbageBytes = candidates.stream().mapToLong(Segment::fileBytes).sum() - liveBytes;
+      double allowedBytes =
+          diskSpace.isLow()
+              ? resources.segments.getSegmentBytes() / 2.0
+              : Math.max(allowedGarbageBytes, isLog ? liveBytes : liveBytes / 2);
+      Segment emptiest =
+          candidates.stream()
+              .min(Comparator.comparingDouble(Segment::getLiveFraction))
+              .orElse(null);
+      if (emptiest != null
+          && emptiest.getLiveFraction() < MAX_LIVE_FRACTION
+          && garbageBytes / allowedBytes > Math.max(1, pressure)) {
+        pressure = garbageBytes / allowedBytes;
+        victimId = emptiest.id();
+      }
+    }
+    return victimId;
+  }
+
+  /** Returns the bytes read, or 0 if no segment needs cleaning. */
+  CompletableFuture<Long> runStep(long maxBytes) {
+    if (resources.segments.getLiveBytes(scan.getSegmentId()) == 0) {
+      scan.selectSegment(selectVictim());
+    }
+    int segmentId = scan.getSegmentId();
+    if (segmentId == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return scan.readSlice(maxBytes, true)
+        .thenCompose(
+            slice ->
+                index
+                    .visitStates(
+                        slice.values().stream().map(StoredValue::owner).toList(),
+                        (i, state) -> relocateIfLive(slice.values().get(i), state))
+                    .thenApply(
+                        unused -> {
+                          if (slice.isLast()) {
+                            if (resources.segments.getLiveBytes(segmentId) > 0) {
+                              dataLoss.damagedSegmentIds.add(segmentId);
+                            }
+                            scan.selectSegment(0);
+                          }
+                          return slice.byteCount();
+                        }))
+        .whenComplete(
+            (unused, failure) -> {
+              if (failure != null) {
+                scan.selectSegment(0); // The slice's values were not moved.
+              }
+            });
+  }
+
+  private void relocateIfLive(StoredValue stored, KeyState state) {
+    Version live = KeyIndex.findVersionAt(state, stored.address());
+    if (live != null) {
+      Version moved =
+          live.expiresAtMs() <= checkpointer.getExpiryTimeMs()
+              ? live.toExpired()
+              : index.moveValue(stored.owner(), live.withValue(stored.value()));
+      index.replaceState(
+          stored.owner(),
+          state,
+          state.mapVersions(version -> version.location() == stored.address() ? moved : version),
+          false);
+    }
+  }
+}

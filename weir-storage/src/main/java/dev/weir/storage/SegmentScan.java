@@ -1,0 +1,90 @@
+package dev.weir.storage;
+
+import dev.weir.storage.RecordFormat.Frame;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.SegmentReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one closed segment after another, in slices. One slice at a time. */
+final class SegmentScan {
+  /** A value frame that the index may refer to. */
+  record StoredValue(PartitionKey owner, long address, byte[] value) {}
+
+  /**
+   * A part of a segment.
+   *
+   * @param isDamaged invalid bytes precede a valid commit, or the file is gone
+   */
+  record Slice(List<StoredValue> values, long byteCount, boolean isLast, boolean isDamaged) {}
+
+  private final StoreResources resources;
+  private @Nullable SegmentReader reader;
+  private int segmentId;
+  private boolean isPositioned;
+
+  SegmentScan(StoreResources resources) {
+    this.resources = resources;
+  }
+
+  /** Returns the segment being read, or 0. */
+  int getSegmentId() {
+    return segmentId;
+  }
+
+  void selectSegment(int newSegmentId) {
+    segmentId = newSegmentId;
+    isPositioned = false;
+  }
+
+  /** Reads about {@code maxBytes}. A failure restarts the segment. */
+  CompletableFuture<Slice> readSlice(long maxBytes, boolean needsValues) {
+    return resources.backgroundReaders.call(
+        () -> {
+          try {
+            return readFrames(maxBytes, needsValues);
+          } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
+            return new Slice(List.of(), 1, true, true);
+          } catch (IOException e) {
+            isPositioned = false;
+            throw e;
+          }
+        });
+  }
+
+  private Slice readFrames(long maxBytes, boolean needsValues) throws IOException {
+    if (reader == null) {
+      reader = new SegmentReader(resources.files, resources.format);
+    }
+    if (!isPositioned) {
+      reader.seek(Addresses.of(segmentId, 0));
+      isPositioned = true;
+    }
+    var values = new ArrayList<StoredValue>();
+    int startOffset = reader.getOffset();
+    boolean isLast = false;
+    boolean isDamaged = false;
+    while (!isLast && reader.getOffset() - startOffset < maxBytes) {
+      ByteBuffer payload = reader.nextFrame();
+      if (payload == null) {
+        boolean isComplete = reader.isCommitComplete();
+        int expectedBlock = Addresses.alignUp(reader.getOffset());
+        isLast = !reader.nextCommit();
+        isDamaged |=
+            !isLast && (!isComplete || Addresses.alignDown(reader.getOffset()) != expectedBlock);
+      } else if (needsValues && payload.get(0) == RecordFormat.VALUE) {
+        Frame frame = RecordFormat.decodeFrame(payload);
+        values.add(new StoredValue(frame.owner(), reader.getFrameAddress(), frame.copyBody()));
+      }
+    }
+    return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, isDamaged);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.weir.storage;
+
+import dev.weir.core.runtime.Setting;
+import java.util.List;
+import java.util.Map;
+
+/** The settings of {@link LogStore}, which docs/storage.md describes. */
+public final class StorageSettings {
+  static final Setting<Integer> SEGMENT_KIB =
+      Setting.ofInt("storage.segment_kib", 64 << 10, 64, 256 << 10);
+  static final Setting<Long> CHECKPOINT_KIB =
+      Setting.ofLong("storage.checkpoint_kib", 256 << 10, 64, 16 << 20);
+  static final Setting<Long> CHECKPOINT_INTERVAL_MS =
+      Setting.ofLong("storage.checkpoint_interval_ms", 30_000, 10, 3_600_000);
+  static final Setting<Long> COMMIT_INTERVAL_US =
+      Setting.ofLong("storage.commit_interval_us", 2_000, 0, 100_000);
+  static final Setting<Long> LOOKUP_TIMEOUT_MS =
+      Setting.ofLong("storage.lookup_timeout_ms", 25, 1, 60_000);
+  static final Setting<Long> STATE_CACHE_MIB =
+      Setting.ofLong("storage.state_cache_mib", 320, 2, 8 << 10);
+  static final Setting<Long> VALUE_CACHE_MIB =
+      Setting.ofLong("storage.value_cache_mib", 256, 0, 1 << 20);
+  static final Setting<Long> BLOCK_CACHE_MIB =
+      Setting.ofLong("storage.block_cache_mib", 64, 1, 1 << 20);
+  static final Setting<Long> RESERVED_DISK_MIB =
+      Setting.ofLong("storage.reserved_disk_mib", 1024, 0, 1L << 30);
+
+  public static final List<Setting<?>> SETTINGS =
+      List.of(
+          SEGMENT_KIB,
+          CHECKPOINT_KIB,
+          CHECKPOINT_INTERVAL_MS,
+          COMMIT_INTERVAL_US,
+          LOOKUP_TIMEOUT_MS,
+          STATE_CACHE_MIB,
+          VALUE_CACHE_MIB,
+          BLOCK_CACHE_MIB,
+          RESERVED_DISK_MIB);
+
+  /** Overrides that keep a node's caches near 20 MiB, for a hundred nodes on one machine. */
+  public static final Map<String, String> SMALL_FOOTPRINT =
+      Map.of(
+          SEGMENT_KIB.name(), "8192",
+          CHECKPOINT_KIB.name(), "16384",
+          STATE_CACHE_MIB.name(), "12",
+          VALUE_CACHE_MIB.name(), "4",
+          BLOCK_CACHE_MIB.name(), "4");
+
+  private StorageSettings() {}
+}

@@ -1,0 +1,109 @@
+package dev.weir.storage;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.StoreException;
+import dev.weir.storage.index.IndexDatabase;
+import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.log.CommitWriter;
+import dev.weir.storage.log.FrameFormat;
+import dev.weir.storage.log.PageCache;
+import dev.weir.storage.log.SegmentFiles;
+import dev.weir.storage.log.SegmentFiles.ChannelOpener;
+import dev.weir.storage.log.SegmentTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The files, threads and buffers of one store. Each kind of I/O has threads of its own, so that no
+ * background read or write queues ahead of a commit, a write's lookup or a client's read.
+ */
+final class StoreResources implements AutoCloseable {
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  final Path directory;
+  final Settings settings;
+  final EventLoop loop;
+  final DiskFaults faults;
+  final Mailbox mailbox = new Mailbox();
+  final RecordFormat records = new RecordFormat();
+  final SegmentFiles files;
+  final StoreIdentity identity;
+  final FrameFormat format;
+  final PageCache pages;
+  final SegmentTable segments;
+  final CommitWriter logWriter;
+  final CommitWriter valueWriter;
+  final IoExecutor lookupThread;
+  final IoExecutor clientReaders;
+  final IoExecutor backgroundReaders;
+  final IoExecutor checkpointThread;
+  final IoExecutor fileThread;
+  final IndexDatabase database;
+  private final List<IoExecutor> executors = new ArrayList<>();
+
+  StoreResources(
+      Path directory, Settings settings, EventLoop loop, DiskFaults faults, ChannelOpener opener)
+      throws IOException {
+    this.directory = directory;
+    this.settings = settings;
+    this.loop = loop;
+    this.faults = faults;
+    Path segmentDirectory = directory.resolve("segments");
+    DurableFiles.createDirectories(segmentDirectory);
+    files = new SegmentFiles(segmentDirectory, opener, faults);
+    identity = StoreIdentity.loadOrCreate(directory, !files.getInitialSegmentIds().isEmpty());
+    format = new FrameFormat(identity.salt());
+    int segmentBytes = (settings.get(StorageSettings.SEGMENT_KIB) & -4) << 10;
+    segments = new SegmentTable(segmentBytes);
+    pages =
+        new PageCache(
+            Math.min(MAX_PAGE_BYTES, Integer.highestOneBit(segmentBytes / 8)),
+            settings.get(StorageSettings.VALUE_CACHE_MIB) << 20);
+    logWriter = new CommitWriter(files, pages, createExecutor("log", 1), mailbox);
+    valueWriter = new CommitWriter(files, pages, createExecutor("values", 1), mailbox);
+    lookupThread = createExecutor("lookup", 1);
+    clientReaders = createExecutor("read", 4);
+    backgroundReaders = createExecutor("scan", 4);
+    checkpointThread = createExecutor("checkpoint", 1);
+    fileThread = createExecutor("files", 2);
+    database =
+        new IndexDatabase(
+            directory.resolve("index"), settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20);
+  }
+
+  private IoExecutor createExecutor(String name, int threadCount) {
+    var executor = new IoExecutor("weir-" + name, threadCount, mailbox, loop::fail);
+    executors.add(executor);
+    return executor;
+  }
+
+  /** Converts a disk error for the caller. Stops the node on a bug or a corrupt index. */
+  StoreException translateFailure(Throwable failure) {
+    Throwable cause = OperationException.unwrap(failure);
+    if (cause instanceof StoreException storeException) {
+      return storeException;
+    }
+    boolean isExpected = cause instanceof IOException || cause instanceof OperationException;
+    if (!isExpected || cause instanceof IndexDatabase.CorruptIndexException) {
+      loop.fail(cause);
+    }
+    return new StoreException("disk operation failed: " + cause);
+  }
+
+  /** If a thread is stuck in I/O, throws and leaves the files open for it. */
+  @Override
+  public void close() throws IOException {
+    mailbox.detach();
+    for (IoExecutor executor : executors) {
+      executor.close();
+    }
+    database.close();
+    files.close();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.weir.storage;
+
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.log.Addresses;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads states with their values, each verified against its checksum. Event loop only. */
+final class ValueReader {
+  /** Splits a large batch over the reader threads. */
+  private static final int FRAMES_PER_TASK = 16;
+
+  /** One value's frame; the first {@code missingBytes} are still to be read from disk. */
+  private record FrameRead(int keyIndex, Version version, byte[] frame, int missingBytes) {}
+
+  private final StoreResources resources;
+  private final KeyIndex index;
+  private final DataLoss dataLoss;
+
+  ValueReader(StoreResources resources, KeyIndex index, DataLoss dataLoss) {
+    this.resources = resources;
+    this.index = index;
+    this.dataLoss = dataLoss;
+  }
+
+  /** Reads for a client, and caches the state for the next time. */
+  CompletableFuture<List<KeyState>> readForClient(PartitionKey key) {
+    List<PartitionKey> keys = List.of(key);
+    KeyState cached = index.getCachedState(key);
+    if (cached != null) {
+      return loadValues(keys, List.of(cached), resources.clientReaders);
+    }
+    return index
+        .loadStates(keys, resources.clientReaders)
+        .thenCompose(
+            states -> {
+              index.cacheLoadedState(key, states.get(0));
+              return loadValues(keys, states, resources.clientReaders);
+            });
+  }
+
+  CompletableFuture<List<KeyState>> readStates(List<PartitionKey> keys, IoExecutor readers) {
+    return index.loadStates(keys, readers).thenCompose(states -> loadValues(keys, states, readers));
+  }
+
+  private CompletableFuture<List<KeyState>> loadValues(
+      List<PartitionKey> keys, List<KeyState> currentStates, IoExecutor readers) {
+    var states = new ArrayList<KeyState>(keys.size());
+    var reads = new ArrayList<FrameRead>(keys.size());
+    var diskReads = new ArrayList<FrameRead>();
+    for (int i = 0; i < keys.size(); i++) {
+      states.add(index.markFreedValues(currentStates.get(i)));
+      for (Version version : states.get(i).versions()) {
+        if (version.kind() == Version.Kind.VALUE) {
+          byte[] frame = new byte[RecordFormat.getValueFrameBytes(keys.get(i).key(), version)];
+          var read =
+              new FrameRead(
+                  i, version, frame, resources.pages.copyCachedBytes(version.location(), frame));
+          reads.add(read);
+          if (read.missingBytes() > 0) {
+            diskReads.add(read);
+          }
+        }
+      }
+    }
+    if (diskReads.isEmpty()) {
+      return attachValues(keys, states, reads, readers);
+    }
+    var tasks = new ArrayList<CompletableFuture<Void>>();
+    for (int first = 0; first < diskReads.size(); first += FRAMES_PER_TASK) {
+      List<FrameRead> part =
+          diskReads.subList(first, Math.min(diskReads.size(), first + FRAMES_PER_TASK));
+      tasks.add(readers.run(() -> readFrames(part)));
+    }
+    return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
+        .thenCompose(unused -> attachValues(keys, states, reads, readers));
+  }
+
+  private void readFrames(List<FrameRead> reads) throws IOException {
+    for (FrameRead read : reads) {
+      try {
+        resources.files.readBytes(read.version().location(), read.frame(), read.missingBytes());
+      } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
+        // The segment was freed during the read, or is damaged. The frame fails its check.
+        Arrays.fill(read.frame(), (byte) 0);
+      }
+    }
+  }
+
+  private CompletableFuture<List<KeyState>> attachValues(
+      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, IoExecutor readers) {
+    var invalidReads = new ArrayList<FrameRead>();
+    for (FrameRead read : reads) {
+      long location = read.version().location();
+      byte[] frame = read.frame();
+      if (resources.format.isValid(location, ByteBuffer.wrap(frame))) {
+        byte[] value =
+            Arrays.copyOfRange(frame, frame.length - read.version().valueLength(), frame.length);
+        KeyState state = states.get(read.keyIndex());
+        states.set(
+            read.keyIndex(),
+            state.mapVersions(each -> each.location() == location ? each.withValue(value) : each));
+      } else {
+        invalidReads.add(read);
+      }
+    }
+    if (invalidReads.isEmpty()) {
+      return CompletableFuture.completedFuture(states);
+    }
+    List<PartitionKey> retryKeys =
+        invalidReads.stream().map(read -> keys.get(read.keyIndex())).toList();
+    return index
+        .visitStates(
+            retryKeys,
+            (i, current) -> {
+              // A value that has moved or expired meanwhile is not corrupt.
+              long location = invalidReads.get(i).version().location();
+              if (KeyIndex.findVersionAt(index.markFreedValues(current), location) != null) {
+                dataLoss.dropKey(retryKeys.get(i), current, Addresses.getSegmentId(location));
+              }
+            })
+        .thenCompose(unused -> readStates(retryKeys, readers))
+        .thenApply(
+            retriedStates -> {
+              for (int i = 0; i < retriedStates.size(); i++) {
+                states.set(invalidReads.get(i).keyIndex(), retriedStates.get(i));
+              }
+              return states;
+            });
+  }
+}

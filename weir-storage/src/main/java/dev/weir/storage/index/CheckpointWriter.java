@@ -1,0 +1,222 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionSummary.Snapshot;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/**
+ * Turns a frozen generation into one atomic update of the database. Writing the same checkpoint
+ * again is harmless. One use, on the checkpoint thread.
+ */
+public final class CheckpointWriter {
+  /** One key list is one unit of work for a scan or a collection step. */
+  private static final int MAX_KEYS_PER_ROW = 256;
+
+  /** About 0.5 ms of work. */
+  private static final int ROWS_PER_SLICE = 512;
+
+  private static final byte[] DELETED = {};
+
+  /** The content of a checkpoint. {@code partitions} includes each one with a dirty entry. */
+  public record Checkpoint(Generation generation, List<Snapshot> partitions, Manifest manifest) {}
+
+  private final IndexDatabase database;
+  private final Checkpoint checkpoint;
+  private final Runnable pacer;
+
+  /** The rows that sort after all state rows. An empty value is a deletion. */
+  private final NavigableMap<byte[], byte[]> laterRows = new TreeMap<>(Arrays::compareUnsigned);
+
+  private final ByteBuffer rowKey = ByteBuffer.allocateDirect(128 << 10);
+  private final ByteBuffer rowValue = ByteBuffer.allocateDirect(16 << 10);
+  private int rowNumber;
+  private long workCount;
+
+  /**
+   * Prepares to write {@code checkpoint}.
+   *
+   * @param pacer called after each slice of work; it may sleep
+   */
+  public CheckpointWriter(IndexDatabase database, Checkpoint checkpoint, Runnable pacer) {
+    this.database = database;
+    this.checkpoint = checkpoint;
+    this.pacer = pacer;
+  }
+
+  public void writeCheckpoint(boolean isRetry, Runnable beforeSync) throws IOException {
+    if (isRetry) {
+      database.reopen();
+    }
+    for (Snapshot partition : checkpoint.partitions()) {
+      removeObsoleteRows(partition);
+    }
+    putEncodedRow(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
+    database.ingestRows(this::writeRows, beforeSync);
+  }
+
+  private void putEncodedRow(byte[] key, Consumer<ByteBuf> encoder) {
+    ByteBuf output = Unpooled.buffer();
+    encoder.accept(output);
+    laterRows.put(key, ByteBufUtil.getBytes(output));
+  }
+
+  private void removeObsoleteRows(Snapshot partition) throws IOException {
+    int partitionIndex = partition.partitionIndex();
+    partition.deletedRowKeys().forEach(key -> laterRows.put(key, DELETED));
+    if (partition.keyCount() == 0) {
+      deleteKeyLists(Rows.COLLECTION_TIME, partitionIndex, 0, Long.MAX_VALUE, list -> {});
+    }
+    for (long bucket : partition.deletedBuckets()) {
+      deleteKeyLists(Rows.WRITE_TIME, partitionIndex, bucket, bucket + 1, list -> {});
+    }
+    var lists = new KeyLists(Rows.WRITE_TIME, partitionIndex);
+    for (long bucket : partition.rewrittenBuckets()) {
+      var oldLists = new ArrayList<byte[]>();
+      deleteKeyLists(Rows.WRITE_TIME, partitionIndex, bucket, bucket + 1, oldLists::add);
+      var retainedKeys = new HashSet<Key>();
+      for (byte[] oldList : oldLists) {
+        for (Key key : Rows.decodeKeyList(oldList)) {
+          KeyState state =
+              database.readStates(List.of(new PartitionKey(partitionIndex, key))).get(0);
+          if (state.versions().stream().anyMatch(v -> Rows.getBucket(v.timestampMs()) == bucket)
+              && retainedKeys.add(key)) {
+            lists.addKey(bucket, key);
+          }
+          countWork();
+        }
+      }
+    }
+    lists.finishRows();
+  }
+
+  private void deleteKeyLists(
+      byte type, int partitionIndex, long firstBucket, long endBucket, Consumer<byte[]> consumer)
+      throws IOException {
+    database.scanRows(
+        Rows.encodePrefix(type, partitionIndex, firstBucket),
+        Rows.encodePrefix(type, partitionIndex, endBucket),
+        row -> {
+          laterRows.put(row.key(), DELETED);
+          consumer.accept(row.value());
+          return true;
+        });
+  }
+
+  private void writeRows(SstFileWriter writer) throws RocksDBException {
+    for (Snapshot partition : checkpoint.partitions()) {
+      writeStates(partition, writer);
+      byte[] summaryKey = Rows.encodePrefix(Rows.PARTITION, partition.partitionIndex());
+      if (partition.keyCount() == 0 && partition.watermarkMs() == 0) {
+        laterRows.put(summaryKey, DELETED);
+      } else {
+        putEncodedRow(summaryKey, partition::encode);
+      }
+    }
+    for (Map.Entry<byte[], byte[]> row : laterRows.entrySet()) {
+      if (row.getValue().length == 0) {
+        writer.delete(row.getKey());
+      } else {
+        writer.put(row.getKey(), row.getValue());
+      }
+      countWork();
+    }
+  }
+
+  private void writeStates(Snapshot partition, SstFileWriter writer) throws RocksDBException {
+    int partitionIndex = partition.partitionIndex();
+    var writeTimes = new KeyLists(Rows.WRITE_TIME, partitionIndex);
+    var collectionTimes = new KeyLists(Rows.COLLECTION_TIME, partitionIndex);
+    checkpoint
+        .generation()
+        .visitSorted(
+            partitionIndex,
+            entry -> {
+              countWork();
+              byte[] key = Rows.encodeStateKey(partitionIndex, entry.key());
+              KeyState state = Rows.decodeState(entry.state());
+              if (state.isEmpty()) {
+                writer.delete(key);
+                return;
+              }
+              if (entry.state().length <= rowValue.capacity()) { // Direct buffers save two mallocs.
+                writer.put(
+                    rowKey.clear().put(key).flip(), rowValue.clear().put(entry.state()).flip());
+              } else {
+                writer.put(key, entry.state());
+              }
+              if ((entry.flags() & Generation.NEW_VERSION) != 0) {
+                for (Version version : state.versions()) {
+                  long bucket = Rows.getBucket(version.timestampMs());
+                  if (bucket >= partition.firstListedBucket()) {
+                    writeTimes.addKey(bucket, entry.key());
+                  }
+                }
+              }
+              if ((entry.flags() & Generation.NEW_COLLECTION_TIME) != 0
+                  && state.getCollectionTimeMs() != Long.MAX_VALUE) {
+                collectionTimes.addKey(Rows.getBucket(state.getCollectionTimeMs()), entry.key());
+              }
+            });
+    writeTimes.finishRows();
+    collectionTimes.finishRows();
+  }
+
+  private void countWork() {
+    if (++workCount % ROWS_PER_SLICE == 0) {
+      pacer.run();
+    }
+  }
+
+  /** Packs keys into rows by bucket. */
+  private final class KeyLists {
+    private final byte type;
+    private final int partitionIndex;
+    private final Long2ObjectMap<List<Key>> keysByBucket = new Long2ObjectOpenHashMap<>();
+
+    KeyLists(byte type, int partitionIndex) {
+      this.type = type;
+      this.partitionIndex = partitionIndex;
+    }
+
+    void addKey(long bucket, Key key) {
+      List<Key> keys = keysByBucket.computeIfAbsent(bucket, unused -> new ArrayList<>());
+      if (keys.isEmpty() || !keys.get(keys.size() - 1).equals(key)) {
+        keys.add(key);
+      }
+      if (keys.size() == MAX_KEYS_PER_ROW) {
+        putRow(bucket, keysByBucket.remove(bucket));
+      }
+    }
+
+    void finishRows() {
+      for (Long2ObjectMap.Entry<List<Key>> entry : keysByBucket.long2ObjectEntrySet()) {
+        putRow(entry.getLongKey(), entry.getValue());
+      }
+    }
+
+    private void putRow(long bucket, List<Key> keys) {
+      long generation = checkpoint.manifest().generation();
+      putEncodedRow(
+          Rows.encodeListKey(type, partitionIndex, bucket, generation, rowNumber++),
+          output -> keys.forEach(key -> Key.CODEC.encode(key, output)));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The cache entries that were written between two checkpoints. The event loop owns it until it is
+ * frozen; then it is immutable, and the checkpoint thread reads it too.
+ */
+public final class Generation {
+  /** The entry differs from the database. */
+  public static final int DIRTY = 1;
+
+  /** The entry gained a version, which needs a write-time row. */
+  public static final int NEW_VERSION = 2;
+
+  /** The entry needs a collection row, because it has none that is due early enough. */
+  public static final int NEW_COLLECTION_TIME = 4;
+
+  /** A dirty entry with its encoded state. */
+  record Entry(Key key, byte[] state, int flags) {}
+
+  private static final class DirtyList {
+    /** The top 32 bits of each key's hash, and the entry's reference within this generation. */
+    final LongArrayList items = new LongArrayList();
+
+    long minTimestampMs = Long.MAX_VALUE;
+    long maxTimestampMs = Long.MIN_VALUE;
+  }
+
+  public final long number;
+  final List<Chunk> chunks = new ArrayList<>();
+  long byteCount;
+  private final Int2ObjectMap<DirtyList> dirtyLists = new Int2ObjectOpenHashMap<>();
+
+  Generation(long number) {
+    this.number = number;
+  }
+
+  /** Sets {@code flags}, which include {@link #DIRTY}, on an entry that now holds {@code state}. */
+  void markDirty(int partitionIndex, Key key, KeyState state, Chunk chunk, int offset, int flags) {
+    DirtyList list = dirtyLists.computeIfAbsent(partitionIndex, unused -> new DirtyList());
+    int oldFlags = chunk.getFlags(offset);
+    chunk.setFlags(offset, oldFlags | flags);
+    if (oldFlags == 0) {
+      list.items.add(
+          key.getHash() >>> 32 << 32 | Chunk.toReference(chunk.indexInGeneration, offset));
+    }
+    for (Version version : state.versions()) {
+      list.minTimestampMs = Math.min(list.minTimestampMs, version.timestampMs());
+      list.maxTimestampMs = Math.max(list.maxTimestampMs, version.timestampMs());
+    }
+  }
+
+  boolean mayHaveTimestamps(int partitionIndex, long fromMs, long toMs) {
+    DirtyList list = dirtyLists.get(partitionIndex);
+    return list != null && list.minTimestampMs < toMs && list.maxTimestampMs >= fromMs;
+  }
+
+  /** Returns the items of the dirty entries in a hash range, and a few next to it. */
+  LongArrayList selectItems(int partitionIndex, long firstHash, long lastHash) {
+    var selected = new LongArrayList();
+    DirtyList list = dirtyLists.get(partitionIndex);
+    if (list != null) {
+      long[] items = list.items.elements();
+      long first = firstHash >>> 32;
+      long last = lastHash >>> 32;
+      for (int i = 0; i < list.items.size(); i++) {
+        if (items[i] >>> 32 >= first && items[i] >>> 32 <= last) {
+          selected.add(items[i]);
+        }
+      }
+    }
+    return selected;
+  }
+
+  /** Passes the item's entry to {@code consumer}, unless a larger entry has replaced it. */
+  void readItem(long item, Consumer<Entry> consumer) {
+    Chunk chunk = chunks.get(Chunk.getChunkNumber((int) item));
+    int offset = Chunk.getOffset((int) item);
+    if (chunk.getFlags(offset) != 0) {
+      consumer.accept(
+          new Entry(chunk.readKey(offset), chunk.readState(offset), chunk.getFlags(offset)));
+    }
+  }
+
+  /** Receives entries; may do I/O. */
+  interface EntryVisitor<E extends Exception> {
+    void visit(Entry entry) throws E;
+  }
+
+  /** Visits the partition's dirty entries in key order. */
+  <E extends Exception> void visitSorted(int partitionIndex, EntryVisitor<E> visitor) throws E {
+    long[] items = selectItems(partitionIndex, 0, -1).toLongArray();
+    Arrays.setAll(items, i -> items[i] ^ Long.MIN_VALUE); // Signed order becomes unsigned order.
+    Arrays.sort(items);
+    var ties = new ArrayList<Entry>();
+    for (int i = 0; i < items.length; i++) {
+      readItem(items[i], ties::add);
+      if (i + 1 == items.length || items[i + 1] >>> 32 != items[i] >>> 32) {
+        ties.sort(Comparator.comparing(Entry::key));
+        for (Entry entry : ties) {
+          visitor.visit(entry);
+        }
+        ties.clear();
+      }
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.Rows.Row;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+
+/**
+ * The RocksDB database behind the cache. It has no WAL and no memtable traffic: each checkpoint is
+ * one sorted file, ingested atomically. Blocking and thread-safe.
+ */
+public final class IndexDatabase implements AutoCloseable {
+  private static final int SYNC_BYTES = 1 << 20;
+  private static final int COMPACTION_TRIGGER_FILE_COUNT = 6;
+  private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
+  private static final long RATE_REFILL_MICROS = 5_000;
+
+  /** The database failed a checksum. Unlike other I/O errors, a retry cannot help. */
+  public static final class CorruptIndexException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    CorruptIndexException(Path directory, Throwable cause) {
+      super(
+          "the index in %s is corrupt (%s); start the node with an empty data directory, and it refills from its replicas"
+              .formatted(directory, cause.getMessage()),
+          cause);
+    }
+  }
+
+  /** Fills a checkpoint file, in ascending order of row keys. */
+  interface RowSource {
+    void writeRows(SstFileWriter writer) throws RocksDBException;
+  }
+
+  private interface Operation<T> {
+    T run(RocksDB database) throws RocksDBException;
+  }
+
+  private final Path directory;
+  private final LRUCache blockCache;
+  private final BloomFilter filter;
+  private final RateLimiter compactionLimiter;
+  private final Options options;
+
+  /** The write lock guards closing, after which a native call would crash the process. */
+  private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private @Nullable RocksDB database;
+  private boolean isClosed;
+
+  public IndexDatabase(Path directory, long blockCacheBytes) throws IOException {
+    loadNativeLibrary();
+    DurableFiles.createDirectories(directory);
+    this.directory = directory;
+    blockCache = new LRUCache(blockCacheBytes, 2);
+    filter = new BloomFilter(10);
+    compactionLimiter = new RateLimiter(BASE_COMPACTION_BYTES_PER_SECOND, RATE_REFILL_MICROS);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT)
+            .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+            .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+            .setNumLevels(20)
+            .setMaxBackgroundJobs(3)
+            .setMaxFileOpeningThreads(2)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setWriteBufferSize(1 << 20)
+            .setAllowFAllocate(false)
+            .setBytesPerSync(SYNC_BYTES)
+            .setRateLimiter(compactionLimiter)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(blockCache)
+                    .setFilterPolicy(filter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch));
+    try (var universal = new CompactionOptionsUniversal()) {
+      options.setCompactionOptionsUniversal(universal.setSizeRatio(30).setMinMergeWidth(3));
+    }
+    reopen();
+  }
+
+  /** The library's own loader leaves a 17 MB temporary file behind after every kill. */
+  private static synchronized void loadNativeLibrary() throws IOException {
+    Path temporaryDirectory = Files.createTempDirectory("weir-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
+      RocksDB.loadLibrary();
+    } finally {
+      for (Path file : DurableFiles.listFiles(temporaryDirectory)) {
+        Files.delete(file);
+      }
+      Files.delete(temporaryDirectory);
+    }
+  }
+
+  /** Opens the database anew, which clears the error state that a failed write leaves. */
+  void reopen() throws IOException {
+    lock.writeLock().lock();
+    try {
+      closeDatabase();
+      if (!isClosed) {
+        database = RocksDB.open(options, directory.toString());
+      }
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void closeDatabase() {
+    if (database != null) {
+      database.close();
+      database = null;
+    }
+  }
+
+  private IOException translateException(RocksDBException cause) {
+    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+        ? new CorruptIndexException(directory, cause)
+        : new IOException("index I/O failed in " + directory + ": " + cause.getMessage(), cause);
+  }
+
+  private <T> T runOperation(Operation<T> operation) throws IOException {
+    lock.readLock().lock();
+    try {
+      if (database == null) {
+        throw new IOException("the index in " + directory + " is closed");
+      }
+      return operation.run(database);
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** Returns the stored state of each key, which is empty for an absent one. */
+  public List<KeyState> readStates(List<PartitionKey> keys) throws IOException {
+    var states = new ArrayList<KeyState>(keys.size());
+    for (PartitionKey key : keys) {
+      byte[] value = readValue(Rows.encodeStateKey(key.partitionIndex(), key.key()));
+      states.add(value == null ? KeyState.EMPTY : Rows.decodeState(value));
+    }
+    return states;
+  }
+
+  byte @Nullable [] readValue(byte[] rowKey) throws IOException {
+    return runOperation(db -> db.get(rowKey));
+  }
+
+  /** Passes the rows in {@code [firstKey, endKey)} to {@code visitor} until it returns false. */
+  public void scanRows(byte[] firstKey, byte[] endKey, Predicate<Row> visitor) throws IOException {
+    runOperation(
+        db -> {
+          try (var upperBound = new Slice(endKey);
+              var readOptions = new ReadOptions();
+              RocksIterator rows =
+                  db.newIterator(
+                      readOptions.setIterateUpperBound(upperBound).setFillCache(false))) {
+            rows.seek(firstKey);
+            while (rows.isValid() && visitor.test(new Row(rows.key(), rows.value()))) {
+              rows.next();
+            }
+            rows.status();
+            return true;
+          }
+        });
+  }
+
+  /** Atomically and durably applies the rows of {@code source}. One thread at a time. */
+  void ingestRows(RowSource source, Runnable beforeSync) throws IOException {
+    Path file = directory.resolveSibling("checkpoint.sst");
+    // A crash can leave this name as a hard link to a file that the database uses.
+    Files.deleteIfExists(file);
+    try (var environment = new EnvOptions();
+        var writer = new SstFileWriter(environment.setBytesPerSync(SYNC_BYTES), options)) {
+      writer.open(file.toString());
+      source.writeRows(writer);
+      beforeSync.run();
+      writer.finish();
+    } catch (RocksDBException e) {
+      throw translateException(e);
+    }
+    try (var ingestion = new IngestExternalFileOptions()) {
+      ingestion.setMoveFiles(true).setWriteGlobalSeqno(false);
+      runOperation(
+          db -> {
+            db.ingestExternalFile(List.of(file.toString()), ingestion);
+            return true;
+          });
+    }
+  }
+
+  /** Doubles the compaction rate for each uncompacted checkpoint, and returns the index's size. */
+  public long adjustCompactionRate() throws IOException {
+    return runOperation(
+        db -> {
+          long backlog =
+              Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"))
+                  - COMPACTION_TRIGGER_FILE_COUNT / 2;
+          compactionLimiter.setBytesPerSecond(
+              BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
+          return db.getLongProperty("rocksdb.total-sst-files-size");
+        });
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      isClosed = true;
+      closeDatabase();
+      options.close();
+      compactionLimiter.close();
+      filter.close();
+      blockCache.close();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.net.Wire;
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * What is derived from a partition's keys: the hash tree, the key count, and the number of versions
+ * in each write-time bucket. A checkpoint stores it together with the keys. Event loop only.
+ */
+public final class PartitionSummary {
+  /** About 10 minutes, by when the rows of a key set that is overwritten have emptied for free. */
+  private static final int MIN_REWRITE_AGE_BUCKETS = 37;
+
+  /** Write-time rows are rewritten when they may list this many keys for each live one. */
+  private static final int MAX_LISTINGS_PER_VERSION = 4;
+
+  /** Bounds the index lookups that one checkpoint spends on rewriting a partition's rows. */
+  private static final int MAX_REWRITE_BUCKET_COUNT = 8;
+
+  private static final class Bucket {
+    long liveCount;
+
+    /** Versions added since the bucket's rows were last rewritten. */
+    long addedCount;
+  }
+
+  /**
+   * The changes to one partition in a checkpoint.
+   *
+   * @param firstListedBucket older versions get no write-time rows
+   * @param deletedBuckets buckets whose write-time rows are obsolete
+   * @param rewrittenBuckets buckets whose write-time rows are mostly stale
+   * @param deletedRowKeys collection rows that have been processed
+   */
+  public record Snapshot(
+      int partitionIndex,
+      long keyCount,
+      long watermarkMs,
+      long firstListedBucket,
+      HashTree tree,
+      LongList bucketFields,
+      LongList deletedBuckets,
+      LongList rewrittenBuckets,
+      List<byte[]> deletedRowKeys) {
+
+    void encode(ByteBuf output) {
+      Wire.writeVarLong(output, keyCount);
+      Wire.writeVarLong(output, watermarkMs);
+      Wire.writeVarLong(output, firstListedBucket);
+      Wire.writeVarLong(output, bucketFields.size() / 3);
+      bucketFields.forEach(field -> Wire.writeVarLong(output, field));
+      HashTree.CODEC.encode(tree, output);
+    }
+  }
+
+  private final Long2ObjectMap<Bucket> buckets = new Long2ObjectOpenHashMap<>();
+  private final NavigableSet<byte[]> processedRowKeys = new TreeSet<>(Arrays::compareUnsigned);
+  private HashTree tree = new HashTree();
+  private long keyCount;
+  private long watermarkMs;
+  private long durableWatermarkMs;
+  private long firstListedBucket;
+  private boolean isDirty;
+
+  static PartitionSummary decode(ByteBuf input) {
+    var summary = new PartitionSummary();
+    summary.keyCount = Wire.readVarLong(input);
+    summary.watermarkMs = Wire.readVarLong(input);
+    summary.durableWatermarkMs = summary.watermarkMs;
+    summary.firstListedBucket = Wire.readVarLong(input);
+    for (int remaining = Wire.readCount(input); remaining > 0; remaining--) {
+      var bucket = new Bucket();
+      summary.buckets.put(Wire.readVarLong(input), bucket);
+      bucket.liveCount = Wire.readVarLong(input);
+      bucket.addedCount = Wire.readVarLong(input);
+    }
+    summary.tree = HashTree.CODEC.decode(input);
+    return summary;
+  }
+
+  /** Accounts for a key's change of state, and returns whether it gained a version. */
+  public boolean updateKey(Key key, KeyState oldState, KeyState newState) {
+    isDirty = true;
+    tree.update(key, oldState, newState);
+    keyCount += (newState.isEmpty() ? 0 : 1) - (oldState.isEmpty() ? 0 : 1);
+    for (Version version : oldState.versions()) {
+      Bucket bucket = buckets.get(Rows.getBucket(version.timestampMs()));
+      if (bucket != null && !newState.versions().contains(version)) {
+        bucket.liveCount--;
+      }
+    }
+    boolean hasNewVersion = false;
+    for (Version version : newState.versions()) {
+      long number = Rows.getBucket(version.timestampMs());
+      if (number >= firstListedBucket && !oldState.versions().contains(version)) {
+        Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
+        bucket.liveCount++;
+        bucket.addedCount++;
+        hasNewVersion = true;
+      }
+    }
+    return hasNewVersion;
+  }
+
+  public HashTree getTree() {
+    return tree;
+  }
+
+  public void replaceTree(HashTree rebuiltTree) {
+    tree = rebuiltTree;
+    isDirty = true;
+  }
+
+  public long getKeyCount() {
+    return keyCount;
+  }
+
+  public long getWatermarkMs() {
+    return watermarkMs;
+  }
+
+  public void setWatermarkMs(long newWatermarkMs) {
+    isDirty |= watermarkMs != newWatermarkMs;
+    watermarkMs = newWatermarkMs;
+  }
+
+  public void setDurableWatermarkMs(long newWatermarkMs) {
+    durableWatermarkMs = newWatermarkMs;
+  }
+
+  /** Returns the watermark below which dead versions may be dropped. */
+  public long getCollectionWatermarkMs() {
+    return Math.min(watermarkMs, durableWatermarkMs);
+  }
+
+  /** Returns whether every version from {@code fromMs} on is in a write-time row, or dirty. */
+  public boolean isListedFrom(long fromMs) {
+    return Rows.getBucket(fromMs) >= firstListedBucket;
+  }
+
+  /** Returns the first {@code limit} buckets of an inclusive range that hold a version. */
+  public long[] listLiveBuckets(long firstBucket, long lastBucket, int limit) {
+    return buckets
+        .keySet()
+        .longStream()
+        .filter(number -> number >= firstBucket && number <= lastBucket)
+        .filter(number -> buckets.get(number).liveCount > 0)
+        .sorted()
+        .limit(limit)
+        .toArray();
+  }
+
+  public boolean isRowProcessed(byte[] rowKey) {
+    return processedRowKeys.contains(rowKey);
+  }
+
+  /** Has the next checkpoint delete a collection row. */
+  public void markRowProcessed(byte[] rowKey) {
+    processedRowKeys.add(rowKey);
+    isDirty = true;
+  }
+
+  public boolean isDirty() {
+    return isDirty;
+  }
+
+  /** Returns the changes since the last call, and forgets the buckets that it deletes. */
+  public Snapshot takeSnapshot(int partitionIndex, long nowMs) {
+    firstListedBucket =
+        keyCount == 0 ? 0 : Math.max(firstListedBucket, Rows.getBucket(getCollectionWatermarkMs()));
+    var fields = new LongArrayList();
+    var deleted = new LongArrayList();
+    var rewritten = new LongArrayList();
+    for (long number : buckets.keySet().toLongArray()) {
+      Bucket bucket = buckets.get(number);
+      if (bucket.liveCount == 0 || number < firstListedBucket) {
+        buckets.remove(number);
+        deleted.add(number);
+        continue;
+      }
+      if (bucket.addedCount > MAX_LISTINGS_PER_VERSION * bucket.liveCount
+          && Rows.getBucket(nowMs) - number >= MIN_REWRITE_AGE_BUCKETS
+          && rewritten.size() < MAX_REWRITE_BUCKET_COUNT) {
+        bucket.addedCount = bucket.liveCount;
+        rewritten.add(number);
+      }
+      fields.addAll(LongList.of(number, bucket.liveCount, bucket.addedCount));
+    }
+    List<byte[]> rowKeys = List.copyOf(processedRowKeys);
+    processedRowKeys.clear();
+    isDirty = false;
+    return new Snapshot(
+        partitionIndex,
+        keyCount,
+        watermarkMs,
+        firstListedBucket,
+        tree.copy(),
+        fields,
+        deleted,
+        rewritten,
+        rowKeys);
+  }
+}

@@ -1,0 +1,243 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The off-heap write-back cache of key states. An update overwrites the key's entry in the active
+ * generation, or appends one there. A checkpoint freezes that generation; once it is durable, its
+ * chunks are clean and are evicted in FIFO order. A removed key is cached as the empty state.
+ *
+ * <p>Invariant: a key without an entry has its current state in the database. Event loop only.
+ */
+public final class StateCache {
+  private final long capacityBytes;
+  private final SlotTable table = new SlotTable();
+  private final List<@Nullable Chunk> chunksById = new ArrayList<>();
+  private final IntArrayList freeIds = new IntArrayList();
+  private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
+  private final Set<Chunk> cleanChunks = new LinkedHashSet<>();
+  private final ByteBuf encodedState = Unpooled.buffer();
+  private Generation active;
+  private @Nullable Generation frozen;
+  private long durableGeneration;
+  private long evictedGeneration;
+  private long allocatedBytes;
+
+  public StateCache(long capacityBytes, long durableGeneration) {
+    this.capacityBytes = capacityBytes;
+    this.durableGeneration = durableGeneration;
+    this.active = new Generation(durableGeneration + 1);
+    chunksById.add(null); // Reference 0 means none.
+  }
+
+  private static int computeSlotHash(Key key) {
+    return (int) key.getHash();
+  }
+
+  private Chunk getChunk(int reference) {
+    return Objects.requireNonNull(chunksById.get(Chunk.getChunkNumber(reference)));
+  }
+
+  private int findReference(int partitionIndex, Key key) {
+    return table.findReference(
+        computeSlotHash(key),
+        reference -> getChunk(reference).hasKey(Chunk.getOffset(reference), partitionIndex, key));
+  }
+
+  /** Returns the key's current state, or null if it is not cached. */
+  public @Nullable KeyState getState(int partitionIndex, Key key) {
+    int reference = findReference(partitionIndex, key);
+    return reference == SlotTable.NO_REFERENCE
+        ? null
+        : Rows.decodeState(getChunk(reference).readState(Chunk.getOffset(reference)));
+  }
+
+  /**
+   * Stores {@code state}.
+   *
+   * @param flags those of {@link Generation}, or 0 for a state that the database holds
+   */
+  public void putState(int partitionIndex, Key key, KeyState state, int flags) {
+    KeyStateCodec.WITH_LOCATIONS.encode(state, encodedState.clear());
+    int stateBytes = encodedState.writerIndex();
+    int reference = findReference(partitionIndex, key);
+    Chunk chunk = reference == SlotTable.NO_REFERENCE ? null : getChunk(reference);
+    int offset = Chunk.getOffset(reference);
+    boolean isActive = chunk != null && chunk.generationNumber == active.number;
+    if (chunk == null || !isActive || !chunk.canHoldState(offset, stateBytes)) {
+      if (chunk != null) {
+        if (isActive) {
+          flags |= chunk.getFlags(offset);
+          chunk.setFlags(offset, 0);
+        }
+        table.removeReference(computeSlotHash(key), reference);
+        if (--chunk.liveCount == 0 && cleanChunks.remove(chunk)) {
+          freeChunk(chunk);
+        }
+      }
+      int entryBytes = Chunk.computeEntryBytes(key, stateBytes);
+      chunk = getActiveChunk(entryBytes);
+      offset = chunk.addEntry(entryBytes, computeSlotHash(key), partitionIndex, key);
+      table.addReference(computeSlotHash(key), Chunk.toReference(chunk.id, offset));
+    }
+    chunk.writeState(offset, encodedState.array(), stateBytes);
+    if (flags != 0) {
+      active.markDirty(partitionIndex, key, state, chunk, offset, flags);
+    }
+  }
+
+  private Chunk getActiveChunk(int entryBytes) {
+    if (!active.chunks.isEmpty()) {
+      Chunk last = active.chunks.get(active.chunks.size() - 1);
+      if (last.usedBytes + entryBytes <= Chunk.CHUNK_BYTES) {
+        return last;
+      }
+    }
+    while (freeChunks.isEmpty() && allocatedBytes >= capacityBytes && !cleanChunks.isEmpty()) {
+      evictOldestChunk();
+    }
+    Chunk chunk = entryBytes <= Chunk.CHUNK_BYTES ? freeChunks.poll() : null;
+    if (chunk == null) {
+      if (freeIds.isEmpty()) {
+        freeIds.add(chunksById.size());
+        chunksById.add(null);
+      }
+      chunk = new Chunk(freeIds.popInt(), Math.max(entryBytes, Chunk.CHUNK_BYTES));
+      chunksById.set(chunk.id, chunk);
+      allocatedBytes += chunk.getCapacity();
+    }
+    chunk.generationNumber = active.number;
+    chunk.indexInGeneration = active.chunks.size();
+    active.chunks.add(chunk);
+    active.byteCount += chunk.getCapacity();
+    return chunk;
+  }
+
+  private void evictOldestChunk() {
+    Chunk chunk = cleanChunks.iterator().next();
+    cleanChunks.remove(chunk);
+    evictedGeneration = chunk.generationNumber;
+    for (int offset = 0; offset < chunk.usedBytes; offset += chunk.getEntryBytes(offset)) {
+      table.removeReference(chunk.getSlotHash(offset), Chunk.toReference(chunk.id, offset));
+    }
+    freeChunk(chunk);
+  }
+
+  private void freeChunk(Chunk chunk) {
+    if (chunk.getCapacity() == Chunk.CHUNK_BYTES) {
+      chunk.usedBytes = 0;
+      chunk.liveCount = 0;
+      freeChunks.add(chunk);
+    } else {
+      chunksById.set(chunk.id, null);
+      freeIds.add(chunk.id);
+      allocatedBytes -= chunk.getCapacity();
+    }
+  }
+
+  /** Starts a new generation and returns the one to write. */
+  public Generation freezeGeneration() {
+    if (frozen != null) {
+      throw new IllegalStateException("generation " + frozen.number + " is not durable yet");
+    }
+    frozen = active;
+    active = new Generation(frozen.number + 1);
+    return frozen;
+  }
+
+  /** Records that the database holds the frozen generation. */
+  public void markFrozenDurable() {
+    Generation generation = Objects.requireNonNull(frozen);
+    frozen = null;
+    durableGeneration = generation.number;
+    for (Chunk chunk : generation.chunks) {
+      if (chunk.liveCount == 0) {
+        freeChunk(chunk);
+      } else {
+        cleanChunks.add(chunk);
+      }
+    }
+  }
+
+  public long getDurableGeneration() {
+    return durableGeneration;
+  }
+
+  /**
+   * Returns whether a database read that started when {@code generation} was the durable one is
+   * still current for every key that is not cached now.
+   */
+  public boolean isReadCurrent(long generation) {
+    return evictedGeneration <= generation;
+  }
+
+  public long getActiveBytes() {
+    return active.byteCount;
+  }
+
+  /** Returns whether entries that cannot be evicted fill the capacity. */
+  public boolean isFull() {
+    return active.byteCount + (frozen == null ? 0 : frozen.byteCount) > capacityBytes;
+  }
+
+  private List<Generation> getDirtyGenerations() {
+    return frozen == null ? List.of(active) : List.of(frozen, active);
+  }
+
+  /** Returns false if no dirty entry has a version stamped in {@code [fromMs, toMs)}. */
+  public boolean mayHaveDirtyTimestamps(int partitionIndex, long fromMs, long toMs) {
+    return getDirtyGenerations().stream()
+        .anyMatch(generation -> generation.mayHaveTimestamps(partitionIndex, fromMs, toMs));
+  }
+
+  /**
+   * Puts into {@code states} the dirty states from {@code firstHash} up to the returned hash, which
+   * is {@code lastHash}, or less where that keeps their number near {@code limit}.
+   */
+  public long copyDirtyStates(
+      int partitionIndex, long firstHash, long lastHash, int limit, Map<Key, KeyState> states) {
+    List<Generation> generations = getDirtyGenerations();
+    var selections = new ArrayList<LongArrayList>();
+    int count = 0;
+    for (Generation generation : generations) {
+      selections.add(generation.selectItems(partitionIndex, firstHash, lastHash));
+      count += selections.get(selections.size() - 1).size();
+    }
+    long endHash =
+        count <= limit
+            ? lastHash
+            : firstHash + Long.divideUnsigned(lastHash - firstHash, count) * limit;
+    for (int i = 0; i < generations.size(); i++) {
+      for (var items = selections.get(i).iterator(); items.hasNext(); ) {
+        long item = items.nextLong();
+        if (item >>> 32 <= endHash >>> 32) {
+          generations
+              .get(i)
+              .readItem(
+                  item,
+                  entry -> {
+                    long distance = entry.key().getHash() - firstHash;
+                    if (Long.compareUnsigned(distance, endHash - firstHash) <= 0) {
+                      states.put(entry.key(), Rows.decodeState(entry.state()));
+                    }
+                  });
+        }
+      }
+    }
+    return endHash;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.weir.storage.io;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File system operations whose effect survives a power loss once they return. */
+public final class DurableFiles {
+  /** Suffix of the file that an interrupted {@link #replaceFile} leaves behind. */
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private DurableFiles() {}
+
+  /** Atomically replaces the content of {@code file}. */
+  public static void replaceFile(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
+    Files.write(temporaryFile, content);
+    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
+      channel.force(true);
+    }
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    syncDirectory(file.resolveSibling("."));
+  }
+
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Returns the entries of {@code directory} in name order. */
+  public static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
+  }
+}

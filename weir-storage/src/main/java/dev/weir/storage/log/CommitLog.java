@@ -1,0 +1,148 @@
+package dev.weir.storage.log;
+
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log that acknowledgements wait for, with adaptive group commit. One commit is in flight at a
+ * time. After a commit with few records the next starts as soon as it can; after a fuller one it
+ * waits for the commit interval, or until it is large. Event loop only.
+ */
+public final class CommitLog {
+  /** Fewer records than this come from a few sequential clients, whom a delay would only slow. */
+  private static final int MIN_PACED_RECORD_COUNT = 4;
+
+  /** At this size the fixed cost of a commit is under 1 µs per KiB. */
+  private static final int FULL_COMMIT_BYTES = 128 << 10;
+
+  private final EventLoop loop;
+  private final FrameFormat format;
+  private final PageCache cache;
+  private final SegmentTable segments;
+  private final CommitWriter writer;
+  private final int segmentBytes;
+  private final long intervalNanos;
+  private final Runnable flushTask = this::flushIfDue;
+  private Runnable sealListener = () -> {};
+  private SegmentAppender appender;
+  private int recordCount;
+  private long appendedBytes;
+  private long earliestFlushNanos;
+  private boolean isPaced;
+  private boolean isFlushQueued;
+  private @Nullable Cancellable timer;
+
+  /** Where recovery left the log: the last complete commit, and an id that no file has had. */
+  public record Start(long recoveredSequence, int segmentId) {}
+
+  public CommitLog(
+      EventLoop loop,
+      FrameFormat format,
+      PageCache cache,
+      SegmentTable segments,
+      CommitWriter writer,
+      Start start,
+      long intervalNanos) {
+    this.loop = loop;
+    this.format = format;
+    this.cache = cache;
+    this.segments = segments;
+    this.writer = writer;
+    this.segmentBytes = segments.getSegmentBytes();
+    this.intervalNanos = intervalNanos;
+    this.appender = openSegment(start.segmentId());
+    writer.start(start.recoveredSequence(), flushTask);
+  }
+
+  private SegmentAppender openSegment(int segmentId) {
+    segments.openSegment(segmentId);
+    return new SegmentAppender(segmentId, format, cache);
+  }
+
+  /** Sets the code that runs just before a commit is handed to the I/O thread. */
+  public void setSealListener(Runnable listener) {
+    sealListener = listener;
+  }
+
+  /**
+   * Starts a record whose frames take about {@code byteCount} bytes. They all join one commit,
+   * whose sequence is the writer's last. The caller appends at least one frame in the same task.
+   */
+  public void beginRecord(long byteCount) {
+    if (appender.getSegmentBytes() > 0 && appender.getSegmentBytes() + byteCount > segmentBytes) {
+      flush();
+      appender.close();
+      segments.closeSegment(appender.getSegmentId());
+      appender = openSegment(appender.getSegmentId() + Addresses.ID_STEP);
+    }
+    if (recordCount++ == 0) {
+      writer.reserveSequence();
+    }
+    boolean needsCheck =
+        timer == null || appender.getCommitBytes() + byteCount >= FULL_COMMIT_BYTES;
+    if (needsCheck && !isFlushQueued && writer.getSubmittedBytes() == 0) {
+      isFlushQueued = true;
+      loop.execute(flushTask);
+    }
+  }
+
+  public long appendFrame(byte[] head, int headBytes, byte[] tail) {
+    return appender.appendFrame(head, headBytes, tail);
+  }
+
+  private void flushIfDue() {
+    isFlushQueued = false;
+    if (recordCount == 0 || writer.getSubmittedBytes() > 0) {
+      return;
+    }
+    long delayNanos = isPaced ? earliestFlushNanos - loop.getNanos() : 0;
+    if (delayNanos <= 0 || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
+      flush();
+    } else if (timer == null) {
+      timer = loop.schedule(delayNanos, this::flush);
+    }
+  }
+
+  /** Submits the open commit, if there is one. */
+  public void flush() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (recordCount == 0) {
+      return;
+    }
+    isPaced = recordCount >= MIN_PACED_RECORD_COUNT;
+    earliestFlushNanos = loop.getNanos() + intervalNanos;
+    recordCount = 0;
+    Commit commit = appender.sealCommit(writer.getLastSequence());
+    appendedBytes += commit.byteCount();
+    segments.setFileBytes(appender.getSegmentId(), appender.getSegmentBytes());
+    writer.submit(commit);
+    sealListener.run();
+  }
+
+  /** Returns the position of the open commit, or of the next one. */
+  public ReplayPosition getPosition() {
+    return new ReplayPosition(
+        appender.getCommitAddress(), writer.getLastSequence() + (recordCount == 0 ? 1 : 0));
+  }
+
+  public CommitWriter getWriter() {
+    return writer;
+  }
+
+  /** Returns the bytes sealed since this object was created. */
+  public long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  public long getUnsyncedBytes() {
+    return writer.getSubmittedBytes() + appender.getCommitBytes();
+  }
+
+  public boolean isSegmentHalfFull() {
+    return appender.getSegmentBytes() > segmentBytes / 2;
+  }
+}

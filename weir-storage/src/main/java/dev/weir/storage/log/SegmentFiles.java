@@ -1,0 +1,240 @@
+package dev.weir.storage.log;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weir.storage.DiskFaults;
+import dev.weir.storage.io.DurableFiles;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The segment files of a store and the spare files that become log segments. Overwriting a spare
+ * needs no block allocation, which halves the cost of a commit. Blocking and thread-safe.
+ */
+public final class SegmentFiles implements AutoCloseable {
+  private static final Pattern SEGMENT_NAME = Pattern.compile("([0-9]{10})\\.(log|values)");
+  private static final String SPARE_SUFFIX = ".spare";
+  private static final int PREWRITE_BYTES = 1 << 20;
+  private static final int READ_BUFFER_BYTES = 64 << 10;
+
+  /** Opens a file. Tests substitute channels that fail or that lose unsynced writes. */
+  public interface ChannelOpener {
+    FileChannel open(Path file, Set<OpenOption> options) throws IOException;
+  }
+
+  private final Path directory;
+  private final ChannelOpener opener;
+  private final DiskFaults faults;
+  private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
+  private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
+  private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
+  private final IntList initialSegmentIds = new IntArrayList();
+
+  public SegmentFiles(Path directory, ChannelOpener opener, DiskFaults faults) throws IOException {
+    this.directory = directory;
+    this.opener = opener;
+    this.faults = faults;
+    for (Path file : DurableFiles.listFiles(directory)) {
+      String name = file.getFileName().toString();
+      Matcher matcher = SEGMENT_NAME.matcher(name);
+      if (matcher.matches()) {
+        initialSegmentIds.add(Integer.parseInt(matcher.group(1)));
+      } else if (name.endsWith(SPARE_SUFFIX)) {
+        spareFiles.add(file);
+      }
+    }
+  }
+
+  static ByteBuffer allocateAligned(int byteCount) {
+    return ByteBuffer.allocateDirect(byteCount + Addresses.BLOCK_BYTES - 1)
+        .alignedSlice(Addresses.BLOCK_BYTES);
+  }
+
+  /** Returns the ids that existed when this object was created, in ascending order. */
+  public IntList getInitialSegmentIds() {
+    return initialSegmentIds;
+  }
+
+  public int getSpareCount() {
+    return spareFiles.size();
+  }
+
+  public long getFileBytes(int segmentId) throws IOException {
+    return Files.size(getPath(segmentId));
+  }
+
+  private Path getPath(int segmentId) {
+    String suffix = Addresses.isLogSegment(segmentId) ? "log" : "values";
+    return directory.resolve(String.format(Locale.ROOT, "%010d.%s", segmentId, suffix));
+  }
+
+  private FileChannel openFile(Path file, OpenOption... options) throws IOException {
+    return opener.open(file, Set.of(options));
+  }
+
+  private FileChannel getChannel(int segmentId) throws IOException {
+    FileChannel channel = channels.get(segmentId);
+    if (channel != null) {
+      return channel;
+    }
+    Path file = getPath(segmentId);
+    FileChannel opened = openFile(file, READ, WRITE);
+    channel = channels.putIfAbsent(segmentId, opened);
+    if (channel != null) {
+      opened.close();
+      return channel;
+    }
+    if (!Files.exists(file)) { // Removed meanwhile: the descriptor would leak.
+      closeChannel(segmentId);
+    }
+    return opened;
+  }
+
+  private void closeChannel(int segmentId) throws IOException {
+    FileChannel channel = channels.remove(segmentId);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  /** Writes and syncs {@code commit}. The first commit of a segment creates its file. */
+  void writeCommit(Commit commit) throws IOException {
+    int segmentId = Addresses.getSegmentId(commit.address());
+    long position = Addresses.getOffset(commit.address());
+    if (position == 0) {
+      createSegment(segmentId);
+    }
+    FileChannel channel = getChannel(segmentId);
+    ByteBuffer[] slices =
+        commit.slices().stream().map(ByteBuffer::duplicate).toArray(ByteBuffer[]::new);
+    if (slices.length == 1) {
+      writeFully(channel, slices[0], position);
+    } else {
+      channel.position(position); // One thread writes a segment, and readers pass their position.
+      while (slices[slices.length - 1].hasRemaining()) {
+        channel.write(slices);
+      }
+    }
+    syncSegment(segmentId);
+  }
+
+  private void createSegment(int segmentId) throws IOException {
+    Path file = getPath(segmentId);
+    if (!Files.exists(file)) {
+      Path spare = Addresses.isLogSegment(segmentId) ? spareFiles.poll() : null;
+      if (spare == null) {
+        Files.createFile(file);
+      } else {
+        Files.move(spare, file, ATOMIC_MOVE);
+      }
+    }
+    // Without a file system journal, fdatasync of a new file does not cover its directory entry.
+    getChannel(segmentId).force(true);
+    DurableFiles.syncDirectory(directory);
+  }
+
+  public void syncSegment(int segmentId) throws IOException {
+    faults.awaitSyncDelay();
+    getChannel(segmentId).force(false);
+  }
+
+  private static void writeFully(FileChannel channel, ByteBuffer source, long position)
+      throws IOException {
+    while (source.hasRemaining()) {
+      position += channel.write(source, position);
+    }
+  }
+
+  /** Reads at least {@code minBytes} from an aligned address and flips {@code target}. */
+  void readBlocks(long address, ByteBuffer target, int minBytes) throws IOException {
+    FileChannel channel = getChannel(Addresses.getSegmentId(address));
+    while (target.position() < minBytes) {
+      if (target.position() % Addresses.BLOCK_BYTES != 0
+          || channel.read(target, (long) Addresses.getOffset(address) + target.position()) < 0) {
+        throw new EOFException(
+            "segment is truncated: file=%s, offset=%d"
+                .formatted(getPath(Addresses.getSegmentId(address)), Addresses.getOffset(address)));
+      }
+    }
+    target.flip();
+  }
+
+  /** Reads {@code length} bytes at any address into the start of {@code target}. */
+  public void readBytes(long address, byte[] target, int length) throws IOException {
+    ByteBuffer pooled = readBuffers.poll();
+    ByteBuffer buffer = pooled != null ? pooled : allocateAligned(READ_BUFFER_BYTES);
+    try {
+      for (int copied = 0; copied < length; ) {
+        int skipped = Addresses.getOffset(address + copied) % Addresses.BLOCK_BYTES;
+        int count = Math.min(length - copied, READ_BUFFER_BYTES - skipped);
+        buffer.clear().limit(Addresses.alignUp(skipped + count));
+        readBlocks(address + copied - skipped, buffer, skipped + count);
+        buffer.get(skipped, target, copied, count);
+        copied += count;
+      }
+    } finally {
+      readBuffers.add(buffer);
+    }
+  }
+
+  /** Creates a zero-filled spare, with a sync after each MiB so that commits never queue long. */
+  public void prewriteSpare(int segmentBytes, BooleanSupplier isCancelled) throws IOException {
+    Path file = createSparePath();
+    ByteBuffer zeros = allocateAligned(Math.min(PREWRITE_BYTES, segmentBytes));
+    try (FileChannel channel = openFile(file, CREATE, WRITE)) {
+      for (int position = 0;
+          position < segmentBytes && !isCancelled.getAsBoolean();
+          position += zeros.capacity()) {
+        writeFully(channel, zeros.clear(), position);
+        faults.awaitSyncDelay();
+        channel.force(false);
+      }
+    } catch (IOException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+    spareFiles.add(file);
+  }
+
+  private Path createSparePath() {
+    return directory.resolve(UUID.randomUUID() + SPARE_SUFFIX);
+  }
+
+  /** Deletes the segment, or keeps it as a spare if {@code shouldRecycle}. */
+  public void removeSegment(int segmentId, boolean shouldRecycle) throws IOException {
+    Path file = getPath(segmentId);
+    if (shouldRecycle && Files.exists(file)) {
+      spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
+    } else {
+      Files.deleteIfExists(file);
+    }
+    closeChannel(segmentId);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (int segmentId : channels.keySet()) {
+      closeChannel(segmentId);
+    }
+  }
+}

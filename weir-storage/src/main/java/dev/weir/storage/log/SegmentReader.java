@@ -1,0 +1,118 @@
+package dev.weir.storage.log;
+
+import static dev.weir.storage.log.FrameFormat.COMMIT_HEADER_BYTES;
+import static dev.weir.storage.log.FrameFormat.FRAME_HEADER_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over the valid commits and frames of a segment. After an invalid frame it continues at
+ * the next block that holds a commit header. Blocking; one thread at a time.
+ */
+public final class SegmentReader {
+  private static final int WINDOW_BYTES = 1 << 20;
+
+  private final SegmentFiles files;
+  private final FrameFormat format;
+  private ByteBuffer window = SegmentFiles.allocateAligned(WINDOW_BYTES);
+  private int windowOffset;
+  private int segmentId;
+  private int fileBytes;
+  private int offset;
+  private int commitEnd;
+  private long commitSequence;
+  private long frameAddress;
+
+  public SegmentReader(SegmentFiles files, FrameFormat format) {
+    this.files = files;
+    this.format = format;
+  }
+
+  /** Positions the reader before the commit at {@code address}. */
+  public void seek(long address) throws IOException {
+    segmentId = Addresses.getSegmentId(address);
+    fileBytes = (int) Math.min(files.getFileBytes(segmentId), Integer.MAX_VALUE / 2);
+    offset = Addresses.getOffset(address);
+    commitEnd = offset;
+    window.limit(0);
+  }
+
+  /** Advances to the next commit with a valid header; returns false at the end of the segment. */
+  public boolean nextCommit() throws IOException {
+    for (offset = Addresses.alignUp(commitEnd);
+        offset + COMMIT_HEADER_BYTES <= fileBytes;
+        offset += Addresses.BLOCK_BYTES) {
+      ByteBuffer header = loadBytes(COMMIT_HEADER_BYTES);
+      if (header.getInt(Integer.BYTES) == FrameFormat.COMMIT_PAYLOAD_BYTES
+          && format.isValid(Addresses.of(segmentId, offset), header)) {
+        byte version = header.position(FRAME_HEADER_BYTES).get();
+        if (version != FrameFormat.FORMAT_VERSION) {
+          throw new IOException(
+              "unsupported segment format: segmentId=%d, formatVersion=%d, supportedVersion=%d"
+                  .formatted(segmentId, version, FrameFormat.FORMAT_VERSION));
+        }
+        commitSequence = header.getLong();
+        commitEnd = offset + header.getInt();
+        offset += COMMIT_HEADER_BYTES;
+        return true;
+      }
+    }
+    commitEnd = offset;
+    return false;
+  }
+
+  /**
+   * Returns the payload of the commit's next frame, valid until the next call, or null at the end
+   * of the commit or at an invalid frame.
+   */
+  public @Nullable ByteBuffer nextFrame() throws IOException {
+    int maxPayloadBytes = Math.min(commitEnd, fileBytes) - offset - FRAME_HEADER_BYTES;
+    if (maxPayloadBytes <= 0) {
+      return null;
+    }
+    int payloadBytes = loadBytes(FRAME_HEADER_BYTES).getInt(Integer.BYTES);
+    if (payloadBytes <= 0 || payloadBytes > maxPayloadBytes) {
+      return null;
+    }
+    ByteBuffer frame = loadBytes(FRAME_HEADER_BYTES + payloadBytes);
+    frameAddress = Addresses.of(segmentId, offset);
+    if (!format.isValid(frameAddress, frame)) {
+      return null;
+    }
+    offset += frame.remaining();
+    return frame.slice(FRAME_HEADER_BYTES, payloadBytes);
+  }
+
+  /** Returns whether every frame of the current commit has been read and was valid. */
+  public boolean isCommitComplete() {
+    return offset == commitEnd;
+  }
+
+  public long getCommitSequence() {
+    return commitSequence;
+  }
+
+  public long getFrameAddress() {
+    return frameAddress;
+  }
+
+  /** Returns the offset after the last frame that was read. */
+  public int getOffset() {
+    return offset;
+  }
+
+  private ByteBuffer loadBytes(int length) throws IOException {
+    if (offset < windowOffset || offset + length > windowOffset + window.limit()) {
+      windowOffset = Addresses.alignDown(offset);
+      int requiredBytes = Addresses.alignUp(offset + length) - windowOffset;
+      if (requiredBytes > window.capacity()) {
+        window = SegmentFiles.allocateAligned(Math.max(requiredBytes, 2 * window.capacity()));
+      }
+      files.readBlocks(
+          Addresses.of(segmentId, windowOffset), window.clear(), offset + length - windowOffset);
+    }
+    return window.slice(offset - windowOffset, length);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.weir.storage.log;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Counts, per segment, the bytes that the index refers to. Invariant: a location in the index is
+ * counted here, unless its segment was removed because every value in it had expired. Event loop
+ * only.
+ */
+public final class SegmentTable {
+  /**
+   * A snapshot of one segment.
+   *
+   * @param lastExpiryMs the latest expiry time of any value that was ever live in it
+   */
+  public record Segment(int id, long fileBytes, long liveBytes, long lastExpiryMs) {
+    public double getLiveFraction() {
+      return (double) liveBytes / Math.max(1, fileBytes);
+    }
+  }
+
+  private static final class Usage {
+    long fileBytes;
+    long liveBytes;
+    long lastExpiryMs;
+    boolean isOpen;
+  }
+
+  private final int segmentBytes;
+  private final Int2ObjectMap<Usage> usages = new Int2ObjectLinkedOpenHashMap<>();
+  private long totalFileBytes;
+
+  public SegmentTable(int segmentBytes) {
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Returns the size at which a segment is closed. */
+  public int getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  /** Adds a closed segment. */
+  public void addSegment(Segment segment) {
+    var usage = new Usage();
+    usage.liveBytes = segment.liveBytes();
+    usage.lastExpiryMs = segment.lastExpiryMs();
+    usages.put(segment.id(), usage);
+    setFileBytes(segment.id(), segment.fileBytes());
+  }
+
+  void openSegment(int segmentId) {
+    addSegment(new Segment(segmentId, 0, 0, 0));
+    usages.get(segmentId).isOpen = true;
+  }
+
+  void closeSegment(int segmentId) {
+    usages.get(segmentId).isOpen = false;
+  }
+
+  public void setFileBytes(int segmentId, long fileBytes) {
+    Usage usage = usages.get(segmentId);
+    totalFileBytes += fileBytes - usage.fileBytes;
+    usage.fileBytes = fileBytes;
+  }
+
+  public void removeSegment(int segmentId) {
+    totalFileBytes -= usages.remove(segmentId).fileBytes;
+  }
+
+  public boolean hasSegment(int segmentId) {
+    return usages.containsKey(segmentId);
+  }
+
+  public void addValue(long address, int frameBytes, long expiresAtMs) {
+    Usage usage = usages.get(Addresses.getSegmentId(address));
+    usage.liveBytes += frameBytes;
+    usage.lastExpiryMs = Math.max(usage.lastExpiryMs, expiresAtMs);
+  }
+
+  public void removeValue(long address, int frameBytes) {
+    Usage usage = usages.get(Addresses.getSegmentId(address));
+    if (usage != null && (usage.liveBytes -= frameBytes) < 0) {
+      throw new IllegalStateException(
+          "negative live bytes: segmentId=" + Addresses.getSegmentId(address));
+    }
+  }
+
+  /** Returns 0 for a removed segment. */
+  public long getLiveBytes(int segmentId) {
+    Usage usage = usages.get(segmentId);
+    return usage == null ? 0 : usage.liveBytes;
+  }
+
+  public long getTotalFileBytes() {
+    return totalFileBytes;
+  }
+
+  public List<Segment> listSegments() {
+    var segments = new ArrayList<Segment>(usages.size());
+    for (Int2ObjectMap.Entry<Usage> entry : usages.int2ObjectEntrySet()) {
+      Usage usage = entry.getValue();
+      segments.add(
+          new Segment(entry.getIntKey(), usage.fileBytes, usage.liveBytes, usage.lastExpiryMs));
+    }
+    return segments;
+  }
+
+  /** Returns the closed segments that a replay from {@code replayStart} does not read. */
+  public List<Segment> listReclaimable(ReplayPosition replayStart) {
+    List<Segment> segments = listSegments();
+    segments.removeIf(
+        segment ->
+            usages.get(segment.id()).isOpen
+                || (Addresses.isLogSegment(segment.id())
+                    && segment.id() >= replayStart.getSegmentId()));
+    return segments;
+  }
+}

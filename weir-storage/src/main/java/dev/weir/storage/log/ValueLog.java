@@ -1,0 +1,99 @@
+package dev.weir.storage.log;
+
+import dev.weir.core.version.Version;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+
+/**
+ * Appends values to value segments, one open segment per power of two of the remaining lifetime, so
+ * that the values of a segment expire at about the same time. No acknowledgement waits for these
+ * writes: until a checkpoint has synced them, the value's previous copy is kept. Event loop only.
+ */
+public final class ValueLog {
+  /** A sync per MiB keeps the disk's queue short for the commit log. */
+  private static final int COMMIT_BYTES = 1 << 20;
+
+  /** Lifetimes below this share a segment. */
+  private static final long MIN_LIFETIME_MS = 60_000;
+
+  private record OpenSegment(SegmentAppender appender, long firstExpiryMs) {}
+
+  private final FrameFormat format;
+  private final PageCache cache;
+  private final SegmentTable segments;
+  private final CommitWriter writer;
+  private final Int2ObjectMap<OpenSegment> segmentsByLifetime = new Int2ObjectArrayMap<>();
+  private int nextSegmentId;
+
+  public ValueLog(
+      FrameFormat format,
+      PageCache cache,
+      SegmentTable segments,
+      CommitWriter writer,
+      int nextSegmentId) {
+    this.format = format;
+    this.cache = cache;
+    this.segments = segments;
+    this.writer = writer;
+    this.nextSegmentId = nextSegmentId;
+  }
+
+  /** Appends a frame with payload {@code head[0, headBytes) + value} and returns its address. */
+  public long appendFrame(byte[] head, int headBytes, byte[] value, long expiresAtMs, long nowMs) {
+    int lifetimeClass =
+        expiresAtMs == Version.NEVER_EXPIRES
+            ? 0
+            : Long.numberOfLeadingZeros(Math.max(MIN_LIFETIME_MS, expiresAtMs - nowMs));
+    OpenSegment segment = segmentsByLifetime.get(lifetimeClass);
+    if (segment == null) {
+      segment = new OpenSegment(new SegmentAppender(nextSegmentId, format, cache), expiresAtMs);
+      segments.openSegment(nextSegmentId);
+      nextSegmentId += Addresses.ID_STEP;
+      segmentsByLifetime.put(lifetimeClass, segment);
+    }
+    SegmentAppender appender = segment.appender();
+    long address = appender.appendFrame(head, headBytes, value);
+    if (appender.getSegmentBytes() >= segments.getSegmentBytes()) {
+      closeSegment(appender);
+      segmentsByLifetime.remove(lifetimeClass);
+    } else if (appender.getCommitBytes() >= COMMIT_BYTES) {
+      submitCommit(appender);
+    }
+    return address;
+  }
+
+  private void submitCommit(SegmentAppender appender) {
+    if (appender.getCommitBytes() > 0) {
+      writer.submit(appender.sealCommit(writer.reserveSequence()));
+      segments.setFileBytes(appender.getSegmentId(), appender.getSegmentBytes());
+    }
+  }
+
+  private void closeSegment(SegmentAppender appender) {
+    submitCommit(appender);
+    appender.close();
+    segments.closeSegment(appender.getSegmentId());
+  }
+
+  /** Submits all appended values. */
+  public void flush() {
+    segmentsByLifetime.values().forEach(segment -> submitCommit(segment.appender()));
+  }
+
+  /** Closes the segments whose first value has expired, so that a slow stream is freed too. */
+  public void closeExpiringSegments(long nowMs) {
+    for (int lifetimeClass : segmentsByLifetime.keySet().toIntArray()) {
+      if (segmentsByLifetime.get(lifetimeClass).firstExpiryMs() <= nowMs) {
+        closeSegment(segmentsByLifetime.remove(lifetimeClass).appender());
+      }
+    }
+  }
+
+  public int getNextSegmentId() {
+    return nextSegmentId;
+  }
+
+  public CommitWriter getWriter() {
+    return writer;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.weir.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** A store with tiny segments and caches, driven from the test thread. Partition 0 by default. */
+final class StoreFixture implements AutoCloseable {
+  final Path directory;
+  final DiskFaults faults = new DiskFaults();
+  final Map<String, String> settings =
+      new HashMap<>(
+          Map.of(
+              "storage.segment_kib", "128",
+              "storage.checkpoint_kib", "1048576",
+              "storage.checkpoint_interval_ms", "3600000",
+              "storage.commit_interval_us", "100",
+              "storage.lookup_timeout_ms", "60000",
+              "storage.state_cache_mib", "4",
+              "storage.value_cache_mib", "0",
+              "storage.reserved_disk_mib", "0"));
+  ThreadLoop loop;
+  FaultyDisk disk;
+  LogStore store;
+  private long seed;
+
+  StoreFixture(Path directory, long seed) {
+    this.directory = directory;
+    this.seed = seed;
+  }
+
+  static Key getKey(int number) {
+    return Key.of("key-" + number);
+  }
+
+  /** Opens the store, after closing it as a killed process would. */
+  void restart() throws IOException {
+    close();
+    loop = new ThreadLoop();
+    disk = new FaultyDisk(seed++);
+    store = LogStore.open(directory, new Settings(settings), loop, faults, disk);
+  }
+
+  void restartAfterPowerLoss() throws IOException {
+    disk.cutPower();
+    restart();
+  }
+
+  CompletableFuture<ApplyResult> startApply(
+      int partitionIndex, Key key, KeyState delta, Origin origin) {
+    var future = new CompletableFuture<ApplyResult>();
+    LogStore target = store;
+    loop.execute(() -> target.apply(partitionIndex, key, delta, origin, future::complete));
+    return future;
+  }
+
+  ApplyResult apply(Key key, KeyState delta) {
+    return loop.await(startApply(0, key, delta, Origin.CLIENT));
+  }
+
+  /** Durably writes the keys numbered from {@code first} to {@code end}, exclusive. */
+  void writeKeys(int first, int end, IntFunction<KeyState> deltas) {
+    var results = new ArrayList<CompletableFuture<ApplyResult>>();
+    for (int number = first; number < end; number++) {
+      results.add(startApply(0, getKey(number), deltas.apply(number), Origin.CLIENT));
+    }
+    results.forEach(result -> assertThat(loop.await(result)).isEqualTo(ApplyResult.DURABLE));
+  }
+
+  /** Reads as a client, and verifies the bytes of every value. */
+  KeyState read(int partitionIndex, Key key) {
+    var future = new CompletableFuture<KeyState>();
+    loop.execute(() -> store.read(partitionIndex, key, future::complete));
+    KeyState state = loop.await(future);
+    if (state != null) {
+      verifyValues(state);
+    }
+    return state;
+  }
+
+  static void verifyValues(KeyState state) {
+    for (Version version : state.versions()) {
+      if (version.kind() == Version.Kind.VALUE) {
+        assertThat(version.value())
+            .isEqualTo(Writes.createValue(version.dot(), version.valueLength()));
+      }
+    }
+  }
+
+  void verifyKeys(int first, int end, IntFunction<KeyState> expectedStates) {
+    for (int number = first; number < end; number++) {
+      assertThat(read(0, getKey(number)))
+          .as("key %d", number)
+          .isEqualTo(expectedStates.apply(number));
+    }
+  }
+
+  Map<Key, KeyState> collectPages(Function<byte[], CompletableFuture<ScanPage>> scan) {
+    var states = new TreeMap<Key, KeyState>();
+    byte[] cursor = null;
+    do {
+      byte[] currentCursor = cursor;
+      ScanPage page = loop.call(() -> scan.apply(currentCursor));
+      page.entries().forEach(entry -> states.put(entry.key(), entry.state()));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+    return states;
+  }
+
+  Map<Key, KeyState> scanPartition(int partitionIndex) {
+    return collectPages(cursor -> store.scanByHash(partitionIndex, 0, -1, cursor, 100));
+  }
+
+  Map<Key, KeyState> scanByTime(int partitionIndex, long fromMs, long toMs) {
+    return collectPages(cursor -> store.scanByTime(partitionIndex, fromMs, toMs, cursor, 100));
+  }
+
+  /** Checks the tree and the key count against the stored keys. */
+  void verifySummary(int partitionIndex) {
+    Map<Key, KeyState> states = scanPartition(partitionIndex);
+    var expectedTree = new HashTree();
+    states.forEach((key, state) -> expectedTree.update(key, KeyState.EMPTY, state));
+    assertThat(loop.call(() -> store.readTree(partitionIndex, HashTree::copyLeaves)))
+        .isEqualTo(expectedTree.copyLeaves());
+    assertThat(loop.get(() -> store.getKeyCount(partitionIndex))).isEqualTo(states.size());
+  }
+
+  void writeCheckpoint() {
+    loop.call(store::writeCheckpoint);
+  }
+
+  /** Returns the bytes processed until there was nothing to do. */
+  long runMaintenance() {
+    long totalBytes = 0;
+    for (long byteCount; (byteCount = loop.call(() -> store.runMaintenance(1 << 20))) > 0; ) {
+      totalBytes += byteCount;
+    }
+    return totalBytes;
+  }
+
+  void setWatermarkMs(long watermarkMs) {
+    loop.call(() -> store.setWatermarkMs(0, watermarkMs));
+  }
+
+  void advanceExpiryTime(long nowMs) {
+    loop.execute(() -> store.advanceExpiryTime(nowMs));
+  }
+
+  StoreStatus getStatus() {
+    return loop.get(store::getStatus);
+  }
+
+  List<Path> listSegments(String suffix) throws IOException {
+    return DurableFiles.listFiles(directory.resolve("segments")).stream()
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (loop != null) {
+      loop.close();
+    }
+    faults.clear();
+    if (store != null) {
+      store.close();
+      store = null;
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.weir.storage;
+
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** An event loop on a real thread. A failure on it fails every later wait. */
+final class ThreadLoop implements EventLoop, AutoCloseable {
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1, task -> new Thread(task, "loop"), new ThreadPoolExecutor.DiscardPolicy());
+  private final RandomGenerator random = new SplittableRandom();
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  ThreadLoop() {
+    thread.setRemoveOnCancelPolicy(true);
+  }
+
+  /** Starts {@code operation} on the loop. */
+  <T> CompletableFuture<T> start(Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.supplyAsync(operation, this).thenCompose(future -> future);
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    CompletableFuture.anyOf(future, failure).orTimeout(120, TimeUnit.SECONDS).join();
+    if (failure.isDone()) {
+      throw new AssertionError("the event loop failed", failure.join());
+    }
+    return future.join();
+  }
+
+  /** Runs {@code operation} on the loop and waits for its result. */
+  <T> T call(Supplier<CompletableFuture<T>> operation) {
+    return await(start(operation));
+  }
+
+  <T> T get(Supplier<T> query) {
+    return await(CompletableFuture.supplyAsync(query, this));
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Runnable guarded =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            fail(e);
+          }
+        };
+    var future = thread.schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public void fail(Throwable cause) {
+    failure.complete(cause);
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    try {
+      thread.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.weir.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.util.SplittableRandom;
+
+/** Builds client writes whose values follow from their dots, so that any copy can be verified. */
+final class Writes {
+  static final long START_MS = 1_800_000_000_000L;
+
+  private Writes() {}
+
+  static Dot createDot(String writer, long sequence) {
+    return new Dot(
+        new Actor(true, writer.getBytes(UTF_8)), sequence, sequence * 31 + writer.hashCode());
+  }
+
+  static byte[] createValue(Dot dot, int length) {
+    byte[] value = new byte[length];
+    new SplittableRandom(dot.digest()).nextBytes(value);
+    return value;
+  }
+
+  static KeyState createPut(Dot dot, long timestampMs, long expiresAtMs, int valueLength) {
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timestampMs, expiresAtMs, createValue(dot, valueLength)),
+        VersionVector.EMPTY);
+  }
+
+  /** Returns a 1,000-byte write without expiry, stamped {@code sequence} ms after the start. */
+  static KeyState createPut(String writer, long sequence) {
+    return createPut(createDot(writer, sequence), START_MS + sequence, Version.NEVER_EXPIRES, 1000);
+  }
+
+  static KeyState createDelete(Dot dot, long timestampMs, VersionVector context) {
+    return KeyState.ofWrite(Version.ofTombstone(dot, timestampMs), context);
+  }
+}
