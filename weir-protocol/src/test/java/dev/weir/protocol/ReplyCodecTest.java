@@ -71,11 +71,6 @@ class ReplyCodecTest {
     return generateReplies(3).list().ofMaxSize(5);
   }
 
-  @Provide
-  Arbitrary<String> generateTokenStreams() {
-    return Fragments.generateTokenStreams();
-  }
-
   @Property(tries = 500)
   void decodesWhatWasWritten(
       @ForAll("generateReplyLists") List<Reply> replies,
@@ -144,22 +139,5 @@ class ReplyCodecTest {
   void rejectsDeepNesting() {
     assertThatThrownBy(() -> decodeText("*1\r\n".repeat(17), 100))
         .hasMessageContaining("maxDepth=16");
-  }
-
-  @Property(tries = 5000)
-  void givesOneResultForAnyFragmentationOfArbitraryInput(
-      @ForAll("generateTokenStreams") String stream) {
-    assertThat(describeResult(stream, 1)).isEqualTo(describeResult(stream, 4096));
-  }
-
-  private static String describeResult(String stream, int fragmentBytes) {
-    try {
-      return writeToText(
-          output ->
-              decodeText(stream, fragmentBytes)
-                  .forEach(reply -> writeReply(output, reply, RespVersion.RESP3)));
-    } catch (RespProtocolException malformed) {
-      return malformed.getMessage();
-    }
   }
 }

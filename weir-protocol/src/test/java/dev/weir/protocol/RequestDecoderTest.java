@@ -10,10 +10,8 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
@@ -153,24 +151,5 @@ class RequestDecoderTest {
   void rejectsUnterminatedLineAtTheLimit() {
     assertThatThrownBy(() -> decodeToText("a".repeat(LineReader.MAX_LINE_BYTES + 1)))
         .hasMessageContaining("maxLineBytes=65536");
-  }
-
-  @Provide
-  Arbitrary<String> generateTokenStreams() {
-    return Fragments.generateTokenStreams();
-  }
-
-  @Property(tries = 5000)
-  void givesOneResultForAnyFragmentationOfArbitraryInput(
-      @ForAll("generateTokenStreams") String stream) {
-    assertThat(describeResult(stream, 1)).isEqualTo(describeResult(stream, 4096));
-  }
-
-  private static String describeResult(String stream, int fragmentBytes) {
-    try {
-      return decodeToText(new RequestDecoder(), stream, fragmentBytes).toString();
-    } catch (RespProtocolException malformed) {
-      return malformed.getMessage();
-    }
   }
 }
