@@ -3,13 +3,16 @@ package dev.weir.core;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
+import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.runtime.ClusterClock;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +27,7 @@ public final class Node {
               Coordinator.SETTINGS,
               PeerHealth.SETTINGS,
               Scheduler.SETTINGS,
+              Repair.SETTINGS,
               ClusterOperations.SETTINGS)
           .flatMap(List::stream)
           .toList();
@@ -35,6 +39,8 @@ public final class Node {
   private final ClusterOperations operations;
   private final Scheduler scheduler;
   private final PeerHealth health;
+  private final Repair repair;
+  private final HintReceiver hintReceiver;
   private final Handoff handoff;
   private final Replica replica;
   private final Coordinator coordinator;
@@ -45,8 +51,17 @@ public final class Node {
     operations = new ClusterOperations(context, topology);
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
+    repair = new Repair(context, topology, scheduler, health::isUsable);
+    hintReceiver =
+        new HintReceiver(
+            context,
+            topology,
+            (partitionIndex, source, entries) ->
+                repair
+                    .getPartitionSync()
+                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF));
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
-    replica = new Replica(context, topology, scheduler, handoff, partitionIndex -> false);
+    replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
   }
 
@@ -55,6 +70,8 @@ public final class Node {
     operations.start();
     scheduler.start();
     health.start();
+    repair.start();
+    hintReceiver.start();
     handoff.start();
     replica.start();
     coordinator.start();
@@ -86,6 +103,10 @@ public final class Node {
 
   public PeerHealth getHealth() {
     return health;
+  }
+
+  public Repair getRepair() {
+    return repair;
   }
 
   public Handoff getHandoff() {

@@ -1,0 +1,133 @@
+package dev.weir.core.repair;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.repair.exchange.Exchange;
+import dev.weir.core.repair.sync.AsyncLoops;
+import dev.weir.core.repair.sync.PartitionStates;
+import dev.weir.core.repair.sync.PartitionSync;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.RepairCounters;
+import dev.weir.core.repair.sync.SyncQueue;
+import dev.weir.core.repair.sync.SyncSource;
+import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.scheduler.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * A node's anti-entropy: the continuous exchange, catch-up, the watermark and operator repairs.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Repair {
+  public static final List<Setting<?>> SETTINGS = List.of(Watermarks.GRACE);
+
+  private final RepairContext context;
+  private final PartitionSync sync;
+  private final CatchUp catchUp;
+  private final Watermarks watermarks;
+  private final Exchange exchange;
+  private final ManualRepair manualRepair;
+  private final SyncQueue verifyQueue;
+
+  /** {@code isPeerUsable} is false for a peer that is unreachable or cooling down. */
+  public Repair(
+      NodeContext node, Topology topology, Scheduler scheduler, Predicate<NodeId> isPeerUsable) {
+    context =
+        new RepairContext(
+            node,
+            topology,
+            scheduler,
+            isPeerUsable,
+            new PartitionStates(node, topology),
+            new RepairCounters());
+    sync = new PartitionSync(context);
+    catchUp = new CatchUp(context, sync);
+    watermarks = new Watermarks(context, sync, catchUp);
+    exchange = new Exchange(context, sync, catchUp, watermarks);
+    manualRepair = new ManualRepair(context, sync);
+    verifyQueue = sync.createQueue();
+  }
+
+  /** Must run before any component that deletes the data of a partition that the node has left. */
+  public void start() {
+    context.partitions().start();
+    new SyncSource(context, catchUp::isCaughtUp).start();
+    catchUp.start();
+    watermarks.start();
+    exchange.start();
+  }
+
+  public PartitionSync getPartitionSync() {
+    return sync;
+  }
+
+  public CatchUp getCatchUp() {
+    return catchUp;
+  }
+
+  /**
+   * Starts a sync of every owned partition from both other replicas, and returns at once.
+   *
+   * @param isFull whether to rebuild each tree from the data first, and compare by key hash
+   */
+  public void startRepair(boolean isFull) {
+    manualRepair.startRepair(isFull);
+  }
+
+  /**
+   * Checks that each owned partition holds, or has replaced, every write that its other replicas
+   * hold now. It repairs nothing, and allows for writes in flight.
+   */
+  public CompletableFuture<VerifyResult> verify() {
+    List<Integer> partitionIndexes = context.getOwnedPartitions();
+    List<VerifyResult.Failure> failures = new ArrayList<>();
+    List<CompletableFuture<Void>> checks = new ArrayList<>();
+    for (int partitionIndex : partitionIndexes) {
+      for (NodeId peer : context.getOtherReplicas(partitionIndex)) {
+        checks.add(
+            sync.verifyAgainst(partitionIndex, peer, verifyQueue)
+                .exceptionally(
+                    failure -> {
+                      String reason =
+                          String.valueOf(context.loop().failIfUnexpected(failure).getMessage());
+                      failures.add(new VerifyResult.Failure(partitionIndex, peer.name(), reason));
+                      return null;
+                    }));
+      }
+    }
+    return AsyncLoops.collectResults(checks)
+        .thenApply(
+            results -> {
+              failures.sort(Comparator.comparingInt(VerifyResult.Failure::partitionIndex));
+              return new VerifyResult(partitionIndexes.size(), failures);
+            });
+  }
+
+  public RepairStatus getStatus() {
+    RepairCounters counters = context.counters();
+    return new RepairStatus(
+        manualRepair.isRunning(),
+        counters.treesRebuilt,
+        counters.keysRepaired,
+        counters.keysScanned,
+        counters.bytesReceived,
+        counters.bytesSent,
+        counters.versionsDiscarded,
+        manualRepair.getPendingPartitionCount(),
+        manualRepair.getFailedPartitionCount(),
+        catchUp.countPartitionsNotCaughtUp(),
+        exchange.countDivergentBuckets(),
+        context.getOwnedPartitions().stream()
+            .mapToLong(context.store()::getWatermarkMs)
+            .min()
+            .orElse(0));
+  }
+}

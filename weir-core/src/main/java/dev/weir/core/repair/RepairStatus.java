@@ -1,0 +1,30 @@
+package dev.weir.core.repair;
+
+/**
+ * One node's repair state. Totals count from the start of the process.
+ *
+ * @param running whether a repair that an operator started is in progress
+ * @param keysScanned keys compared with another node's, or read by a tree rebuild
+ * @param keysRepaired keys fetched from another node, by exchange, catch-up, handoff or transfer
+ * @param bytesReceived value bytes of those keys
+ * @param bytesSent value bytes that other nodes fetched from this one
+ * @param versionsDiscarded versions of an old disk that had been deleted below the watermark
+ * @param pendingPartitionCount partitions that the running repair has not finished
+ * @param failedPartitionCount partitions that the latest repair gave up on
+ * @param notCaughtUpPartitionCount owned partitions that do not count for reads yet
+ * @param divergentBucketCount time buckets that are known to differ from a peer's
+ * @param oldestWatermarkMillis the least watermark of the owned partitions; 0 if one has none
+ */
+public record RepairStatus(
+    boolean running,
+    long treesRebuilt,
+    long keysRepaired,
+    long keysScanned,
+    long bytesReceived,
+    long bytesSent,
+    long versionsDiscarded,
+    long pendingPartitionCount,
+    long failedPartitionCount,
+    long notCaughtUpPartitionCount,
+    long divergentBucketCount,
+    long oldestWatermarkMillis) {}

@@ -1,0 +1,260 @@
+package dev.weir.core.repair.catchup;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.AsyncLoops;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.repair.sync.PartitionSync;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.repair.sync.SyncQueue;
+import dev.weir.core.repair.sync.SyncResult;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.scheduler.WorkClass;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when this node's copy of a partition counts for reads: when it holds every write that it
+ * ever acknowledged.
+ *
+ * <p>A sync from all other unbanned replicas proves that, since each such write has a second copy.
+ * Where the sync fails or takes long, a partition that the previous process had caught up counts as
+ * soon as the peers confirm that the disk is intact. The sync is preferred because the peers'
+ * memory of the log position is up to a few seconds old.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class CatchUp {
+  /** The flags are valid only for the data that the same {@code incarnation} left. */
+  record Saved(long incarnation, int[] caughtUpPartitions) {}
+
+  /**
+   * A write that lost data had acknowledged can reach its second replica until its deadline. Only a
+   * sync that begins later is sure to find it.
+   */
+  private static final long IN_FLIGHT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long SYNC_PREFERENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MIN_RETRY_DELAY_MS = 100;
+  private static final long MAX_RETRY_DELAY_MS = 1_000;
+  private static final long TICK_MS = 100;
+
+  /** The syncs of one partition at one placement epoch. */
+  private static final class Attempt {
+    final long placementEpoch;
+    final long earliestStartNanos;
+    final Set<NodeId> syncedSources = new HashSet<>();
+
+    /** Sources with a sync that is queued, running or waiting for its retry. */
+    final Set<NodeId> busySources = new HashSet<>();
+
+    int failureCount;
+
+    Attempt(long placementEpoch, long earliestStartNanos) {
+      this.placementEpoch = placementEpoch;
+      this.earliestStartNanos = earliestStartNanos;
+    }
+  }
+
+  private final RepairContext context;
+  private final EventLoop loop;
+  private final PartitionSync sync;
+  private final SyncQueue queue;
+  private final DiskCheck diskCheck;
+  private final PositionRegistry registry;
+  private final BlobWriter<Saved> blob;
+  private final long startNanos;
+
+  private final BitSet synced = new BitSet();
+  private final BitSet previouslyCaughtUp = new BitSet();
+
+  /** Those of {@link #previouslyCaughtUp} that count on the word of the disk check. */
+  private final BitSet vouched = new BitSet();
+
+  private final Map<Integer, Attempt> attempts = new TreeMap<>();
+  private final Map<Integer, Long> dataLossTimesNanos = new HashMap<>();
+
+  public CatchUp(RepairContext context, PartitionSync sync) {
+    this.context = context;
+    this.loop = context.loop();
+    this.sync = sync;
+    this.queue = sync.createQueue();
+    this.diskCheck = new DiskCheck(context);
+    this.registry = new PositionRegistry(context.node());
+    this.startNanos = loop.getNanos();
+    this.blob =
+        new BlobWriter<>(context.node(), "repair-caught-up", Saved.class, this::createSaved);
+    Saved saved = blob.readBlob();
+    // A process that never passed the check saved no flags, although its log position advanced.
+    if (saved != null
+        && saved.incarnation() == context.store().getRecoveredPosition().incarnation()) {
+      for (int partitionIndex : saved.caughtUpPartitions()) {
+        previouslyCaughtUp.set(partitionIndex);
+      }
+    }
+    context.partitions().addResetListener(this::resetPartition);
+  }
+
+  public void start() {
+    registry.start();
+    diskCheck.start();
+    context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
+    context.topology().addListener(this::updatePartitions);
+    loop.scheduleRepeating(TICK_MS, this::updatePartitions);
+    updatePartitions();
+  }
+
+  /** Returns whether this node's copy may count for a read quorum. */
+  public boolean isCaughtUp(int partitionIndex) {
+    return synced.get(partitionIndex) || (vouched.get(partitionIndex) && !diskCheck.isRolledBack());
+  }
+
+  /** Declares a transfer target caught up, directly after its final syncs. */
+  public void markCaughtUp(int partitionIndex) {
+    synced.set(partitionIndex);
+    attempts.remove(partitionIndex);
+    blob.requestWrite();
+  }
+
+  /** Returns the number of owned partitions that do not count for reads. */
+  public int countPartitionsNotCaughtUp() {
+    return (int) context.getOwnedPartitions().stream().filter(index -> !isCaughtUp(index)).count();
+  }
+
+  private void resetPartition(int partitionIndex) {
+    if (synced.get(partitionIndex) || vouched.get(partitionIndex)) {
+      blob.requestWrite();
+    }
+    synced.clear(partitionIndex);
+    vouched.clear(partitionIndex);
+    previouslyCaughtUp.clear(partitionIndex);
+    attempts.remove(partitionIndex);
+  }
+
+  private void updatePartitions() {
+    diskCheck.reportToNewPeers();
+    if (diskCheck.isRolledBack() && !vouched.isEmpty()) {
+      vouched.clear();
+      blob.requestWrite();
+    }
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      if (!synced.get(partitionIndex)) {
+        updatePartition(partitionIndex);
+      }
+    }
+  }
+
+  private void updatePartition(int partitionIndex) {
+    Attempt attempt = getAttempt(partitionIndex);
+    List<NodeId> sources = context.getOtherReplicas(partitionIndex);
+    if (attempt.syncedSources.containsAll(sources)) {
+      markCaughtUp(partitionIndex);
+      return;
+    }
+    for (NodeId source : sources) {
+      if (!attempt.syncedSources.contains(source) && attempt.busySources.add(source)) {
+        startSync(partitionIndex, source, attempt);
+      }
+    }
+    if (previouslyCaughtUp.get(partitionIndex)
+        && !vouched.get(partitionIndex)
+        && (attempt.failureCount > 0
+            || !sources.stream().allMatch(context.isPeerUsable())
+            || loop.getNanos() - startNanos > SYNC_PREFERENCE_NANOS)
+        && diskCheck.isIntact()) {
+      vouched.set(partitionIndex);
+      blob.requestWrite();
+    }
+  }
+
+  private Attempt getAttempt(int partitionIndex) {
+    long placementEpoch = context.getPlacement(partitionIndex).epoch();
+    Attempt attempt = attempts.get(partitionIndex);
+    if (attempt == null || attempt.placementEpoch != placementEpoch) {
+      long lossNanos = dataLossTimesNanos.getOrDefault(partitionIndex, startNanos);
+      attempt = new Attempt(placementEpoch, lossNanos + IN_FLIGHT_NANOS);
+      attempts.put(partitionIndex, attempt);
+    }
+    return attempt;
+  }
+
+  private void startSync(int partitionIndex, NodeId source, Attempt attempt) {
+    CompletableFuture<Long> retryDelayMs =
+        queue
+            .submitSync(partitionIndex, source, () -> runSync(partitionIndex, source, attempt))
+            .exceptionally(
+                failure -> {
+                  loop.failIfUnexpected(failure);
+                  return Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++attempt.failureCount);
+                });
+    AsyncLoops.detachFuture(
+        loop,
+        retryDelayMs
+            .thenCompose(loop::delayMillis)
+            .thenRun(
+                () -> {
+                  attempt.busySources.remove(source);
+                  if (isCurrent(partitionIndex, attempt)) {
+                    updatePartition(partitionIndex);
+                  }
+                }));
+  }
+
+  /** Returns the delay before the next sync from {@code source}, if another is needed. */
+  private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
+    if (!isCurrent(partitionIndex, attempt)) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    boolean startsAfterInFlightWrites = loop.getNanos() - attempt.earliestStartNanos >= 0;
+    SyncOptions options =
+        SyncOptions.of(WorkClass.CATCH_UP)
+            .withMinPlacementEpoch(attempt.placementEpoch)
+            .withCancellation(() -> !isCurrent(partitionIndex, attempt));
+    return sync.syncFrom(partitionIndex, source, options)
+        .thenApply(
+            result -> {
+              if (!isAtEpoch(result, attempt)) {
+                context.topology().onEpochMismatch(source);
+                return MAX_RETRY_DELAY_MS;
+              }
+              if (startsAfterInFlightWrites || hasNoEarlierWrites(partitionIndex)) {
+                attempt.syncedSources.add(source);
+                return 0L;
+              }
+              // Until the peers have answered, a first start looks like a lost disk.
+              return diskCheck.isFirstStart(List.of())
+                  ? MIN_RETRY_DELAY_MS
+                  : Math.max(0, attempt.earliestStartNanos - loop.getNanos()) / 1_000_000 + 1;
+            });
+  }
+
+  /** A source at a later epoch means that this node's list of replicas is out of date. */
+  private static boolean isAtEpoch(SyncResult result, Attempt attempt) {
+    return result.sourcePlacementEpoch() == attempt.placementEpoch;
+  }
+
+  private boolean hasNoEarlierWrites(int partitionIndex) {
+    return !dataLossTimesNanos.containsKey(partitionIndex)
+        && diskCheck.isFirstStart(context.getOtherReplicas(partitionIndex));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each attempt is its own identity.
+  private boolean isCurrent(int partitionIndex, Attempt attempt) {
+    return attempts.get(partitionIndex) == attempt
+        && context.getPlacement(partitionIndex).isReplica(context.node().selfId());
+  }
+
+  private Saved createSaved() {
+    var caughtUp = (BitSet) synced.clone();
+    caughtUp.or(vouched);
+    return new Saved(
+        context.store().getDurablePosition().incarnation(), caughtUp.stream().toArray());
+  }
+}

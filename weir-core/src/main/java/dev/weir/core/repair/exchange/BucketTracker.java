@@ -1,0 +1,97 @@
+package dev.weir.core.repair.exchange;
+
+import dev.weir.core.repair.BucketDifference;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which of one peer's changed buckets of one partition are worth pulling. It uses no clock,
+ * so it treats late and future-dated writes like any others.
+ *
+ * <p>A change is resolved when its bucket compares equal or has been pulled. The cursor stays below
+ * the oldest unresolved change, so the peer repeats that bucket in each summary.
+ */
+final class BucketTracker {
+  /** A bucket takes one round to fill, and its last writes take up to another to arrive. */
+  static final int CONFIRMATION_ROUND_COUNT = 3;
+
+  /** A peer with fewer versions in a bucket is probably the one behind, and pulls first. */
+  static final int DEFERRED_ROUND_COUNT = 8;
+
+  private Cursor cursor;
+
+  /** By bucket start: the consecutive rounds in which the bucket was unresolved. */
+  private Map<Long, Integer> mismatchRoundCounts = new HashMap<>();
+
+  /** By bucket start: the last change that a completed pull covered. */
+  private final Map<Long, Long> pulledSequences = new HashMap<>();
+
+  private boolean isPulling;
+  private int confirmedBucketCount;
+
+  BucketTracker(int partitionIndex) {
+    cursor = new Cursor(partitionIndex, 0, 0);
+  }
+
+  Cursor getCursor() {
+    return cursor;
+  }
+
+  /** Returns the number of buckets whose difference was confirmed, and is not repaired yet. */
+  int getConfirmedBucketCount() {
+    return confirmedBucketCount;
+  }
+
+  /** Returns the buckets to pull now. */
+  List<BucketDigest> recordRound(Cursor position, List<BucketDifference> differences) {
+    if (position.treeId() != cursor.treeId()) {
+      pulledSequences.clear();
+    }
+    long resolvedSequence = position.changeSequence();
+    Map<Long, Integer> roundCounts = new HashMap<>();
+    List<BucketDigest> confirmed = new ArrayList<>();
+    for (BucketDifference difference : differences) {
+      BucketDigest bucket = difference.remote();
+      if (difference.hasEqualAdditions()
+          || pulledSequences.getOrDefault(bucket.startMs(), 0L) >= bucket.changeSequence()) {
+        continue;
+      }
+      resolvedSequence = Math.min(resolvedSequence, bucket.changeSequence() - 1);
+      int roundCount = mismatchRoundCounts.getOrDefault(bucket.startMs(), 0) + 1;
+      roundCounts.put(bucket.startMs(), roundCount);
+      if (roundCount
+          >= (difference.hasMoreLocalVersions()
+              ? DEFERRED_ROUND_COUNT
+              : CONFIRMATION_ROUND_COUNT)) {
+        confirmed.add(bucket);
+      }
+    }
+    cursor = new Cursor(position.partitionIndex(), position.treeId(), resolvedSequence);
+    mismatchRoundCounts = roundCounts;
+    pulledSequences.values().removeIf(sequence -> sequence <= cursor.changeSequence());
+    confirmedBucketCount = confirmed.size();
+    return confirmed;
+  }
+
+  /** Returns false if a pull is already queued or running. */
+  boolean beginPull() {
+    boolean wasIdle = !isPulling;
+    isPulling = true;
+    return wasIdle;
+  }
+
+  /** Ends a pull that covered {@code pulledBuckets} of the tree {@code treeId}. */
+  void endPull(long treeId, List<BucketDigest> pulledBuckets) {
+    isPulling = false;
+    if (treeId == cursor.treeId()) {
+      for (BucketDigest bucket : pulledBuckets) {
+        pulledSequences.put(bucket.startMs(), bucket.changeSequence());
+        mismatchRoundCounts.remove(bucket.startMs());
+      }
+    }
+  }
+}

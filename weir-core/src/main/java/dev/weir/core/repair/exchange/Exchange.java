@@ -1,0 +1,241 @@
+package dev.weir.core.repair.exchange;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.BucketDifference;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
+import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
+import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;
+import dev.weir.core.repair.sync.AsyncLoops;
+import dev.weir.core.repair.sync.PartitionSync;
+import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.repair.sync.SyncQueue;
+import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Continuous anti-entropy. Once a second this node asks each peer for the time buckets that gained
+ * a version since its cursor, and pulls those that keep differing from its own.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class Exchange {
+  private static final long ROUND_INTERVAL_MS = 1_000;
+  private static final long SUMMARY_TIMEOUT_MS = 5_000;
+
+  /** Bounds one summary's size and its step. */
+  private static final int MAX_SUMMARY_PARTITION_COUNT = 64;
+
+  private static final int MAX_CORRECTION_KEY_COUNT = 1024;
+
+  private final RepairContext context;
+  private final EventLoop loop;
+  private final PartitionSync sync;
+  private final CatchUp catchUp;
+  private final Watermarks watermarks;
+  private final SyncQueue queue;
+  private final ExchangeSource source;
+  private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
+  private final Set<NodeId> peersInRound = new HashSet<>();
+
+  public Exchange(
+      RepairContext context, PartitionSync sync, CatchUp catchUp, Watermarks watermarks) {
+    this.context = context;
+    this.loop = context.loop();
+    this.sync = sync;
+    this.catchUp = catchUp;
+    this.watermarks = watermarks;
+    this.queue = sync.createQueue();
+    this.source = new ExchangeSource(context, sync);
+    context.partitions().addResetListener(trackers::remove);
+  }
+
+  public void start() {
+    source.start();
+    loop.scheduleRepeating(ROUND_INTERVAL_MS, this::runRound);
+  }
+
+  /** Returns the number of time buckets that are known to differ from a peer's. */
+  public long countDivergentBuckets() {
+    return trackers.values().stream()
+        .flatMap(byPeer -> byPeer.values().stream())
+        .mapToLong(BucketTracker::getConfirmedBucketCount)
+        .sum();
+  }
+
+  private void runRound() {
+    Map<NodeId, List<Cursor>> cursorsByPeer = new LinkedHashMap<>();
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
+      Map<NodeId, BucketTracker> byPeer =
+          trackers.computeIfAbsent(partitionIndex, index -> new HashMap<>());
+      byPeer.keySet().retainAll(replicas);
+      for (NodeId peer : replicas) {
+        BucketTracker tracker =
+            byPeer.computeIfAbsent(peer, id -> new BucketTracker(partitionIndex));
+        cursorsByPeer.computeIfAbsent(peer, id -> new ArrayList<>()).add(tracker.getCursor());
+      }
+    }
+    cursorsByPeer.forEach(
+        (peer, cursors) -> {
+          if (peersInRound.add(peer)) {
+            AsyncLoops.detachFuture(
+                loop,
+                AsyncLoops.forEachItem(
+                        loop,
+                        AsyncLoops.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
+                        1,
+                        chunk -> exchangeSummaries(peer, chunk))
+                    .whenComplete((result, failure) -> peersInRound.remove(peer)));
+          }
+        });
+  }
+
+  private CompletableFuture<List<Void>> exchangeSummaries(NodeId peer, List<Cursor> cursors) {
+    // A reset replaces a tracker, and the answer to the old one's cursor must not reach the new.
+    Map<Integer, BucketTracker> askingTrackers = new HashMap<>();
+    for (Cursor cursor : cursors) {
+      BucketTracker tracker = trackers.getOrDefault(cursor.partitionIndex(), Map.of()).get(peer);
+      if (tracker != null && tracker.getCursor().equals(cursor)) {
+        askingTrackers.put(cursor.partitionIndex(), tracker);
+      }
+    }
+    return context
+        .node()
+        .rpc()
+        .call(peer, ExchangeProtocol.SUMMARIZE, cursors, SUMMARY_TIMEOUT_MS)
+        .thenCompose(
+            summaries ->
+                context
+                    .scheduler()
+                    .submit(
+                        WorkClass.EXCHANGE,
+                        0,
+                        () -> compareSummaries(peer, summaries, askingTrackers)));
+  }
+
+  private CompletableFuture<List<Void>> compareSummaries(
+      NodeId peer, List<Summary> summaries, Map<Integer, BucketTracker> askingTrackers) {
+    List<CompletableFuture<Void>> comparisons = new ArrayList<>();
+    for (Summary summary : summaries) {
+      int partitionIndex = summary.position().partitionIndex();
+      BucketTracker tracker = askingTrackers.get(partitionIndex);
+      if (tracker == null || !source.isOwned(partitionIndex)) {
+        continue;
+      }
+      watermarks.recordPeerTimes(
+          partitionIndex,
+          peer,
+          summary.placementEpoch(),
+          summary.watermarkMs(),
+          summary.completeTimeMs());
+      if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
+        comparisons.add(
+            findDifferences(partitionIndex, summary.buckets())
+                .thenAccept(
+                    differences -> resolveDifferences(peer, summary, tracker, differences)));
+      } else if (catchUp.isCaughtUp(partitionIndex)) {
+        // Only a sync can adopt the peer's watermark. Catch-up runs one for any other partition.
+        SyncOptions options = SyncOptions.of(WorkClass.CATCH_UP);
+        startPull(peer, tracker, List.of(), () -> sync.syncFrom(partitionIndex, peer, options));
+      }
+    }
+    return AsyncLoops.collectResults(comparisons);
+  }
+
+  private CompletableFuture<List<BucketDifference>> findDifferences(
+      int partitionIndex, List<BucketDigest> buckets) {
+    long watermarkMs = context.store().getWatermarkMs(partitionIndex);
+    List<BucketDigest> compared =
+        buckets.stream().filter(bucket -> bucket.endMs() > watermarkMs).toList();
+    return compared.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : context.store().readTree(partitionIndex, tree -> tree.findDifferences(compared));
+  }
+
+  private void resolveDifferences(
+      NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
+    List<BucketDigest> buckets = tracker.recordRound(summary.position(), differences);
+    if (!buckets.isEmpty()) {
+      int partitionIndex = summary.position().partitionIndex();
+      startPull(peer, tracker, buckets, () -> pullBuckets(partitionIndex, peer, buckets));
+    }
+  }
+
+  private <T> void startPull(
+      NodeId peer,
+      BucketTracker tracker,
+      List<BucketDigest> buckets,
+      Supplier<CompletableFuture<T>> pull) {
+    if (!tracker.beginPull()) {
+      return;
+    }
+    Cursor cursor = tracker.getCursor();
+    Supplier<CompletableFuture<T>> pullIfOwned =
+        () ->
+            source.isOwned(cursor.partitionIndex())
+                ? pull.get()
+                : CompletableFuture.completedFuture(null);
+    AsyncLoops.detachFuture(
+        loop,
+        queue
+            .submitSync(cursor.partitionIndex(), peer, pullIfOwned)
+            .whenComplete(
+                (result, failure) ->
+                    tracker.endPull(cursor.treeId(), failure == null ? buckets : List.of())));
+  }
+
+  /**
+   * Also tells the peer of siblings that it holds although they were replaced. Its own pulls can
+   * miss that for a key that this node keeps overwriting, and so moving to newer buckets.
+   */
+  private CompletableFuture<Void> pullBuckets(
+      int partitionIndex, NodeId peer, List<BucketDigest> buckets) {
+    List<KeyEntry> corrections = new ArrayList<>();
+    return sync.pullBuckets(
+            partitionIndex,
+            peer,
+            buckets,
+            (entry, local) -> {
+              if (corrections.size() < MAX_CORRECTION_KEY_COUNT
+                  && holdsReplacedSibling(entry.state(), local)) {
+                corrections.add(new KeyEntry(entry.key(), local));
+              }
+            })
+        .thenRun(
+            () -> {
+              if (!corrections.isEmpty()) {
+                context
+                    .node()
+                    .messenger()
+                    .send(
+                        peer,
+                        ExchangeProtocol.CORRECT,
+                        new Correction(partitionIndex, corrections));
+              }
+            });
+  }
+
+  private static boolean holdsReplacedSibling(KeyState remote, KeyState local) {
+    return remote.versions().size() > 1
+        && remote.versions().stream()
+            .anyMatch(
+                version ->
+                    local.vector().covers(version.dot())
+                        && local.findVersion(version.dot()) == null);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.runtime.NodeContext;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one JSON blob up to date with at most one write in flight, and retries a failed write. */
+public final class BlobWriter<T> {
+  private static final long RETRY_DELAY_MS = 1_000;
+
+  private final NodeContext context;
+  private final String name;
+  private final Codec<T> codec;
+  private final Supplier<T> content;
+  private boolean isDirty;
+  private boolean isWriting;
+
+  public BlobWriter(NodeContext context, String name, Class<T> type, Supplier<T> content) {
+    this.context = context;
+    this.name = name;
+    this.codec = Codec.json(type);
+    this.content = content;
+  }
+
+  public @Nullable T readBlob() {
+    byte[] bytes = context.blobs().get(name);
+    return bytes == null ? null : codec.fromBytes(bytes);
+  }
+
+  /** Writes the then current content soon. */
+  public void requestWrite() {
+    isDirty = true;
+    if (!isWriting) {
+      isWriting = true;
+      context.loop().execute(this::writeIfDirty);
+    }
+  }
+
+  private void writeIfDirty() {
+    isWriting = isDirty;
+    if (!isDirty) {
+      return;
+    }
+    isDirty = false;
+    context
+        .blobs()
+        .put(name, codec.toBytes(content.get()))
+        .whenComplete(
+            (result, failure) -> {
+              isDirty |= failure != null;
+              context
+                  .loop()
+                  .scheduleMillis(failure == null ? 0 : RETRY_DELAY_MS, this::writeIfDirty);
+            });
+  }
+}

@@ -1,0 +1,262 @@
+package dev.weir.core.repair.sync;
+
+import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
+
+import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Compares another node's metadata with the local states, and fetches and applies what is missing.
+ *
+ * <p>A key is fetched from one source at a time, because both other replicas and the hint holders
+ * offer the same writes at once. A slow source delays the others by {@link #CLAIM_TIMEOUT_MS}.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class EntryFetcher {
+  /** One partition on one source. */
+  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
+
+  private static final long CLAIM_TIMEOUT_MS = 1_000;
+
+  private final RepairContext context;
+  private final Store store;
+
+  /** The keys being fetched. Each future completes normally when its fetch ends. */
+  private final Map<Key, CompletableFuture<Void>> claims = new HashMap<>();
+
+  EntryFetcher(RepairContext context) {
+    this.context = context;
+    this.store = context.store();
+  }
+
+  /** Splits {@code items} into pages of one scheduler step each. */
+  static <T> List<List<T>> splitIntoPages(List<T> items) {
+    return AsyncLoops.splitList(items, ScanRange.MAX_PAGE_KEY_COUNT);
+  }
+
+  static List<Key> listKeys(List<KeyEntry> entries) {
+    return entries.stream().map(KeyEntry::key).toList();
+  }
+
+  /**
+   * Makes the local states include one page of {@code entries}. What was fetched is durable, but
+   * what was already present may need a {@link Store#sync}.
+   *
+   * @param observer receives each entry with the local state that it was compared with
+   */
+  CompletableFuture<Void> fetchMissing(
+      Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
+    return findMissing(target, entries, observer)
+        .thenCompose(
+            missing -> {
+              var claim = new CompletableFuture<Void>();
+              List<KeyEntry> claimed = new ArrayList<>();
+              List<KeyEntry> deferred = new ArrayList<>();
+              Set<CompletableFuture<Void>> otherClaims = new LinkedHashSet<>();
+              for (KeyEntry entry : missing) {
+                CompletableFuture<Void> otherClaim = claims.putIfAbsent(entry.key(), claim);
+                if (otherClaim == null) {
+                  claimed.add(entry);
+                } else {
+                  deferred.add(entry);
+                  otherClaims.add(otherClaim);
+                }
+              }
+              return fetchEntries(target, claimed)
+                  .whenComplete(
+                      (result, failure) -> {
+                        claimed.forEach(entry -> claims.remove(entry.key()));
+                        claim.complete(null);
+                      })
+                  .thenCompose(result -> fetchDeferred(target, deferred, otherClaims));
+            });
+  }
+
+  /** Reads the local metadata of one page of entries. */
+  CompletableFuture<List<KeyState>> readLocalStates(Target target, List<KeyEntry> entries) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return context
+        .scheduler()
+        .submit(
+            target.workClass(),
+            entries.size() * METADATA_COST_BYTES,
+            () -> store.readMetadata(target.partitionIndex(), listKeys(entries)));
+  }
+
+  /** Applies the deltas as one scheduler step, which ends when all are durable. */
+  CompletableFuture<Void> applyDeltas(Target target, List<KeyEntry> deltas) {
+    if (deltas.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .scheduler()
+        .submit(
+            target.workClass(),
+            computeCost(deltas),
+            () -> {
+              var batch = new ApplyBatch(target.partitionIndex(), deltas.size());
+              for (KeyEntry delta : deltas) {
+                store.apply(
+                    target.partitionIndex(),
+                    delta.key(),
+                    delta.state(),
+                    Origin.REPAIR,
+                    batch::recordResult);
+              }
+              return batch.durable;
+            });
+  }
+
+  private CompletableFuture<List<KeyEntry>> findMissing(
+      Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
+    return readLocalStates(target, entries)
+        .thenApply(
+            localStates -> {
+              long watermarkMs = store.getWatermarkMs(target.partitionIndex());
+              List<KeyEntry> missing = new ArrayList<>();
+              for (int i = 0; i < entries.size(); i++) {
+                KeyState local = localStates.get(i);
+                observer.accept(entries.get(i), local);
+                if (addsInformation(local, entries.get(i).state(), watermarkMs)) {
+                  missing.add(entries.get(i));
+                }
+              }
+              return missing;
+            });
+  }
+
+  private static boolean addsInformation(KeyState local, KeyState remote, long watermarkMs) {
+    KeyState delta =
+        WriteRule.dropCollectedVersions(local, remote, watermarkMs).collect(watermarkMs);
+    KeyState current = local.collect(watermarkMs);
+    return !delta.versions().isEmpty() && !current.merge(delta).equals(current);
+  }
+
+  private CompletableFuture<Void> fetchDeferred(
+      Target target, List<KeyEntry> deferred, Set<CompletableFuture<Void>> otherClaims) {
+    if (deferred.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.anyOf(
+            CompletableFuture.allOf(otherClaims.toArray(new CompletableFuture<?>[0])),
+            context.loop().delayMillis(CLAIM_TIMEOUT_MS))
+        .thenCompose(released -> findMissing(target, deferred, (entry, local) -> {}))
+        .thenCompose(missing -> fetchEntries(target, missing));
+  }
+
+  private CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<KeyEntry> remaining = new ArrayList<>(entries);
+    return AsyncLoops.repeatUntilDone(
+        context.loop(),
+        () ->
+            fetchBatch(target, selectBatch(remaining, target.source().getBatchBytes()))
+                .thenApply(
+                    fetchedCount -> {
+                      remaining.subList(0, fetchedCount).clear();
+                      return remaining.isEmpty();
+                    }));
+  }
+
+  private static List<KeyEntry> selectBatch(List<KeyEntry> entries, long maxBytes) {
+    List<KeyEntry> batch = new ArrayList<>();
+    long costBytes = 0;
+    for (KeyEntry entry : entries) {
+      costBytes += SyncProtocol.computeTransferCost(entry.key(), entry.state());
+      if (costBytes > maxBytes && !batch.isEmpty()) {
+        break;
+      }
+      batch.add(entry);
+    }
+    return batch;
+  }
+
+  /** Returns the number of leading entries that the source sent. */
+  private CompletableFuture<Integer> fetchBatch(Target target, List<KeyEntry> batch) {
+    long costBytes = computeCost(batch);
+    var request =
+        new KeysRequest(target.partitionIndex(), target.workClass(), costBytes, listKeys(batch));
+    return target
+        .source()
+        .callInWindow(
+            SyncProtocol.FETCH,
+            request,
+            costBytes,
+            states -> {
+              target.source().checkStateCount(states.size(), 1, batch.size());
+              return applyStates(target, batch, states).thenApply(result -> states.size());
+            });
+  }
+
+  private CompletableFuture<Void> applyStates(
+      Target target, List<KeyEntry> batch, List<KeyState> states) {
+    long watermarkMs = store.getWatermarkMs(target.partitionIndex());
+    List<KeyEntry> deltas = new ArrayList<>();
+    for (int i = 0; i < states.size(); i++) {
+      // A collected vector entry must not return: it would cover a writer's restarted sequence.
+      KeyState delta = states.get(i).collect(watermarkMs);
+      if (!delta.versions().isEmpty()) {
+        deltas.add(new KeyEntry(batch.get(i).key(), delta));
+        context.counters().bytesReceived += delta.getValueBytes();
+      }
+    }
+    return applyDeltas(target, deltas)
+        .thenRun(() -> context.counters().keysRepaired += deltas.size());
+  }
+
+  private static long computeCost(List<KeyEntry> entries) {
+    long costBytes = 0;
+    for (KeyEntry entry : entries) {
+      costBytes += SyncProtocol.computeTransferCost(entry.key(), entry.state());
+    }
+    return costBytes;
+  }
+
+  private static final class ApplyBatch {
+    final CompletableFuture<Void> durable = new CompletableFuture<>();
+    private final int partitionIndex;
+    private int pendingCount;
+    private int failedCount;
+
+    ApplyBatch(int partitionIndex, int deltaCount) {
+      this.partitionIndex = partitionIndex;
+      this.pendingCount = deltaCount;
+    }
+
+    void recordResult(ApplyResult result) {
+      failedCount += result.status() == ApplyResult.Status.DURABLE ? 0 : 1;
+      if (--pendingCount > 0) {
+        return;
+      }
+      if (failedCount == 0) {
+        durable.complete(null);
+      } else {
+        durable.completeExceptionally(
+            new StoreException(
+                "the store refused %d repaired keys of partitionIndex=%d"
+                    .formatted(failedCount, partitionIndex)));
+      }
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.BucketDifference;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Pulls data from other nodes. The puller asks for more only when what it has is durable, so no
+ * node receives repair data faster than its disk takes it.
+ *
+ * <p>Futures fail with an {@code OperationException}. Nothing is retried here; a repeated sync
+ * skips what the failed one stored.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class PartitionSync {
+  /** A session that is idle for longer no longer keeps other sources from its partition. */
+  private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final RepairContext context;
+  private final EntryFetcher fetcher;
+  private final Map<NodeId, SourceClient> sources = new HashMap<>();
+  private final List<SyncSession> runningSessions = new ArrayList<>();
+
+  public PartitionSync(RepairContext context) {
+    this.context = context;
+    this.fetcher = new EntryFetcher(context);
+  }
+
+  /**
+   * Makes this node durably hold, or have replaced, everything that the replica {@code source} held
+   * when the sync began. It ends under constant writes. It fails if either node restarts or loses
+   * data, or if the source's placement epoch changes meanwhile.
+   */
+  public CompletableFuture<SyncResult> syncFrom(
+      int partitionIndex, NodeId source, SyncOptions options) {
+    var session = new SyncSession(context, getSource(source), partitionIndex, options);
+    var run =
+        new SyncRun(session, fetcher, new StaleVersionSweep(session, fetcher, this::getSource));
+    // A comparison by leaves can take long, and must not hold up the exchange.
+    return options.comparesLeaves() ? run.runSync() : trackSession(session, run::runSync);
+  }
+
+  /**
+   * Makes this node durably hold, or have replaced, {@code entries}, which are states without
+   * values. It fetches from {@code source}, which need not be a replica, only those that it lacks.
+   */
+  public CompletableFuture<Void> fetchMissing(
+      int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
+    var target = new EntryFetcher.Target(getSource(source), partitionIndex, workClass);
+    return AsyncLoops.forEachItem(
+            context.loop(),
+            EntryFetcher.splitIntoPages(entries),
+            2,
+            page -> fetcher.fetchMissing(target, page, (entry, local) -> {}))
+        .thenCompose(result -> context.scheduler().submit(workClass, 0, context.store()::sync));
+  }
+
+  /**
+   * Fetches what is missing from those of the source's {@code buckets} that still differ. Unlike
+   * {@link #syncFrom}, it can miss a key that the source overwrites meanwhile.
+   *
+   * @param observer receives each listed entry with the local state before the fetch
+   */
+  public CompletableFuture<Void> pullBuckets(
+      int partitionIndex,
+      NodeId source,
+      List<BucketDigest> buckets,
+      BiConsumer<KeyEntry, KeyState> observer) {
+    var session =
+        new SyncSession(
+            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
+    return trackSession(
+        session,
+        () ->
+            session
+                .readLocalTree(tree -> tree.findDifferences(buckets))
+                .thenCompose(
+                    differences ->
+                        session.scanSource(
+                            ScanRange.coverBuckets(
+                                differences.stream().map(BucketDifference::remote).toList(),
+                                buckets,
+                                session.getLocalWatermarkMs()),
+                            page -> fetcher.fetchMissing(session.target, page, observer))));
+  }
+
+  /**
+   * Fails unless this node holds, or has replaced, every write that the replica {@code source} held
+   * when the comparison began. It repairs nothing.
+   */
+  public CompletableFuture<Void> verifyAgainst(int partitionIndex, NodeId source, SyncQueue queue) {
+    var session =
+        new SyncSession(
+            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
+    var run = new VerifyRun(session, fetcher);
+    return queue
+        .submitSync(partitionIndex, source, run::listSuspects)
+        .thenCompose(result -> run.recheckSuspects());
+  }
+
+  public SyncQueue createQueue() {
+    return new SyncQueue(context.loop(), this::isPartitionBusy);
+  }
+
+  private boolean isPartitionBusy(int partitionIndex) {
+    long nowNanos = context.loop().getNanos();
+    return runningSessions.stream()
+        .anyMatch(
+            session ->
+                session.partitionIndex == partitionIndex
+                    && nowNanos - session.getLastProgressNanos() < BUSY_TIMEOUT_NANOS
+                    && context.isPeerUsable().test(session.target.source().getSourceId()));
+  }
+
+  private <T> CompletableFuture<T> trackSession(
+      SyncSession session, Supplier<CompletableFuture<T>> work) {
+    runningSessions.add(session);
+    return AsyncLoops.startAction(work)
+        .whenComplete((result, failure) -> runningSessions.remove(session));
+  }
+
+  private SourceClient getSource(NodeId source) {
+    return sources.computeIfAbsent(source, id -> new SourceClient(context.node(), id));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A part of a partition to list, with inclusive bounds.
+ *
+ * @param expectedKeyCount an estimate, which sizes the pages
+ */
+record ScanRange(Dimension dimension, long first, long last, long expectedKeyCount) {
+  enum Dimension {
+    KEY_HASH,
+    WRITE_TIME
+  }
+
+  /** About 1 ms of lookups. */
+  static final int MAX_PAGE_KEY_COUNT = 256;
+
+  /** Adjacent buckets and leaves are joined up to these sizes; ranges are listed in parallel. */
+  private static final int MAX_JOINED_KEY_COUNT = 2048;
+
+  private static final int MAX_JOINED_LEAF_COUNT = 64;
+
+  /**
+   * Returns ranges over the sorted {@code buckets}, cut off below {@code fromMs}. Two buckets are
+   * joined unless one of {@code allBuckets} lies between them.
+   */
+  static List<ScanRange> coverBuckets(
+      List<BucketDigest> buckets, List<BucketDigest> allBuckets, long fromMs) {
+    List<ScanRange> ranges = new ArrayList<>();
+    int nextIndex = 0;
+    for (BucketDigest bucket : buckets) {
+      boolean isAdjacent = allBuckets.get(nextIndex).equals(bucket);
+      nextIndex += allBuckets.subList(nextIndex, allBuckets.size()).indexOf(bucket) + 1;
+      if (bucket.endMs() <= fromMs) {
+        continue;
+      }
+      long firstMs = Math.max(fromMs, bucket.startMs());
+      long keyCount = bucket.versionCount();
+      int last = ranges.size() - 1;
+      if (isAdjacent
+          && last >= 0
+          && ranges.get(last).expectedKeyCount() + keyCount <= MAX_JOINED_KEY_COUNT
+          && firstMs - ranges.get(last).last() <= HashTree.BUCKET_WIDTH_MS + 1) {
+        ScanRange previous = ranges.remove(last);
+        firstMs = previous.first();
+        keyCount += previous.expectedKeyCount();
+      }
+      ranges.add(new ScanRange(Dimension.WRITE_TIME, firstMs, bucket.endMs() - 1, keyCount));
+    }
+    return ranges;
+  }
+
+  /** Returns ranges over the selected leaves of a partition of about {@code keyCount} keys. */
+  static List<ScanRange> coverLeaves(IntPredicate isSelected, long keyCount) {
+    List<ScanRange> ranges = new ArrayList<>();
+    int shift = Long.SIZE - HashTree.LEAF_BITS;
+    int first = 0;
+    while (first < HashTree.LEAF_COUNT) {
+      int end = first;
+      while (end < Math.min(HashTree.LEAF_COUNT, first + MAX_JOINED_LEAF_COUNT)
+          && isSelected.test(end)) {
+        end++;
+      }
+      if (end > first) {
+        ranges.add(
+            new ScanRange(
+                Dimension.KEY_HASH,
+                (long) first << shift,
+                ((long) end << shift) - 1,
+                keyCount * (end - first) / HashTree.LEAF_COUNT));
+      }
+      first = Math.max(end, first + 1);
+    }
+    return ranges;
+  }
+
+  int computePageLimit() {
+    return (int) Math.min(MAX_PAGE_KEY_COUNT, 2 * Math.max(0, expectedKeyCount) + 32);
+  }
+
+  CompletableFuture<ScanPage> scanPage(Store store, int partitionIndex, byte @Nullable [] cursor) {
+    return dimension == Dimension.KEY_HASH
+        ? store.scanByHash(partitionIndex, first, last, cursor, computePageLimit())
+        : store.scanByTime(partitionIndex, first, last + 1, cursor, computePageLimit());
+  }
+}

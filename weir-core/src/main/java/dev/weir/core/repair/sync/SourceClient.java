@@ -1,0 +1,82 @@
+package dev.weir.core.repair.sync;
+
+import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.version.Key;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** This node's requests to one source, within that source's window. */
+final class SourceClient {
+  private final NodeContext node;
+  private final NodeId sourceId;
+  private final SourceWindow window;
+
+  SourceClient(NodeContext node, NodeId sourceId) {
+    this.node = node;
+    this.sourceId = sourceId;
+    this.window = new SourceWindow(node.loop());
+  }
+
+  NodeId getSourceId() {
+    return sourceId;
+  }
+
+  long getBatchBytes() {
+    return window.getBatchBytes();
+  }
+
+  /** Sends a small request outside the window. */
+  <Q, R> CompletableFuture<R> callMethod(RpcMethod<Q, R> method, Q request) {
+    return node.rpc().call(sourceId, method, request, SyncProtocol.TIMEOUT_MS);
+  }
+
+  /** Holds {@code costBytes} of the window until {@code consumer} has finished too. */
+  <Q, R, T> CompletableFuture<T> callInWindow(
+      RpcMethod<Q, R> method,
+      Q request,
+      long costBytes,
+      Function<R, CompletableFuture<T>> consumer) {
+    return window.runRequest(
+        costBytes,
+        () ->
+            node.rpc()
+                .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
+                .thenCompose(consumer));
+  }
+
+  CompletableFuture<ScanPage> scanPage(ScanRequest request) {
+    long costBytes = request.range().computePageLimit() * METADATA_COST_BYTES;
+    return callInWindow(SyncProtocol.SCAN, request, costBytes, CompletableFuture::completedFuture);
+  }
+
+  CompletableFuture<LookupResponse> lookUpKeys(
+      int partitionIndex, WorkClass workClass, List<Key> keys) {
+    long costBytes = keys.size() * METADATA_COST_BYTES;
+    return callInWindow(
+        SyncProtocol.LOOKUP,
+        new KeysRequest(partitionIndex, workClass, costBytes, keys),
+        costBytes,
+        response -> {
+          checkStateCount(response.keyStates().size(), keys.size(), keys.size());
+          return CompletableFuture.completedFuture(response);
+        });
+  }
+
+  void checkStateCount(int stateCount, int minCount, int maxCount) {
+    if (stateCount < minCount || stateCount > maxCount) {
+      throw new OperationException(
+          "node %s sent stateCount=%d for keyCount=%d".formatted(sourceId, stateCount, maxCount));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Limits the bytes that this node has requested from one source and not yet made durable.
+ *
+ * <p>The limit halves when a request is slow, so a slow disk on either side receives little, and
+ * queues stay well below the request timeout. One request is always admitted, whatever its size,
+ * because a key's state cannot be split.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class SourceWindow {
+  static final long MAX_LIMIT_BYTES = 4 << 20;
+  private static final long MIN_LIMIT_BYTES = 64 << 10;
+  private static final long MAX_BATCH_BYTES = 320 << 10;
+  private static final long SLOW_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A request gets time for its bytes at 1 Mbit/s. */
+  private static final long MIN_BYTES_PER_MS = 125;
+
+  private record Waiter(long costBytes, CompletableFuture<Void> admission) {}
+
+  private final EventLoop loop;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private long limitBytes = MAX_BATCH_BYTES;
+  private long inFlightBytes;
+
+  SourceWindow(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  static long computeTimeoutMs(long costBytes) {
+    return SyncProtocol.TIMEOUT_MS + costBytes / MIN_BYTES_PER_MS;
+  }
+
+  long getBatchBytes() {
+    return Math.min(MAX_BATCH_BYTES, limitBytes);
+  }
+
+  /** Runs {@code request} when {@code costBytes} fit, and holds them until it completes. */
+  <T> CompletableFuture<T> runRequest(long costBytes, Supplier<CompletableFuture<T>> request) {
+    var waiter = new Waiter(costBytes, new CompletableFuture<>());
+    CompletableFuture<T> result =
+        waiter
+            .admission()
+            .thenCompose(
+                admitted -> {
+                  long startNanos = loop.getNanos();
+                  return AsyncLoops.startAction(request)
+                      .whenComplete((value, failure) -> releaseBytes(costBytes, startNanos));
+                });
+    waiters.add(waiter);
+    admitWaiters();
+    return result;
+  }
+
+  private void releaseBytes(long costBytes, long startNanos) {
+    inFlightBytes -= costBytes;
+    limitBytes =
+        loop.getNanos() - startNanos > SLOW_REQUEST_NANOS
+            ? Math.max(MIN_LIMIT_BYTES, limitBytes / 2)
+            : Math.min(MAX_LIMIT_BYTES, limitBytes + costBytes / 2);
+    loop.execute(this::admitWaiters);
+  }
+
+  private void admitWaiters() {
+    while (!waiters.isEmpty()
+        && (inFlightBytes == 0 || inFlightBytes + waiters.element().costBytes() <= limitBytes)) {
+      Waiter waiter = waiters.remove();
+      inFlightBytes += waiter.costBytes();
+      waiter.admission().complete(null);
+    }
+  }
+}

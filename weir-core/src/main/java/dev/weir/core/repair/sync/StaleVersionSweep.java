@@ -1,0 +1,156 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Store;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/**
+ * Discards the local versions that are stamped below a source's watermark and absent from it. The
+ * source once held each of them or its successor, so they were replaced, and the record of that has
+ * been collected. A version is kept if another usable replica holds it below its own watermark.
+ */
+final class StaleVersionSweep {
+  private final SyncSession session;
+  private final EntryFetcher fetcher;
+  private final Function<NodeId, SourceClient> sources;
+  private final Store store;
+  private final int partitionIndex;
+
+  StaleVersionSweep(
+      SyncSession session, EntryFetcher fetcher, Function<NodeId, SourceClient> sources) {
+    this.session = session;
+    this.fetcher = fetcher;
+    this.sources = sources;
+    this.store = session.context.store();
+    this.partitionIndex = session.partitionIndex;
+  }
+
+  CompletableFuture<Void> discardStaleVersions(long watermarkMs) {
+    return session
+        .describeSource(ScanRange.Dimension.KEY_HASH)
+        .thenCompose(
+            description ->
+                session
+                    .readLocalTree(HashTree::copyLeaves)
+                    .thenApply(
+                        leaves ->
+                            ScanRange.coverLeaves(
+                                leaf ->
+                                    leaves[leaf] != 0 && leaves[leaf] != description.leaves()[leaf],
+                                store.getKeyCount(partitionIndex))))
+        .thenCompose(
+            ranges -> session.scanLocalStore(ranges, page -> sweepPage(page, watermarkMs)));
+  }
+
+  private CompletableFuture<Void> sweepPage(List<KeyEntry> page, long watermarkMs) {
+    // Tombstones and expired versions are left to the store's own collection.
+    List<KeyEntry> candidates =
+        retainVersions(
+            page,
+            (index, version) ->
+                version.timestampMs() < watermarkMs
+                    && version.getCollectionTimeMs() >= watermarkMs);
+    if (candidates.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    NodeId sourceId = session.target.source().getSourceId();
+    CompletableFuture<List<KeyEntry>> stale =
+        lookUpKeys(sourceId, candidates)
+            .thenApply(
+                response -> {
+                  session.checkSourceState(response.state());
+                  if (response.state().watermarkMs() < watermarkMs) {
+                    throw session.createFailure("the source lowered its watermark");
+                  }
+                  return dropConfirmedVersions(candidates, response);
+                });
+    for (NodeId replica : session.context.getOtherReplicas(partitionIndex)) {
+      if (!replica.equals(sourceId)) {
+        stale = stale.thenCompose(entries -> consultReplica(replica, entries));
+      }
+    }
+    return stale.thenCompose(entries -> discardVersions(entries, watermarkMs));
+  }
+
+  private CompletableFuture<List<KeyEntry>> consultReplica(NodeId replica, List<KeyEntry> stale) {
+    return stale.isEmpty() || !session.context.isPeerUsable().test(replica)
+        ? CompletableFuture.completedFuture(stale)
+        : lookUpKeys(replica, stale).thenApply(response -> dropConfirmedVersions(stale, response));
+  }
+
+  private CompletableFuture<LookupResponse> lookUpKeys(NodeId replica, List<KeyEntry> entries) {
+    return sources
+        .apply(replica)
+        .lookUpKeys(partitionIndex, session.options.workClass(), EntryFetcher.listKeys(entries));
+  }
+
+  private static List<KeyEntry> dropConfirmedVersions(
+      List<KeyEntry> candidates, LookupResponse response) {
+    return retainVersions(
+        candidates,
+        (index, version) ->
+            version.timestampMs() >= response.state().watermarkMs()
+                || response.keyStates().get(index).findVersion(version.dot()) == null);
+  }
+
+  /**
+   * Applies a delta that covers the stale dots, which is durable and safe beside client writes. A
+   * key that is left with nothing but collectable vector entries is then forgotten.
+   */
+  private CompletableFuture<Void> discardVersions(List<KeyEntry> stale, long watermarkMs) {
+    if (stale.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    session.checkLocalState();
+    List<KeyEntry> deltas = new ArrayList<>();
+    for (KeyEntry entry : stale) {
+      VersionVector staleDots = VersionVector.EMPTY;
+      for (Version version : entry.state().versions()) {
+        staleDots = KeyState.ofWrite(version, staleDots).vector();
+        session.context.counters().versionsDiscarded++;
+      }
+      deltas.add(new KeyEntry(entry.key(), new KeyState(staleDots, List.of())));
+    }
+    return fetcher
+        .applyDeltas(session.target, deltas)
+        .thenCompose(result -> fetcher.readLocalStates(session.target, stale))
+        .thenCompose(
+            states -> {
+              List<KeyEntry> remnants = new ArrayList<>();
+              for (int i = 0; i < stale.size(); i++) {
+                if (states.get(i).collect(watermarkMs).isEmpty()) {
+                  remnants.add(new KeyEntry(stale.get(i).key(), states.get(i)));
+                }
+              }
+              return session.submitStep(
+                  remnants.size() * SyncProtocol.METADATA_COST_BYTES,
+                  () -> store.removeIfUnchanged(partitionIndex, remnants));
+            })
+        .thenApply(removedCount -> null);
+  }
+
+  /** Filters each entry's versions, given the entry's index, and drops the entries with none. */
+  private static List<KeyEntry> retainVersions(
+      List<KeyEntry> entries, BiPredicate<Integer, Version> filter) {
+    List<KeyEntry> retained = new ArrayList<>();
+    for (int i = 0; i < entries.size(); i++) {
+      int index = i;
+      KeyState state =
+          entries.get(i).state().retainVersions(version -> filter.test(index, version));
+      if (!state.versions().isEmpty()) {
+        retained.add(new KeyEntry(entries.get(i).key(), state));
+      }
+    }
+    return retained;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests with which one node pulls a partition's data from another. */
+final class SyncProtocol {
+  static final long TIMEOUT_MS = 10_000;
+
+  /** The scheduler's cost of looking up or listing one key. */
+  static final long METADATA_COST_BYTES = 128;
+
+  /** A sync is void if the source's generation or placement epoch changes while it runs. */
+  record SourceState(long generation, long placementEpoch, boolean caughtUp, long watermarkMs) {}
+
+  /** Asks for the leaves, or for the buckets from {@code fromMs}. */
+  record DescribeRequest(
+      int partitionIndex,
+      WorkClass workClass,
+      long minPlacementEpoch,
+      ScanRange.Dimension dimension,
+      long fromMs) {}
+
+  /** Identifies a point in the overwrite log of one tree object. */
+  record OverwriteMark(long treeId, long sequence) {}
+
+  /** Holds either {@code buckets} or {@code leaves}; the other is empty. */
+  record Description(
+      SourceState state,
+      OverwriteMark mark,
+      long keyCount,
+      List<BucketDigest> buckets,
+      long[] leaves) {}
+
+  record ScanRequest(
+      int partitionIndex, WorkClass workClass, ScanRange range, byte @Nullable [] cursor) {}
+
+  /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
+  record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
+
+  /** {@code overwrittenKeys} is null if the source no longer knows them all. */
+  record FinishResponse(SourceState state, @Nullable List<Key> overwrittenKeys) {}
+
+  /** {@code costBytes} is the expected size of the states. */
+  record KeysRequest(int partitionIndex, WorkClass workClass, long costBytes, List<Key> keys) {}
+
+  /** {@code state} is taken after {@code keyStates} were read. */
+  record LookupResponse(SourceState state, List<KeyState> keyStates) {}
+
+  private static final WorkClass[] WORK_CLASSES = WorkClass.values();
+  private static final Codec<SourceState> STATE = Codec.json(SourceState.class);
+  private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
+  private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
+  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
+  private static final Codec<List<KeyState>> METADATA = Codec.listOf(KeyStateCodec.METADATA);
+
+  private static final Codec<KeysRequest> KEYS_REQUEST =
+      Codec.of(
+          (request, output) -> {
+            Wire.writeVarLong(output, request.partitionIndex());
+            Wire.writeVarLong(output, request.workClass().ordinal());
+            Wire.writeVarLong(output, request.costBytes());
+            KEYS.encode(request.keys(), output);
+          },
+          input ->
+              new KeysRequest(
+                  Wire.readVarInt(input),
+                  Wire.readEnum(input, WORK_CLASSES),
+                  Wire.readVarLong(input),
+                  KEYS.decode(input)));
+
+  static final RpcMethod<DescribeRequest, Description> DESCRIBE =
+      createMethod(
+          50,
+          "repair.describe",
+          Codec.json(DescribeRequest.class),
+          Codec.of(SyncProtocol::writeDescription, SyncProtocol::readDescription));
+
+  static final RpcMethod<ScanRequest, ScanPage> SCAN =
+      createMethod(
+          51,
+          "repair.scan",
+          Codec.json(ScanRequest.class),
+          Codec.of(
+              (page, output) -> {
+                ENTRIES.encode(page.entries(), output);
+                byte[] cursor = page.nextCursor();
+                output.writeBoolean(cursor != null);
+                if (cursor != null) {
+                  Wire.writeBytes(output, cursor);
+                }
+              },
+              input ->
+                  new ScanPage(
+                      ENTRIES.decode(input), input.readBoolean() ? Wire.readBytes(input) : null)));
+
+  static final RpcMethod<FinishRequest, FinishResponse> FINISH =
+      createMethod(
+          52,
+          "repair.finish",
+          Codec.json(FinishRequest.class),
+          Codec.of(
+              (response, output) -> {
+                STATE.encode(response.state(), output);
+                List<Key> keys = response.overwrittenKeys();
+                output.writeBoolean(keys != null);
+                if (keys != null) {
+                  KEYS.encode(keys, output);
+                }
+              },
+              input ->
+                  new FinishResponse(
+                      STATE.decode(input), input.readBoolean() ? KEYS.decode(input) : null)));
+
+  static final RpcMethod<KeysRequest, LookupResponse> LOOKUP =
+      createMethod(
+          53,
+          "repair.lookup",
+          KEYS_REQUEST,
+          Codec.of(
+              (response, output) -> {
+                STATE.encode(response.state(), output);
+                METADATA.encode(response.keyStates(), output);
+              },
+              input -> new LookupResponse(STATE.decode(input), METADATA.decode(input))));
+
+  /** Answers with the states of a prefix of the keys: at least one, and at most the cost. */
+  static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
+      createMethod(54, "repair.fetch", KEYS_REQUEST, Codec.listOf(KeyStateCodec.WITH_VALUES));
+
+  private SyncProtocol() {}
+
+  /** Returns the scheduler's and the window's cost of moving one key's state. */
+  static long computeTransferCost(Key key, KeyState state) {
+    return METADATA_COST_BYTES + key.getBytes().length + state.getValueBytes();
+  }
+
+  private static <Q, R> RpcMethod<Q, R> createMethod(
+      int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
+    return new RpcMethod<>(id, name, TrafficClass.BACKGROUND, requestCodec, responseCodec);
+  }
+
+  private static void writeDescription(Description description, ByteBuf output) {
+    STATE.encode(description.state(), output);
+    output.writeLong(description.mark().treeId()).writeLong(description.mark().sequence());
+    Wire.writeVarLong(output, description.keyCount());
+    BUCKETS.encode(description.buckets(), output);
+    output.writeBoolean(description.leaves().length > 0);
+    Arrays.stream(description.leaves()).forEach(output::writeLong);
+  }
+
+  private static Description readDescription(ByteBuf input) {
+    SourceState state = STATE.decode(input);
+    var mark = new OverwriteMark(input.readLong(), input.readLong());
+    long keyCount = Wire.readVarLong(input);
+    List<BucketDigest> buckets = BUCKETS.decode(input);
+    long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
+    Arrays.setAll(leaves, index -> input.readLong());
+    return new Description(state, mark, keyCount, buckets, leaves);
+  }
+}

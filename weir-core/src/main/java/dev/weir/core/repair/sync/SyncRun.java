@@ -1,0 +1,174 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.repair.BucketDifference;
+import dev.weir.core.repair.sync.ScanRange.Dimension;
+import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.SourceState;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One {@link PartitionSync#syncFrom}.
+ *
+ * <p>A pass by write time lists the buckets that differ, and then the keys that the source
+ * overwrote meanwhile, which may have moved out of those buckets. If the source's overwrite log has
+ * overflowed, a further and shorter pass follows. The last resort is a pass by key hash, which
+ * always ends. A copy that is not complete up to the source's watermark begins with such a pass,
+ * because the source keeps no time index below its watermark.
+ */
+final class SyncRun {
+  private static final int MAX_TIME_PASS_COUNT = 4;
+
+  private final SyncSession session;
+  private final EntryFetcher fetcher;
+  private final StaleVersionSweep sweep;
+  private final RepairContext context;
+  private final int partitionIndex;
+
+  SyncRun(SyncSession session, EntryFetcher fetcher, StaleVersionSweep sweep) {
+    this.session = session;
+    this.fetcher = fetcher;
+    this.sweep = sweep;
+    this.context = session.context;
+    this.partitionIndex = session.partitionIndex;
+  }
+
+  CompletableFuture<SyncResult> runSync() {
+    return session
+        .describeSource(Dimension.WRITE_TIME)
+        .thenCompose(
+            description -> {
+              SourceState source = description.state();
+              return runPasses(description)
+                  .thenCompose(result -> syncStore(description))
+                  .thenApply(
+                      result -> {
+                        session.checkLocalState();
+                        return new SyncResult(source.caughtUp(), source.placementEpoch());
+                      });
+            });
+  }
+
+  private CompletableFuture<Void> runPasses(Description description) {
+    if (session.options.comparesLeaves() && !isBehindWatermark(description.state())) {
+      return runHashPass();
+    }
+    return runTimePass(description, 1);
+  }
+
+  private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
+    if (isBehindWatermark(description.state())) {
+      return adoptWatermark(description.state());
+    }
+    if (description.buckets().isEmpty()) {
+      return session.finishPass(null).thenApply(response -> null);
+    }
+    long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
+    return session
+        .readLocalTree(tree -> tree.findDifferences(description.buckets()))
+        .thenCompose(
+            differences ->
+                session
+                    .scanSource(
+                        ScanRange.coverBuckets(
+                            differences.stream().map(BucketDifference::remote).toList(),
+                            description.buckets(),
+                            fromMs),
+                        this::fetchMissing)
+                    .thenCompose(
+                        result ->
+                            session.finishPass(differences.isEmpty() ? null : description.mark())))
+        .thenCompose(
+            response -> {
+              List<Key> overwrittenKeys = response.overwrittenKeys();
+              if (overwrittenKeys != null && !isBehindWatermark(response.state())) {
+                return fetchOverwrittenKeys(overwrittenKeys);
+              }
+              return passNumber == MAX_TIME_PASS_COUNT && !isBehindWatermark(response.state())
+                  ? runHashPass()
+                  : session
+                      .describeSource(Dimension.WRITE_TIME)
+                      .thenCompose(next -> runTimePass(next, passNumber + 1));
+            });
+  }
+
+  private CompletableFuture<Void> fetchOverwrittenKeys(List<Key> keys) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return AsyncLoops.forEachItem(
+            context.loop(), EntryFetcher.splitIntoPages(keys), 2, this::fetchKeys)
+        .thenCompose(result -> session.finishPass(null))
+        .thenApply(response -> null);
+  }
+
+  private CompletableFuture<Void> fetchKeys(List<Key> keys) {
+    return session
+        .target
+        .source()
+        .lookUpKeys(partitionIndex, session.options.workClass(), keys)
+        .thenCompose(
+            response -> {
+              session.checkSourceState(response.state());
+              List<KeyEntry> entries = new ArrayList<>();
+              for (int i = 0; i < keys.size(); i++) {
+                entries.add(new KeyEntry(keys.get(i), response.keyStates().get(i)));
+              }
+              return fetchMissing(entries);
+            });
+  }
+
+  private CompletableFuture<Void> runHashPass() {
+    return session
+        .describeSource(Dimension.KEY_HASH)
+        .thenCompose(description -> session.scanSourceByLeaves(description, this::fetchMissing))
+        .thenCompose(result -> session.finishPass(null))
+        .thenApply(response -> null);
+  }
+
+  /**
+   * Brings a new, emptied or rolled-back copy up to the source's watermark. The first sweep removes
+   * stale versions that could cover the source's live ones. The second removes any that another
+   * stale node delivered before the watermark began to refuse them.
+   */
+  private CompletableFuture<Void> adoptWatermark(SourceState source) {
+    if (source.placementEpoch() != context.getPlacement(partitionIndex).epoch()) {
+      context.topology().onEpochMismatch(session.target.source().getSourceId());
+      throw session.createFailure("the source is at placementEpoch=" + source.placementEpoch());
+    }
+    long watermarkMs = source.watermarkMs();
+    return sweep
+        .discardStaleVersions(watermarkMs)
+        .thenCompose(result -> runHashPass())
+        .thenCompose(result -> session.submitStep(0, context.store()::sync))
+        .thenCompose(
+            result -> {
+              session.checkLocalState();
+              return context.partitions().raiseWatermark(partitionIndex, watermarkMs);
+            })
+        .thenCompose(result -> sweep.discardStaleVersions(watermarkMs))
+        .thenRun(
+            () -> {
+              session.checkLocalState();
+              context.partitions().raiseCompleteTime(partitionIndex, watermarkMs);
+            });
+  }
+
+  /** A state that compared equal may not have been durable yet. */
+  private CompletableFuture<Void> syncStore(Description description) {
+    return description.keyCount() == 0 && description.buckets().isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : session.submitStep(0, context.store()::sync);
+  }
+
+  private boolean isBehindWatermark(SourceState source) {
+    return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
+  }
+
+  private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
+    return fetcher.fetchMissing(session.target, entries, (entry, local) -> {});
+  }
+}

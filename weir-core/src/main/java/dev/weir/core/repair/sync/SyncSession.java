@@ -1,0 +1,199 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
+import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
+import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
+import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
+import dev.weir.core.repair.sync.SyncProtocol.SourceState;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that all comparisons of one partition with one source share. Each step fails once the
+ * session is void: cancelled, or either copy has been reset, or the source's placement has changed.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class SyncSession {
+  /** Processes one page of entries. */
+  interface PageHandler extends Function<List<KeyEntry>, CompletableFuture<Void>> {}
+
+  private interface PageReader
+      extends BiFunction<ScanRange, byte @Nullable [], CompletableFuture<ScanPage>> {}
+
+  /** Overlaps one range's round trips with another's disk work. */
+  private static final int RANGE_CONCURRENCY = 4;
+
+  final RepairContext context;
+  final EntryFetcher.Target target;
+  final SyncOptions options;
+  final int partitionIndex;
+
+  private final long localGeneration;
+  private @Nullable SourceState firstSourceState;
+  private long scannedKeyCount;
+  private long expectedKeyCount;
+  private long lastProgressNanos;
+
+  SyncSession(RepairContext context, SourceClient source, int partitionIndex, SyncOptions options) {
+    this.context = context;
+    this.target = new EntryFetcher.Target(source, partitionIndex, options.workClass());
+    this.options = options;
+    this.partitionIndex = partitionIndex;
+    this.localGeneration = context.partitions().getGeneration(partitionIndex);
+    this.lastProgressNanos = context.loop().getNanos();
+  }
+
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  long getLocalWatermarkMs() {
+    return context.store().getWatermarkMs(partitionIndex);
+  }
+
+  CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
+    var request =
+        new DescribeRequest(
+            partitionIndex,
+            options.workClass(),
+            options.minPlacementEpoch(),
+            dimension,
+            getLocalWatermarkMs());
+    return target
+        .source()
+        .callMethod(SyncProtocol.DESCRIBE, request)
+        .thenApply(
+            description -> {
+              checkSourceState(description.state());
+              return description;
+            });
+  }
+
+  /** Confirms that the source was intact throughout the requests so far. */
+  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteMark mark) {
+    return target
+        .source()
+        .callMethod(SyncProtocol.FINISH, new FinishRequest(partitionIndex, mark))
+        .thenApply(
+            response -> {
+              checkSourceState(response.state());
+              return response;
+            });
+  }
+
+  <T> CompletableFuture<T> readLocalTree(Function<HashTree, T> reader) {
+    return submitStep(0, () -> context.store().readTree(partitionIndex, reader));
+  }
+
+  <T> CompletableFuture<T> submitStep(long costBytes, Supplier<CompletableFuture<T>> step) {
+    return context.scheduler().submit(options.workClass(), costBytes, step);
+  }
+
+  /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
+  CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
+    long[] remoteLeaves = description.leaves();
+    return readLocalTree(HashTree::copyLeaves)
+        .thenCompose(
+            localLeaves ->
+                scanSource(
+                    ScanRange.coverLeaves(
+                        leaf -> remoteLeaves[leaf] != localLeaves[leaf] && remoteLeaves[leaf] != 0,
+                        description.keyCount()),
+                    handler));
+  }
+
+  CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
+    return scanRanges(
+        ranges,
+        (range, cursor) ->
+            target
+                .source()
+                .scanPage(new ScanRequest(partitionIndex, options.workClass(), range, cursor)),
+        handler);
+  }
+
+  CompletableFuture<Void> scanLocalStore(List<ScanRange> ranges, PageHandler handler) {
+    return scanRanges(
+        ranges,
+        (range, cursor) ->
+            submitStep(
+                range.computePageLimit() * SyncProtocol.METADATA_COST_BYTES,
+                () -> range.scanPage(context.store(), partitionIndex, cursor)),
+        handler);
+  }
+
+  void checkSourceState(SourceState state) {
+    checkLocalState();
+    if (firstSourceState == null) {
+      firstSourceState = state;
+    } else if (state.generation() != firstSourceState.generation()) {
+      throw createFailure("the source restarted or lost data");
+    } else if (state.placementEpoch() != firstSourceState.placementEpoch()) {
+      throw createFailure("the source moved to placementEpoch=" + state.placementEpoch());
+    }
+  }
+
+  void checkLocalState() {
+    if (options.isCancelled().getAsBoolean()) {
+      throw createFailure("it was cancelled");
+    }
+    if (context.partitions().getGeneration(partitionIndex) != localGeneration) {
+      throw createFailure("this node lost data or ownership");
+    }
+  }
+
+  OperationException createFailure(String reason) {
+    return new OperationException(
+        "sync of partitionIndex=%d from node %s stopped: %s"
+            .formatted(partitionIndex, target.source().getSourceId(), reason));
+  }
+
+  private CompletableFuture<Void> scanRanges(
+      List<ScanRange> ranges, PageReader reader, PageHandler handler) {
+    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+    return AsyncLoops.forEachItem(
+        context.loop(), ranges, RANGE_CONCURRENCY, range -> scanRange(range, reader, handler));
+  }
+
+  private CompletableFuture<Void> scanRange(
+      ScanRange range, PageReader reader, PageHandler handler) {
+    var position =
+        new Object() {
+          byte @Nullable [] cursor;
+        };
+    return AsyncLoops.repeatUntilDone(
+        context.loop(),
+        () -> {
+          checkLocalState();
+          return reader
+              .apply(range, position.cursor)
+              .thenCompose(
+                  page -> {
+                    checkLocalState();
+                    position.cursor = page.nextCursor();
+                    return handler
+                        .apply(page.entries())
+                        .thenRun(() -> recordProgress(page.entries().size()));
+                  })
+              .thenApply(result -> position.cursor == null);
+        });
+  }
+
+  private void recordProgress(int keyCount) {
+    scannedKeyCount += keyCount;
+    context.counters().keysScanned += keyCount;
+    lastProgressNanos = context.loop().getNanos();
+    options.progressListener().accept(new SyncProgress(scannedKeyCount, expectedKeyCount));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.weir.core.repair.sync;
+
+import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.HashTree;
+import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
+import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
+import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
+import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
+import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
+import dev.weir.core.repair.sync.SyncProtocol.SourceState;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.Store;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link SyncProtocol}. It keeps no state per puller, so a puller that hangs holds nothing.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class SyncSource {
+  private record TreeSnapshot(
+      HashTree liveTree, long overwriteSequence, List<BucketDigest> buckets, long[] leaves) {}
+
+  private record Overwrites(HashTree liveTree, @Nullable List<Key> keys) {}
+
+  private final RepairContext context;
+  private final Store store;
+  private final IntPredicate isCaughtUp;
+
+  public SyncSource(RepairContext context, IntPredicate isCaughtUp) {
+    this.context = context;
+    this.store = context.store();
+    this.isCaughtUp = isCaughtUp;
+  }
+
+  public void start() {
+    Rpc rpc = context.node().rpc();
+    rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
+    rpc.register(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
+    rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
+    rpc.register(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
+    rpc.register(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
+  }
+
+  private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {
+    int partitionIndex = request.partitionIndex();
+    if (getDurableEpoch(partitionIndex) < request.minPlacementEpoch()) {
+      context.topology().onEpochMismatch(sender);
+      throw new OperationException(
+          "node %s has not persisted placementEpoch=%d of partitionIndex=%d"
+              .formatted(context.node().selfId(), request.minPlacementEpoch(), partitionIndex));
+    }
+    return submitStep(
+        request.workClass(),
+        0,
+        () -> {
+          SourceState state = getState(partitionIndex);
+          return store
+              .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
+              .thenApply(
+                  snapshot ->
+                      new Description(
+                          state,
+                          new OverwriteMark(
+                              context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
+                              snapshot.overwriteSequence()),
+                          store.getKeyCount(partitionIndex),
+                          snapshot.buckets(),
+                          snapshot.leaves()));
+        });
+  }
+
+  private static TreeSnapshot takeSnapshot(
+      HashTree tree, DescribeRequest request, long watermarkMs) {
+    return request.dimension() == ScanRange.Dimension.KEY_HASH
+        ? new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves())
+        : new TreeSnapshot(
+            tree,
+            tree.getOverwriteLog().startRecording(),
+            tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0),
+            new long[0]);
+  }
+
+  private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
+    return submitStep(
+        request.workClass(),
+        request.range().computePageLimit() * METADATA_COST_BYTES,
+        () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()));
+  }
+
+  /** Bypasses the scheduler, because a queue would let the overwrite log overflow. */
+  private CompletableFuture<FinishResponse> finishPass(FinishRequest request) {
+    int partitionIndex = request.partitionIndex();
+    OverwriteMark mark = request.mark();
+    if (mark == null) {
+      return CompletableFuture.completedFuture(
+          new FinishResponse(getState(partitionIndex), List.of()));
+    }
+    return store
+        .readTree(
+            partitionIndex,
+            tree -> new Overwrites(tree, tree.getOverwriteLog().listKeysSince(mark.sequence())))
+        .thenApply(
+            overwrites -> {
+              long treeId = context.partitions().getTreeId(partitionIndex, overwrites.liveTree());
+              return new FinishResponse(
+                  getState(partitionIndex), treeId == mark.treeId() ? overwrites.keys() : null);
+            });
+  }
+
+  private CompletableFuture<LookupResponse> lookUpKeys(KeysRequest request) {
+    return submitStep(
+            request.workClass(),
+            request.costBytes(),
+            () -> store.readMetadata(request.partitionIndex(), request.keys()))
+        .thenApply(states -> new LookupResponse(getState(request.partitionIndex()), states));
+  }
+
+  /** Serves any partition, because a holder of hints is a source too. */
+  private CompletableFuture<List<KeyState>> fetchKeys(KeysRequest request) {
+    return submitStep(
+            request.workClass(),
+            request.costBytes(),
+            () -> store.readStates(request.partitionIndex(), request.keys()))
+        .thenApply(
+            states -> {
+              // The states may have grown since the puller saw their metadata.
+              long costBytes = 0;
+              int count = 0;
+              for (KeyState state : states) {
+                costBytes += SyncProtocol.computeTransferCost(request.keys().get(count), state);
+                if (count > 0 && costBytes > request.costBytes()) {
+                  break;
+                }
+                context.counters().bytesSent += state.getValueBytes();
+                count++;
+              }
+              return states.subList(0, count);
+            });
+  }
+
+  /** Throws unless this node is a replica: any other node may be deleting its copy. */
+  private SourceState getState(int partitionIndex) {
+    if (!context.getPlacement(partitionIndex).isReplica(context.node().selfId())) {
+      throw new OperationException(
+          "node %s is not a replica of partitionIndex=%d"
+              .formatted(context.node().selfId(), partitionIndex));
+    }
+    return new SourceState(
+        context.partitions().getGeneration(partitionIndex),
+        getDurableEpoch(partitionIndex),
+        isCaughtUp.test(partitionIndex),
+        store.getWatermarkMs(partitionIndex));
+  }
+
+  private long getDurableEpoch(int partitionIndex) {
+    ClusterView view = context.topology().getDurableView();
+    return view == null || partitionIndex < 0 || partitionIndex >= view.getPartitionCount()
+        ? -1
+        : view.getPlacement(partitionIndex).epoch();
+  }
+
+  /** Drops a step that is still queued when its caller has timed out. */
+  private <T> CompletableFuture<T> submitStep(
+      WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = context.scheduler().submit(workClass, costBytes, step);
+    long timeoutMs = SourceWindow.computeTimeoutMs(costBytes);
+    Cancellable timeout = context.loop().scheduleMillis(timeoutMs, () -> result.cancel(false));
+    return result
+        .whenComplete((value, failure) -> timeout.cancel())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    result.isCancelled()
+                        ? new OperationException("repair step exceeded timeoutMs=" + timeoutMs)
+                        : failure));
+  }
+}

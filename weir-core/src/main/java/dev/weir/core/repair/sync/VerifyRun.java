@@ -1,0 +1,90 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One {@link PartitionSync#verifyAgainst}. It changes nothing. */
+final class VerifyRun {
+  /** A client write's deadline. A write that is still missing after it was not merely in flight. */
+  private static final long IN_FLIGHT_MS = 2_000;
+
+  private static final int MAX_SUSPECT_COUNT = 4096;
+
+  private final SyncSession session;
+  private final EntryFetcher fetcher;
+  private List<KeyEntry> suspects = new ArrayList<>();
+
+  VerifyRun(SyncSession session, EntryFetcher fetcher) {
+    this.session = session;
+    this.fetcher = fetcher;
+  }
+
+  /** Compares the partition, and notes the entries that this node lacks. */
+  CompletableFuture<Void> listSuspects() {
+    return session
+        .describeSource(ScanRange.Dimension.KEY_HASH)
+        .thenCompose(description -> session.scanSourceByLeaves(description, this::collectSuspects))
+        .thenCompose(result -> session.finishPass(null))
+        .thenApply(response -> null);
+  }
+
+  /** Fails if an entry that was missing during the listing is still missing after a delay. */
+  CompletableFuture<Void> recheckSuspects() {
+    if (suspects.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<List<KeyEntry>> pages = EntryFetcher.splitIntoPages(suspects);
+    suspects = new ArrayList<>();
+    return session
+        .context
+        .loop()
+        .delayMillis(IN_FLIGHT_MS)
+        .thenCompose(
+            elapsed -> AsyncLoops.forEachItem(session.context.loop(), pages, 1, this::checkPage));
+  }
+
+  private CompletableFuture<Void> collectSuspects(List<KeyEntry> page) {
+    return findMissing(page)
+        .thenCompose(
+            missing -> {
+              suspects.addAll(missing);
+              return suspects.size() > MAX_SUSPECT_COUNT
+                  ? recheckSuspects()
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> checkPage(List<KeyEntry> page) {
+    return findMissing(page)
+        .thenAccept(
+            missing -> {
+              session.checkLocalState();
+              if (!missing.isEmpty()) {
+                throw new OperationException(
+                    "at least %d keys lack a write that node %s holds"
+                        .formatted(missing.size(), session.target.source().getSourceId()));
+              }
+            });
+  }
+
+  private CompletableFuture<List<KeyEntry>> findMissing(List<KeyEntry> entries) {
+    return fetcher
+        .readLocalStates(session.target, entries)
+        .thenApply(
+            localStates -> {
+              long watermarkMs = session.getLocalWatermarkMs();
+              List<KeyEntry> missing = new ArrayList<>();
+              for (int i = 0; i < entries.size(); i++) {
+                KeyState remote = entries.get(i).state().collect(watermarkMs);
+                if (localStates.get(i).collect(watermarkMs).lacksWritesOf(remote)) {
+                  missing.add(entries.get(i));
+                }
+              }
+              return missing;
+            });
+  }
+}

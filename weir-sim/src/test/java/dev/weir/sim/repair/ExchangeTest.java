@@ -1,0 +1,124 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static dev.weir.sim.repair.RepairFixture.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.version.KeyState;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExchangeTest {
+  private final RepairFixture fixture = new RepairFixture(RepairFixture.configureThreeNodes());
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final SimulatedHost first = fixture.first;
+  private final SimulatedHost second = fixture.second;
+  private final SimulatedHost third = fixture.third;
+
+  @Test
+  void fetchesEachMissingKeyFromOnePeerOnly() {
+    fixture.storeKeys("key", 3_000, first, second);
+
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+    fixture.runSeconds(10);
+    assertThat(fixture.sumStatus(RepairStatus::keysRepaired)).isEqualTo(3_000);
+    assertThat(fixture.sumStatus(RepairStatus::divergentBucketCount)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, -30_000, 3_600_000})
+  void repairsLateAndFutureDatedWrite(long offsetMs) {
+    fixture.storeKeys("key", 100, first, second, third);
+    fixture.runSeconds(5);
+    fixture.storeState("skewed", createWrite("writer", 1, fixture.getNowMs() + offsetMs), first);
+
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+    assertThat(fixture.getValues(third, "skewed")).containsExactly("writer:1");
+  }
+
+  @Test
+  void listsOnlyTheBucketOfOneMissingKey() {
+    fixture.storeKeys("key", 10_000, first, second, third);
+    fixture.runSeconds(5);
+    fixture.storeState(
+        "lost", createWrite("writer", 1, fixture.getNowMs() - 50_000), first, second);
+
+    cluster.waitUntilConverged();
+    fixture.runSeconds(10);
+    assertThat(fixture.sumStatus(RepairStatus::keysScanned)).isBetween(1L, 120L);
+  }
+
+  @Test
+  void listsNothingUnderConstantOverwritesWithUnequalDelays() {
+    var random = new SplittableRandom(1);
+    var sequence = new AtomicLong();
+    fixture.repeatTask(
+        2,
+        () -> {
+          String key = "vehicle" + random.nextInt(2_000);
+          KeyState write = createWrite("writer", sequence.incrementAndGet(), fixture.getNowMs());
+          fixture.storeState(key, write, first, second);
+          cluster.getSimulator().scheduleMillis(200, () -> fixture.storeState(key, write, third));
+        });
+    // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
+    fixture.runSeconds(35);
+    long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
+    long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
+    fixture.runSeconds(30);
+
+    assertThat(fixture.sumStatus(RepairStatus::keysScanned)).isEqualTo(initialKeyCount);
+    assertThat(cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND) - initialBytes)
+        .isLessThan(30 * 3 * 1_000);
+  }
+
+  @Test
+  void removesReplacedSiblingOfKeyThatIsConstantlyOverwritten() {
+    KeyState sibling = createWrite("other", 1, fixture.getNowMs() - 60_000);
+    fixture.storeState("hot", sibling, first, second, third);
+    fixture.runSeconds(3);
+    KeyState resolution = createWrite("writer", 1, fixture.getNowMs(), sibling.vector());
+    fixture.storeState("hot", resolution, first, second);
+    var sequence = new AtomicLong(1);
+    fixture.repeatTask(
+        50,
+        () ->
+            fixture.storeState(
+                "hot",
+                createWrite("writer", sequence.incrementAndGet(), fixture.getNowMs()),
+                first,
+                second,
+                third));
+
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(10));
+    assertThat(fixture.getValues(third, "hot")).containsExactly("writer:" + sequence.get());
+  }
+
+  @Test
+  void repairsFromOnePeerWhileTheOtherIsStalled() {
+    fixture.storeKeys("key", 500, first, second);
+    second.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+
+    cluster.runUntil(() -> getStatus(third).keysRepaired() == 500, Duration.ofSeconds(6));
+  }
+
+  @Test
+  void resumesAfterTheSourceRestarts() {
+    fixture.storeKeys("before", 500, first, second, third);
+    fixture.runSeconds(3);
+    first.crash();
+    first.start();
+    fixture.waitUntilCaughtUp();
+    fixture.storeKeys("after", 10, first);
+
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+  }
+}

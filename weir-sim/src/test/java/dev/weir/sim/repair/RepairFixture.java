@@ -1,0 +1,128 @@
+package dev.weir.sim.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * A cluster whose stores the test writes directly, which creates divergence that no hint covers.
+ * With three nodes, each is a replica of every partition.
+ */
+final class RepairFixture {
+  static final long GRACE_MS = 5_000;
+
+  final SimulatedCluster cluster;
+  final SimulatedHost first;
+  final SimulatedHost second;
+  final SimulatedHost third;
+
+  RepairFixture(SimulatedCluster.Builder builder) {
+    cluster = builder.build();
+    first = cluster.getHost(0);
+    second = cluster.getHost(1);
+    third = cluster.getHost(2);
+    waitUntilCaughtUp();
+  }
+
+  static SimulatedCluster.Builder configureThreeNodes() {
+    return SimulatedCluster.builder().nodeCount(3).partitionCount(2);
+  }
+
+  static KeyState createWrite(String writer, long sequence, long timestampMs) {
+    return createWrite(writer, sequence, timestampMs, VersionVector.EMPTY);
+  }
+
+  /** The value is {@code writer:sequence}. */
+  static KeyState createWrite(
+      String writer, long sequence, long timestampMs, VersionVector context) {
+    var dot = new Dot(new Actor(true, writer.getBytes(UTF_8)), sequence, 0);
+    byte[] value = (writer + ":" + sequence).getBytes(UTF_8);
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, value), context);
+  }
+
+  static RepairStatus getStatus(SimulatedHost host) {
+    return host.getNode().getRepair().getStatus();
+  }
+
+  long getNowMs() {
+    return cluster.getSimulator().getWallClockMillis();
+  }
+
+  int getPartitionIndex(String key) {
+    return cluster.getPlacement(key).partitionIndex();
+  }
+
+  void storeState(String key, KeyState state, SimulatedHost... hosts) {
+    for (SimulatedHost host : hosts) {
+      host.getStore()
+          .apply(getPartitionIndex(key), Key.of(key), state, Origin.REPAIR, result -> {});
+    }
+  }
+
+  /** Stores the keys {@code prefix0} and up, stamped 10 ms apart up to now. */
+  void storeKeys(String prefix, int keyCount, SimulatedHost... hosts) {
+    for (int i = 0; i < keyCount; i++) {
+      storeState(prefix + i, createWrite("writer", 1, getNowMs() - 10L * (keyCount - i)), hosts);
+    }
+    runSeconds(0.1);
+  }
+
+  List<String> getValues(SimulatedHost host, String key) {
+    return SimulatedCluster.decodeValues(
+        host.getStore().getState(getPartitionIndex(key), Key.of(key)).versions());
+  }
+
+  long getWatermarkMs(SimulatedHost host, String key) {
+    return host.getStore().getWatermarkMs(getPartitionIndex(key));
+  }
+
+  boolean isCaughtUp(SimulatedHost host, String key) {
+    return host.getNode().getRepair().getCatchUp().isCaughtUp(getPartitionIndex(key));
+  }
+
+  long sumStatus(ToLongFunction<RepairStatus> field) {
+    return cluster.getHosts().stream()
+        .filter(SimulatedHost::isRunning)
+        .map(RepairFixture::getStatus)
+        .mapToLong(field)
+        .sum();
+  }
+
+  void waitUntilCaughtUp() {
+    cluster.runUntil(
+        () ->
+            cluster.getHosts().stream()
+                    .allMatch(host -> !host.isRunning() || host.getView() != null)
+                && sumStatus(RepairStatus::notCaughtUpPartitionCount) == 0,
+        Duration.ofSeconds(60));
+  }
+
+  void runSeconds(double seconds) {
+    cluster.runFor(Duration.ofMillis((long) (seconds * 1000)));
+  }
+
+  /** Runs {@code task} every {@code intervalMs} for the rest of the test. */
+  void repeatTask(long intervalMs, Runnable task) {
+    cluster
+        .getSimulator()
+        .scheduleMillis(
+            intervalMs,
+            () -> {
+              task.run();
+              repeatTask(intervalMs, task);
+            });
+  }
+}
