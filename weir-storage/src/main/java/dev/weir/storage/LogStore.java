@@ -247,11 +247,6 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<HashTree> copyTree(int partitionIndex) {
-    return readTree(partitionIndex, HashTree::copy);
-  }
-
-  @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> treeReader) {
     return runQuery(
         () -> {

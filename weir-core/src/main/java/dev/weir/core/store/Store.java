@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A node's durable key states, by partition. Data in a partition that the node does not own is a
  * hint; the store treats both alike.
  *
- * <p>Every read, scan and tree copy reflects all applies that completed before it was called. It
+ * <p>Every read, scan and tree read reflects all applies that completed before it was called. It
  * may also reflect later ones that are not durable yet: {@link #sync} waits for those.
  *
  * <p>Thread ownership: the event loop. No method blocks. Callbacks and futures complete on the
@@ -62,16 +62,11 @@ public interface Store {
   CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit);
 
-  /** Returns a private copy of the partition's tree, which is empty for an unknown partition. */
-  CompletableFuture<HashTree> copyTree(int partitionIndex);
-
   /**
    * Calls {@code reader} with the partition's live tree, on the thread that updates it. The tree is
    * empty for an unknown partition. {@code reader} is short, and touches no state of the loop.
    */
-  default <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader) {
-    return copyTree(partitionIndex).thenApply(reader);
-  }
+  <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader);
 
   /**
    * Advances a rebuild of the partition's tree from the stored data by about {@code keyLimit} keys,

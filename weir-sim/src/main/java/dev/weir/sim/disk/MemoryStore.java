@@ -166,11 +166,6 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public CompletableFuture<HashTree> copyTree(int partitionIndex) {
-    return readDisk(() -> getPartition(partitionIndex).tree.copy());
-  }
-
-  @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader) {
     return readDisk(() -> reader.apply(getPartition(partitionIndex).tree));
   }
