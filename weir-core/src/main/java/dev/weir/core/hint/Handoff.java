@@ -44,6 +44,8 @@ public final class Handoff {
   /** Lets a recipient that is throttled to its floor fetch the batches of several senders. */
   private static final long OFFER_TIMEOUT_MS = 10_000;
 
+  private static final long PROBE_TIMEOUT_MS = 2_000;
+
   private final NodeContext context;
   private final EventLoop loop;
   private final Store store;
@@ -111,8 +113,21 @@ public final class Handoff {
     for (HintedPartition partition : partitions.values()) {
       partition.isScanDeferred = false;
       offerNewKeys(partition);
+      partition.owners.forEach(owner -> probeIfDue(partition, owner));
     }
     advanceScans();
+  }
+
+  private void probeIfDue(HintedPartition partition, NodeId owner) {
+    Recipient recipient = getRecipient(owner);
+    if (recipient.tryStartProbe(loop.getNanos())) {
+      context
+          .rpc()
+          .call(
+              owner, HintOffer.METHOD, new HintOffer(partition.index, List.of()), PROBE_TIMEOUT_MS)
+          .whenComplete(
+              (epoch, failure) -> recipient.finishProbe(failure == null, loop.getNanos()));
+    }
   }
 
   /** Returns the placement, if this node owns the partition in neither of its views. */
@@ -179,7 +194,7 @@ public final class Handoff {
                 .toList());
       }
       for (NodeId owner : List.copyOf(partition.scanOwners)) {
-        if (getRecipient(owner).hasFailed() && !canTakeScanPage(owner)) {
+        if (getRecipient(owner).needsProbe()) {
           partition.dropFromScan(owner);
         }
       }
@@ -303,7 +318,7 @@ public final class Handoff {
     ClusterView view = topology.getView();
     return view != null
         && !view.isBanned(node)
-        && getRecipient(node).canTakeScanPage(isResponsive(node), loop.getNanos());
+        && getRecipient(node).canTakeScanPage(isResponsive(node));
   }
 
   private Recipient getRecipient(NodeId node) {

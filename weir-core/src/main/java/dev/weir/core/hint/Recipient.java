@@ -11,10 +11,12 @@ final class Recipient {
   /** The scan pages that are being read for it or offered to it. */
   int scanOfferCount;
 
-  /** 0 while its last offer succeeded. */
+  /** 0 while its last offer of hints succeeded. A successful probe does not reset it. */
   private long backoffNanos;
 
   private long failedAtNanos;
+  private boolean needsProbe;
+  private boolean isProbing;
 
   void recordSuccess() {
     backoffNanos = 0;
@@ -23,16 +25,34 @@ final class Recipient {
   void recordFailure(long nowNanos) {
     backoffNanos = Math.max(MIN_BACKOFF_NANOS, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));
     failedAtNanos = nowNanos;
+    needsProbe = true;
   }
 
   boolean hasFailed() {
     return backoffNanos > 0;
   }
 
-  /** A recipient that is not responsive gets one page at a time, which also serves as a probe. */
-  boolean canTakeScanPage(boolean isResponsive, long nowNanos) {
-    return isResponsive
-        ? scanOfferCount < MAX_SCAN_OFFER_COUNT
-        : scanOfferCount == 0 && (!hasFailed() || nowNanos - failedAtNanos >= backoffNanos);
+  /** Returns whether it gets no hints until it has answered an empty offer. */
+  boolean needsProbe() {
+    return needsProbe;
+  }
+
+  boolean tryStartProbe(long nowNanos) {
+    boolean isDue = needsProbe && !isProbing && nowNanos - failedAtNanos >= backoffNanos;
+    isProbing |= isDue;
+    return isDue;
+  }
+
+  void finishProbe(boolean wasAnswered, long nowNanos) {
+    isProbing = false;
+    needsProbe = false;
+    if (!wasAnswered) {
+      recordFailure(nowNanos);
+    }
+  }
+
+  /** A recipient that is not responsive gets one page at a time. */
+  boolean canTakeScanPage(boolean isResponsive) {
+    return !needsProbe && scanOfferCount < (isResponsive ? MAX_SCAN_OFFER_COUNT : 1);
   }
 }

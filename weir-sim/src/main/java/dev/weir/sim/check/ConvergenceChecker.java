@@ -46,6 +46,9 @@ public final class ConvergenceChecker {
     if (durableView == null || durableView.getEpoch() != view.getEpoch()) {
       return Optional.of("node " + host + " lacks the view with epoch=" + view.getEpoch());
     }
+    if (host.getNode().getRepair().getStatus().notCaughtUpPartitionCount() > 0) {
+      return Optional.of("node " + host + " has not caught up");
+    }
     return Optional.empty();
   }
 

@@ -1,0 +1,39 @@
+# Background scheduler
+
+## Problem
+
+A restart can start 64 tree rebuilds at once, next to handoff, catch-up and garbage collection. They share one disk and one
+event loop with client writes, whose p99 must stay within 1.5 times its healthy value. The same work must run at hardware
+speed on an idle node and must never stop, or replicas do not converge and the log fills the disk.
+
+## Options
+
+The figures come from the model in `SchedulerTest`, not from hardware: a 400 MiB/s disk that serves requests in order, 10,000
+client records/s with a healthy p99 of 3.0 ms, and 64 rebuilds in 256 KiB steps, for 30 simulated seconds.
+
+| Option | Client p99 | Background rate |
+|---|---|---|
+| No throttling (`scheduler.mode=unthrottled`) | 43.9 ms | 390 MiB/s |
+| Fixed 32 MiB/s (`scheduler.mode=fixed`) | 3.1 ms | 32 MiB/s, also when idle |
+| AIMD, tokens handed out every 10 ms | 5.4 ms (1.8x) | 146 MiB/s |
+| AIMD, each step started when its tokens are due (chosen) | 3.8 ms (1.28x) | 280 MiB/s; over 380 when idle |
+
+The wrong guess was that the rate is what matters. With a 10 ms timer, several steps started together and a client write
+waited behind all of them. The interval's mean barely moved, so the controller did not react, and the tail missed its target.
+Even pacing lowered the p99 and nearly doubled the background rate, with no change to the controller.
+
+## Decisions that were only reasoned about
+
+- **The signal is the mean of a 50 ms interval, against a learned baseline.** A fixed target is wrong for most disks. An
+  interval has about 500 samples, too few for a stable p99. The rate halves above 1.25 times the baseline plus 0.5 ms.
+- **The baseline learns only while background work is near its floor.** Otherwise it would follow the damage upwards. If the
+  client load rises, the rate falls to the floor, the baseline learns the new level, and the rate recovers.
+- **An absolute limit of 20 ms applies too**, or a slow disk would become its own baseline and take repair at full speed. A
+  stalled disk yields no samples and would look idle, so an overdue sync counts as congestion.
+- **A decrease halves the rate in use, not the limit.** After an idle period the limit can be far above the disk's speed, and
+  halving it would take several intervals to have any effect.
+- **Strict priority, plus a floor and one slot per class.** Weighted sharing would give a rebuild bandwidth while hints with
+  one copy wait. Priority alone starves the last class, and shared slots alone let one stuck class stop all others.
+- **The maintenance floor is 512 KiB/s times 4096 to the power of the backlog.** It is negligible until the backlog is real
+  and above any disk's speed when writes are about to suffer. It is charged to the shared rate, so repair yields first.
+- **Client admission is not coupled to the scheduler.** A client write never takes a token or a slot.

@@ -1,0 +1,35 @@
+package dev.weir.sim.random;
+
+/** What the random simulation injects. */
+public enum Fault {
+  CRASH,
+  POWER_LOSS,
+  /** Every node loses power at the same instant. */
+  CLUSTER_POWER_LOSS,
+  PAUSE,
+  ISOLATION,
+  TWO_WAY_PARTITION,
+  ONE_WAY_PARTITION,
+  /** Frames are lost, duplicated, delayed and reordered. */
+  UNRELIABLE_NETWORK,
+  SLOW_DISK,
+  STALLED_DISK,
+  FULL_DISK,
+  FAILING_DISK,
+  /** Under 1 s, on any number of nodes. */
+  SMALL_CLOCK_SKEW,
+  /** Up to an hour, on one node per round. */
+  LARGE_CLOCK_SKEW,
+  FULL_REPAIR,
+  ADD_NODE,
+  REMOVE_NODE,
+  HANG_TRANSFER,
+  ABORT_TRANSFER,
+  FORCE_TRANSFER,
+  /** This and the following faults destroy data. A round has at most one of them. */
+  EMPTY_DISK,
+  ROLLED_BACK_DISK,
+  CORRUPT_KEY,
+  /** Removes a node by force, which is either dead or merely cut off. */
+  FORCE_REMOVE_NODE
+}

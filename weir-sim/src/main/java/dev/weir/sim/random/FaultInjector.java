@@ -1,0 +1,311 @@
+package dev.weir.sim.random;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.version.Key;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.sim.runtime.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Injects overlapping faults, and undoes each after a random time. It stays within the promises'
+ * assumptions: between two convergences, one node at most loses data, and one has a far-off clock.
+ */
+final class FaultInjector {
+  private static final int MAX_HOST_COUNT = 8;
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final SplittableRandom random;
+  private final Counters counters;
+  private final DataLossLog dataLosses;
+  private final Operator operator;
+  private final List<Fault> enabledFaults;
+  private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
+  private final Set<Transfer> seenTransferSteps = new HashSet<>();
+  private final Map<NodeId, DiskImage> backups = new HashMap<>();
+  private final Set<NodeId> destroyedNodes = new HashSet<>();
+  private boolean isActive;
+  private boolean hasDestroyedData;
+  private boolean hasRemovedNode;
+  private boolean hasSkewedClock;
+
+  FaultInjector(
+      SimulatedCluster cluster, Counters counters, DataLossLog dataLosses, List<Fault> faults) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.network = cluster.getNetwork();
+    this.random = simulator.getRandom().split();
+    this.counters = counters;
+    this.dataLosses = dataLosses;
+    this.operator = new Operator(cluster, counters);
+    this.enabledFaults = faults;
+    cluster.addViewListener(this::disturbTransfers);
+  }
+
+  /** Runs one round of faults, at the end of which all are undone. */
+  void runRound(Duration duration, long meanIntervalMs) {
+    isActive = true;
+    hasDestroyedData = false;
+    hasRemovedNode = false;
+    hasSkewedClock = false;
+    long endNanos = simulator.getNanos() + duration.toNanos();
+    while (simulator.getNanos() < endNanos) {
+      cluster.runFor(Duration.ofNanos(random.nextLong(2 * meanIntervalMs * 1_000_000)));
+      SimulatedHost host = pickRandom(cluster.getHosts());
+      if (!backups.containsKey(host.getId()) || random.nextInt(4) == 0) {
+        backups.put(host.getId(), host.getDisk().getImage().copy());
+      }
+      injectFault(pickRandom(enabledFaults), pickRandom(cluster.getHosts()));
+    }
+    isActive = false;
+    simulator.trace(() -> "heal all");
+    List.copyOf(pendingUndos).forEach(this::runUndo);
+    network.heal();
+    operator.finishOperations();
+  }
+
+  /** Stops the nodes that are no longer members, as an operator does after a removal. */
+  void stopRemovedNodes() {
+    for (SimulatedHost host : cluster.getHosts()) {
+      if (cluster.getView().isBanned(host.getId())) {
+        destroyedNodes.add(host.getId());
+        host.crash();
+      }
+    }
+  }
+
+  /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
+  private void disturbTransfers(ClusterView view) {
+    for (Placement placement : view.getPlacements()) {
+      Transfer transfer = placement.transfer();
+      if (transfer == null || !seenTransferSteps.add(transfer)) {
+        continue;
+      }
+      simulator.trace(() -> "view " + view.getEpoch() + ": " + placement);
+      counters.increment("transfer " + transfer.state());
+      if (isActive && random.nextInt(3) == 0) {
+        NodeId node = random.nextInt(3) == 0 ? transfer.target() : pickRandom(placement.replicas());
+        Fault fault = random.nextBoolean() ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
+        simulator.schedule(
+            random.nextLong(1L << random.nextInt(16, 27)),
+            () -> injectFault(fault, cluster.getHost(node)));
+      }
+    }
+  }
+
+  private void injectFault(Fault fault, SimulatedHost host) {
+    if (isActive
+        && enabledFaults.contains(fault)
+        && !destroyedNodes.contains(host.getId())
+        && applyFault(fault, host)) {
+      simulator.trace(() -> "fault " + fault + " " + host);
+      counters.increment("fault " + fault);
+    }
+  }
+
+  /** Returns false if the fault is not possible now. */
+  private boolean applyFault(Fault fault, SimulatedHost host) {
+    switch (fault) {
+      case CRASH -> stopTemporarily(host, host::crash);
+      case POWER_LOSS -> stopTemporarily(host, host::cutPower);
+      case CLUSTER_POWER_LOSS ->
+          cluster.getHosts().forEach(each -> stopTemporarily(each, each::cutPower));
+      case PAUSE -> {
+        if (!host.isResponsive()) {
+          return false;
+        }
+        SimulatedLoop loop = host.getLoop();
+        loop.pause();
+        scheduleUndo("resume " + host, loop::resume);
+      }
+      case ISOLATION -> blockLinks(List.of(host), true);
+      case TWO_WAY_PARTITION, ONE_WAY_PARTITION ->
+          blockLinks(
+              cluster.getHosts().stream().filter(each -> random.nextBoolean()).toList(),
+              fault == Fault.TWO_WAY_PARTITION);
+      case UNRELIABLE_NETWORK -> {
+        network.setConditions(
+            new SimulatedNetwork.Conditions(
+                random.nextDouble(0.3),
+                random.nextDouble(0.2),
+                random.nextDouble(0.5),
+                1L << random.nextInt(13)));
+        scheduleUndo(
+            "restore network", () -> network.setConditions(SimulatedNetwork.Conditions.HEALTHY));
+      }
+      case SLOW_DISK -> {
+        host.getDisk().setSyncLatency(Duration.ofMillis(random.nextLong(5, 200)));
+        scheduleUndo(
+            "restore disk latency " + host,
+            () -> host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY));
+      }
+      case STALLED_DISK -> setDiskCondition(host, SimulatedDisk.Condition.STALLED);
+      case FULL_DISK -> setDiskCondition(host, SimulatedDisk.Condition.FULL);
+      case FAILING_DISK -> setDiskCondition(host, SimulatedDisk.Condition.FAILING);
+      case SMALL_CLOCK_SKEW -> skewClock(host, 900);
+      case LARGE_CLOCK_SKEW -> {
+        if (hasSkewedClock) {
+          return false;
+        }
+        hasSkewedClock = true;
+        skewClock(host, 1L << random.nextInt(12, 23));
+      }
+      case FULL_REPAIR -> operator.startFullRepair();
+      case ADD_NODE -> {
+        if (cluster.getHosts().size() == MAX_HOST_COUNT) {
+          return false;
+        }
+        operator.addNode(cluster.addHost().getId());
+      }
+      case REMOVE_NODE -> {
+        if (!tryReserveRemoval(host)) {
+          return false;
+        }
+        operator.removeNode(host.getId(), false);
+      }
+      case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
+      case ABORT_TRANSFER, FORCE_TRANSFER -> {
+        List<Transfer> transfers = new ArrayList<>();
+        for (Placement placement : cluster.getView().getPlacements()) {
+          if (placement.transfer() != null) {
+            transfers.add(placement.transfer());
+          }
+        }
+        if (transfers.isEmpty()) {
+          return false;
+        }
+        operator.endTransfer(pickRandom(transfers).id(), fault == Fault.FORCE_TRANSFER);
+      }
+      case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_KEY, FORCE_REMOVE_NODE -> {
+        if (hasDestroyedData || !destroyData(fault, host)) {
+          return false;
+        }
+        hasDestroyedData = true;
+        dataLosses.recordLoss(host, simulator.getNanos());
+      }
+    }
+    return true;
+  }
+
+  private boolean destroyData(Fault fault, SimulatedHost host) {
+    if (fault == Fault.CORRUPT_KEY) {
+      return corruptRandomKey(host);
+    }
+    if (fault == Fault.FORCE_REMOVE_NODE) {
+      if (!tryReserveRemoval(host)) {
+        return false;
+      }
+      if (random.nextBoolean()) {
+        destroyedNodes.add(host.getId());
+        host.cutPower();
+      } else {
+        blockLinks(List.of(host), true);
+      }
+      operator.removeNode(host.getId(), true);
+      return true;
+    }
+    DiskImage image = fault == Fault.EMPTY_DISK ? new DiskImage() : backups.remove(host.getId());
+    if (image != null) {
+      stopTemporarily(host, () -> host.replaceDisk(image));
+    }
+    return image != null;
+  }
+
+  private boolean corruptRandomKey(SimulatedHost host) {
+    if (!host.isResponsive() || host.getStore().getPartitionsWithData().isEmpty()) {
+      return false;
+    }
+    int partitionIndex = pickRandom(host.getStore().getPartitionsWithData());
+    Key key = pickRandom(List.copyOf(host.getStore().getStates(partitionIndex).keySet()));
+    host.getStore().corruptKey(partitionIndex, key);
+    return true;
+  }
+
+  private boolean tryReserveRemoval(SimulatedHost host) {
+    ClusterView view = cluster.getView();
+    if (hasRemovedNode
+        || view.getMember(host.getId()) == null
+        || view.getMembers().size() <= Placement.REPLICA_COUNT) {
+      return false;
+    }
+    hasRemovedNode = true;
+    return true;
+  }
+
+  private void stopTemporarily(SimulatedHost host, Runnable stop) {
+    stop.run();
+    scheduleUndo(
+        "start " + host,
+        () -> {
+          if (!destroyedNodes.contains(host.getId())) {
+            host.start();
+          }
+        });
+  }
+
+  private void blockLinks(List<SimulatedHost> senders, boolean isTwoWay) {
+    List<Runnable> unblocks = new ArrayList<>();
+    for (SimulatedHost sender : cluster.getHosts()) {
+      for (SimulatedHost receiver : cluster.getHosts()) {
+        if (senders.contains(sender) != senders.contains(receiver)
+            && (isTwoWay || senders.contains(sender))) {
+          network.blockLink(sender.getId(), receiver.getId());
+          unblocks.add(() -> network.unblockLink(sender.getId(), receiver.getId()));
+        }
+      }
+    }
+    simulator.trace(() -> "block " + senders);
+    scheduleUndo("unblock " + senders, () -> unblocks.forEach(Runnable::run));
+  }
+
+  private void setDiskCondition(SimulatedHost host, SimulatedDisk.Condition condition) {
+    host.getDisk().setCondition(condition);
+    scheduleUndo(
+        "restore disk " + host, () -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
+  }
+
+  private void skewClock(SimulatedHost host, long maxSkewMs) {
+    long skewMs = random.nextLong(-maxSkewMs, maxSkewMs);
+    simulator.trace(() -> "clock of " + host + " is off by " + skewMs + " ms");
+    host.setClockSkewMs(skewMs);
+    scheduleUndo("restore clock " + host, () -> host.setClockSkewMs(0));
+  }
+
+  /** Durations are log-uniform, from one that ends within a request to one that lasts the round. */
+  private void scheduleUndo(String description, Runnable action) {
+    Runnable undo =
+        () -> {
+          simulator.trace(() -> description);
+          action.run();
+        };
+    pendingUndos.add(undo);
+    simulator.scheduleMillis(random.nextLong(1L << random.nextInt(5, 16)), () -> runUndo(undo));
+  }
+
+  private void runUndo(Runnable undo) {
+    if (pendingUndos.remove(undo)) {
+      undo.run();
+    }
+  }
+
+  private <T> T pickRandom(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

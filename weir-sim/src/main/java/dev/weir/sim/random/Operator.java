@@ -1,0 +1,129 @@
+package dev.weir.sim.random;
+
+import dev.weir.core.Node;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.HangFault;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.runtime.Simulator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Issues operator commands through random nodes, and repeats those that must take effect. */
+final class Operator {
+  private static final long RETRY_INTERVAL_MS = 1_000;
+
+  private record Goal(String description, BooleanSupplier isReached) {}
+
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SplittableRandom random;
+  private final Counters counters;
+  private final List<Goal> goals = new ArrayList<>();
+  private boolean isHangExpected;
+
+  Operator(SimulatedCluster cluster, Counters counters) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.random = simulator.getRandom().split();
+    this.counters = counters;
+    simulator.scheduleMillis(RETRY_INTERVAL_MS, this::healUnexpectedHangs);
+  }
+
+  void addNode(NodeId node) {
+    repeatUntil(
+        () -> cluster.getView().getMember(node) != null || cluster.getView().isBanned(node),
+        "add node",
+        target -> target.getOperations().addNodes(List.of(node), false));
+  }
+
+  void removeNode(NodeId node, boolean force) {
+    repeatUntil(
+        () -> cluster.getView().isBanned(node),
+        force ? "remove node by force" : "remove node",
+        target -> target.getOperations().removeNode(node, force, false));
+  }
+
+  void hangTransfers(int count) {
+    isHangExpected = true;
+    sendCommand("hang transfers", target -> target.getOperations().hangTransfers(null, count));
+  }
+
+  void endTransfer(long id, boolean force) {
+    sendCommand(
+        force ? "force transfer" : "abort transfer",
+        target ->
+            force
+                ? target.getOperations().forceTransfer(id, false)
+                : target.getOperations().abortTransfer(id, false));
+  }
+
+  void startFullRepair() {
+    for (SimulatedHost host : cluster.getHosts()) {
+      if (host.isRunning()) {
+        Node node = host.getNode();
+        host.getLoop().execute(() -> node.getRepair().startRepair(true));
+      }
+    }
+  }
+
+  /** Ends hung transfers and runs until every command has taken effect, on a healed cluster. */
+  void finishOperations() {
+    isHangExpected = false;
+    for (Goal goal : goals) {
+      if (!simulator.tryRunUntil(goal.isReached(), SimulatedCluster.CONVERGENCE_TIMEOUT)) {
+        throw new AssertionError("no effect within 60 s of healing: " + goal.description());
+      }
+    }
+    goals.clear();
+  }
+
+  /** Runs throughout, because a delayed hang command can arrive after a heal command. */
+  private void healUnexpectedHangs() {
+    HangFault fault = cluster.getView().getControl().hangFault();
+    if (!isHangExpected && (fault.remainingCount() > 0 || !fault.transferIds().isEmpty())) {
+      sendCommand("heal transfers", target -> target.getOperations().healTransfers());
+    }
+    simulator.scheduleMillis(RETRY_INTERVAL_MS, this::healUnexpectedHangs);
+  }
+
+  private void repeatUntil(
+      BooleanSupplier isReached, String name, Function<Node, CompletableFuture<?>> command) {
+    goals.add(new Goal(name, isReached));
+    sendUntil(isReached, name, command);
+  }
+
+  private void sendUntil(
+      BooleanSupplier isReached, String name, Function<Node, CompletableFuture<?>> command) {
+    if (!isReached.getAsBoolean()) {
+      sendCommand(name, command);
+      simulator.scheduleMillis(RETRY_INTERVAL_MS, () -> sendUntil(isReached, name, command));
+    }
+  }
+
+  private void sendCommand(String name, Function<Node, CompletableFuture<?>> command) {
+    List<SimulatedHost> hosts =
+        cluster.getHosts().stream().filter(SimulatedHost::isResponsive).toList();
+    if (hosts.isEmpty()) {
+      return;
+    }
+    SimulatedHost host = hosts.get(random.nextInt(hosts.size()));
+    cluster
+        .submitCall(host, node -> command.apply(node).thenApply(String::valueOf))
+        .whenComplete(
+            (result, failure) -> {
+              simulator.trace(
+                  () -> name + " via " + host + " -> " + (failure == null ? result : failure));
+              if (failure == null) {
+                counters.increment("accepted " + name);
+              } else if (!(OperationException.unwrap(failure) instanceof OperationException)) {
+                simulator.fail(name + " failed: " + failure, failure);
+              }
+            });
+  }
+}

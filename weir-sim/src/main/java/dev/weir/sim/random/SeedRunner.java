@@ -1,0 +1,69 @@
+package dev.weir.sim.random;
+
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Runs a range of seeds on all available processors. */
+public final class SeedRunner {
+  /** {@code failures} is in seed order. */
+  public record Summary(Counters counters, List<AssertionError> failures) {}
+
+  private static final String USAGE =
+      """
+      usage: weir-sim FIRST_SEED SEED_COUNT   run seeds on all processors
+             weir-sim --trace SEED            replay one seed and print its history""";
+
+  private SeedRunner() {}
+
+  /** Calls {@code onFailure}, from any thread, as soon as a seed fails. */
+  public static Summary runSeeds(
+      long firstSeed, long seedCount, Consumer<AssertionError> onFailure) {
+    var nextSeed = new AtomicLong(firstSeed);
+    var failures = new ConcurrentSkipListMap<Long, AssertionError>();
+    var total = new Counters();
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .mapToObj(
+            threadIndex -> {
+              var counters = new Counters();
+              for (long seed = nextSeed.getAndIncrement();
+                  seed < firstSeed + seedCount;
+                  seed = nextSeed.getAndIncrement()) {
+                try {
+                  counters.addAll(RandomSimulation.runSeed(seed, null).counters());
+                } catch (AssertionError e) {
+                  failures.put(seed, e);
+                  onFailure.accept(e);
+                }
+              }
+              return counters;
+            })
+        .forEachOrdered(total::addAll);
+    return new Summary(total, List.copyOf(failures.values()));
+  }
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2
+        || !arguments[0].matches("--trace|\\d{1,18}")
+        || !arguments[1].matches("\\d{1,18}")) {
+      System.err.println(USAGE);
+      System.exit(2);
+    }
+    long number = Long.parseLong(arguments[1]);
+    if (arguments[0].equals("--trace")) {
+      System.out.print(RandomSimulation.runSeed(number, System.out::println).counters());
+      return;
+    }
+    Summary summary =
+        runSeeds(
+            Long.parseLong(arguments[0]),
+            number,
+            failure -> System.out.println(failure.getMessage()));
+    System.out.printf(
+        "%s%,d of %,d seeds failed%n", summary.counters(), summary.failures().size(), number);
+    System.exit(summary.failures().isEmpty() ? 0 : 1);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.weir.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.hint.HandoffStatus;
+import dev.weir.core.net.NodeId;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HandoffTest {
+  private static final String KEY = "{vehicle}";
+  private static final int OFFER_ID = 80;
+  private static final int OFFER_RESPONSE_ID = OFFER_ID + 128;
+  private static final Duration ONE_SECOND = Duration.ofSeconds(1);
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+
+  @Test
+  void keepsHintUntilEveryReplicaHasIt() {
+    crashReplicas(1, 2);
+    assertThat(cluster.writeValue(fallback, KEY, "a")).isEqualTo(WriteOutcome.HINTED);
+    replicas.get(1).start();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("a");
+    assertThat(getStatus().hintCount()).isEqualTo(1);
+    assertThat(getStatus().blockingNodes()).containsExactly(replicas.get(2).getId());
+
+    replicas.get(2).start();
+    cluster.waitUntilConverged();
+    assertThat(getStatus().removedCount()).isEqualTo(1);
+    assertThat(cluster.getDurableValues(replicas.get(2), KEY)).containsExactly("a");
+  }
+
+  @Test
+  void keepsHintWhileReplicaCannotSync() {
+    crashReplicas(1, 2);
+    cluster.writeValue(fallback, KEY, "a");
+    replicas.get(2).getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(getStatus().hintCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deliversOnlyCopyAfterOtherHolderIsDestroyed() {
+    crashReplicas(0, 1, 2);
+    cluster.writeValue(fallback, KEY, "a");
+    cluster.getFallbacks(KEY).get(1).replaceDisk(new DiskImage());
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(fallback, KEY)).containsExactly("a");
+  }
+
+  @Test
+  void keepsNewerVersionThatArrivesDuringDelivery() {
+    crashReplicas(0, 1, 2);
+    cluster.writeValue(fallback, KEY, "old");
+    // The confirmations reach a paused fallback, which then also has a newer write to process.
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != OFFER_ID);
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    replicas.get(0).getDisk().setSyncLatency(Duration.ofMillis(400));
+    cluster.getNetwork().heal();
+    long responseCount = cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID);
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID) > responseCount,
+        Duration.ofSeconds(20));
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id >= 20 || !isReplica(to));
+    assertThat(cluster.writeValue(fallback, KEY, "new")).isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(fallback, KEY)).containsExactly("new");
+  }
+
+  @Test
+  void offersEachHintOnceToLiveReplicasDuringOutage() {
+    crashReplicas(2);
+    writeKeys(0, 1_000);
+    cluster.runFor(ONE_SECOND);
+    long confirmedCount = getStatus().confirmedCount();
+    writeKeys(1_000, 1_100);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(getStatus().hintCount()).isEqualTo(1_100);
+    assertThat(getStatus().confirmedCount() - confirmedCount).isEqualTo(2 * 100);
+
+    replicas.get(2).start();
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
+    assertThat(getStatus().removedCount()).isEqualTo(1_100);
+  }
+
+  @Test
+  void deliversToSlowReplica() {
+    replicas.get(2).getDisk().setSyncLatency(Duration.ofMillis(100));
+    writeKeys(0, 2_000);
+    assertThat(getStatus().hintCount()).isPositive();
+    cluster.waitUntilConverged();
+    assertThat(replicas.get(2).getStore().getStatus().keyCount()).isEqualTo(2_000);
+  }
+
+  private boolean isReplica(NodeId node) {
+    return cluster.getPlacement(KEY).isReplica(node);
+  }
+
+  private void crashReplicas(int... indexes) {
+    IntStream.of(indexes).forEach(index -> replicas.get(index).crash());
+    cluster.runFor(ONE_SECOND);
+  }
+
+  private void writeKeys(int firstIndex, int endIndex) {
+    IntStream.range(firstIndex, endIndex).forEach(i -> cluster.writeValue(fallback, KEY + i, "v"));
+  }
+
+  private HandoffStatus getStatus() {
+    return fallback.getNode().getHandoff().getStatus();
+  }
+}
