@@ -1,5 +1,7 @@
 package dev.weir.server.http;
 
+import dev.weir.protocol.ErrorCode;
+
 /** A refusal, sent as {@code {"error": code, "message": message}}. */
 public final class HttpError extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -14,7 +16,20 @@ public final class HttpError extends RuntimeException {
   }
 
   public static HttpError createBadRequest(String message) {
-    return new HttpError(400, "ERR", message);
+    return of(ErrorCode.ERR, message);
+  }
+
+  static HttpError of(ErrorCode code, String message) {
+    int status =
+        switch (code) {
+          case ERR, BADCONTEXT -> 400;
+          case NOAUTH -> 401;
+          case SUPERSEDED, SIBLINGS -> 409;
+          case TOOLARGE -> 413;
+          case OVERLOADED -> 429;
+          case UNAVAILABLE -> 503;
+        };
+    return new HttpError(status, code.name(), message);
   }
 
   HttpReply toReply() {

@@ -1,0 +1,101 @@
+package dev.weir.server;
+
+import dev.weir.core.Node;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.data.DataService;
+import dev.weir.server.http.Access;
+import dev.weir.server.http.DataRoutes;
+import dev.weir.server.http.HttpError;
+import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.Router;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.metrics.MetricsRoute;
+import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.resp.RespServer;
+import dev.weir.storage.DiskFaults;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Starts the core {@link Node} and its endpoints. Thread ownership: the event loop only. */
+final class NodeServices {
+  /** Longer than any request's deadline. */
+  static final long DRAIN_TIMEOUT_MS = 2_500;
+
+  private static final long DRAIN_POLL_MS = 10;
+
+  final Node node;
+  final RespServer respServer;
+  final Router router = new Router();
+  private final NodeContext context;
+  private final DataService service;
+
+  NodeServices(
+      NodeContext context,
+      Configuration configuration,
+      NettyEventLoop loop,
+      PeerNetwork network,
+      DiskFaults diskFaults,
+      Executor worker) {
+    this.context = context;
+    node = new Node(context);
+    var registry = new PrometheusRegistry();
+    service = new DataService(loop, node.getCoordinator(), registry);
+    respServer =
+        new RespServer(
+            context.self(),
+            configuration,
+            loop,
+            service,
+            node.getTopology(),
+            this::isUsable,
+            worker);
+    DataRoutes.register(router, service);
+    router
+        .addRoute(
+            "GET",
+            "/metrics",
+            Access.OPERATOR,
+            new MetricsRoute(node, loop, network, respServer, registry))
+        .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
+        .addRoute("GET", "/readyz", Access.PUBLIC, call -> checkReadiness());
+  }
+
+  private boolean isUsable(NodeId id) {
+    return node.getHealth().isUsable(id) && !(service.isDraining() && id.equals(context.selfId()));
+  }
+
+  private CompletableFuture<HttpReply> checkReadiness() {
+    ClusterView view = node.getTopology().getView();
+    if (service.isDraining()) {
+      throw new HttpError(503, "UNAVAILABLE", "this node is shutting down");
+    }
+    if (view == null || view.isBanned(context.selfId())) {
+      throw new HttpError(503, "UNAVAILABLE", "this node is not a member of a cluster");
+    }
+    return replyStatus("ready");
+  }
+
+  private static CompletableFuture<HttpReply> replyStatus(String status) {
+    return CompletableFuture.completedFuture(HttpReply.ofJson(200, Map.of("status", status)));
+  }
+
+  /** Refuses new requests, and completes when the admitted ones are answered or time is up. */
+  CompletableFuture<Void> drainRequests() {
+    service.startDrain();
+    return awaitIdle(context.loop().getNanos() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS));
+  }
+
+  private CompletableFuture<Void> awaitIdle(long deadlineNanos) {
+    boolean isFinished =
+        (service.isIdle() && respServer.isIdle()) || context.loop().getNanos() - deadlineNanos > 0;
+    // One more delay lets the last replies reach their sockets.
+    CompletableFuture<Void> delay = context.loop().delayMillis(DRAIN_POLL_MS);
+    return isFinished ? delay : delay.thenCompose(unused -> awaitIdle(deadlineNanos));
+  }
+}

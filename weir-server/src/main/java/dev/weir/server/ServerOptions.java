@@ -1,0 +1,141 @@
+package dev.weir.server;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.config.ConfigurationException;
+import dev.weir.server.config.Credentials;
+import dev.weir.server.config.HostPort;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of {@code weir server}. The builder throws {@link ConfigurationException} for a
+ * malformed address or name.
+ */
+public final class ServerOptions {
+  final Path dataDirectory;
+  final HostPort listen;
+  final List<HostPort> seeds;
+  private final String name;
+  private final String advertisedHost;
+  private final String zone;
+  private final @Nullable Path configFile;
+  private final List<String> overrides;
+  private final Map<String, String> environment;
+
+  private ServerOptions(Builder builder) {
+    dataDirectory = builder.dataDirectory;
+    name = builder.name;
+    listen = builder.listen;
+    advertisedHost = builder.advertisedHost;
+    seeds = builder.seeds;
+    zone = builder.zone;
+    configFile = builder.configFile;
+    overrides = builder.overrides;
+    environment = builder.environment;
+  }
+
+  /** {@code listen} is {@code HOST:PORT} of the client port. */
+  public static Builder builder(Path dataDirectory, String name, String listen) {
+    return new Builder(
+        dataDirectory, checkName("--name", name), HostPort.parse("--listen", listen));
+  }
+
+  NodeDescriptor getDescriptor() {
+    return new NodeDescriptor(new NodeId(name), advertisedHost, listen.port(), zone);
+  }
+
+  Configuration loadConfiguration() {
+    return Configuration.load(ServerSettings.ALL, configFile, overrides, environment);
+  }
+
+  /** Returns the address to bind, if it is safe and other nodes can be told how to reach it. */
+  InetAddress resolveListenAddress(Credentials credentials) {
+    InetAddress address;
+    try {
+      address = InetAddress.getByName(listen.host());
+    } catch (UnknownHostException e) {
+      throw new ConfigurationException("cannot resolve the host of --listen " + listen, e);
+    }
+    if (!address.isLoopbackAddress()) {
+      credentials.checkForRemoteAccess(listen);
+    }
+    InetAddress advertised = NetUtil.createInetAddressFromIpAddressString(advertisedHost);
+    if (advertised != null && advertised.isAnyLocalAddress()) {
+      throw new ConfigurationException(
+          "clients and peers cannot connect to " + advertisedHost + "; set --advertise HOST");
+    }
+    return address;
+  }
+
+  /** Names appear in logs, replies and file contents, so they are kept to plain characters. */
+  private static String checkName(String option, String name) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,127}")) {
+      throw new ConfigurationException(
+          "%s must be 1 to 128 letters, digits, '_', '.' or '-', starting with a letter or digit, but is '%s'"
+              .formatted(option, name));
+    }
+    return name;
+  }
+
+  /** Collects the optional arguments. A null argument selects the default. */
+  public static final class Builder {
+    private final Path dataDirectory;
+    private final String name;
+    private final HostPort listen;
+    private String advertisedHost;
+    private List<HostPort> seeds = List.of();
+    private String zone = "";
+    private @Nullable Path configFile;
+    private List<String> overrides = List.of();
+    private Map<String, String> environment = System.getenv();
+
+    private Builder(Path dataDirectory, String name, HostPort listen) {
+      this.dataDirectory = dataDirectory;
+      this.name = name;
+      this.listen = listen;
+      advertisedHost = listen.host();
+    }
+
+    public Builder advertise(@Nullable String host) {
+      advertisedHost = host == null ? listen.host() : HostPort.parseHost("--advertise", host);
+      return this;
+    }
+
+    public Builder seeds(List<String> addresses) {
+      seeds = addresses.stream().map(address -> HostPort.parse("--seeds", address)).toList();
+      return this;
+    }
+
+    public Builder zone(@Nullable String zone) {
+      this.zone = zone == null || zone.isEmpty() ? "" : checkName("--zone", zone);
+      return this;
+    }
+
+    public Builder configFile(@Nullable Path configFile) {
+      this.configFile = configFile;
+      return this;
+    }
+
+    /** Each element is {@code KEY=VALUE}, and takes precedence over the config file. */
+    public Builder overrides(List<String> overrides) {
+      this.overrides = List.copyOf(overrides);
+      return this;
+    }
+
+    public Builder environment(Map<String, String> environment) {
+      this.environment = Map.copyOf(environment);
+      return this;
+    }
+
+    public ServerOptions build() {
+      return new ServerOptions(this);
+    }
+  }
+}

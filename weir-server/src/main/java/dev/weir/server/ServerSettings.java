@@ -1,0 +1,38 @@
+package dev.weir.server;
+
+import dev.weir.core.Node;
+import dev.weir.core.runtime.Setting;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.http.HttpServer;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.resp.RespServer;
+import dev.weir.storage.StorageSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.event.Level;
+
+/** Every setting that a node accepts. */
+public final class ServerSettings {
+  static final Setting<Level> LOG_LEVEL = Setting.ofEnum("log.level", Level.INFO);
+
+  public static final List<Setting<?>> ALL =
+      Stream.of(
+              Node.SETTINGS,
+              StorageSettings.SETTINGS,
+              Configuration.SETTINGS,
+              PeerNetwork.SETTINGS,
+              RespServer.SETTINGS,
+              HttpServer.SETTINGS,
+              List.<Setting<?>>of(NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL))
+          .flatMap(List::stream)
+          .toList();
+
+  private ServerSettings() {}
+
+  /** Throws {@link dev.weir.server.config.ConfigurationException} for a bad {@code --set}. */
+  public static void validateOverrides(List<String> overrides) {
+    Configuration.load(ALL, null, overrides, Map.of());
+  }
+}

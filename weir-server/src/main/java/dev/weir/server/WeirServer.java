@@ -1,0 +1,223 @@
+package dev.weir.server;
+
+import dev.weir.core.Node;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.Settings;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.config.ConfigurationException;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.config.Tls;
+import dev.weir.server.http.HttpServer;
+import dev.weir.server.http.RequestGuard;
+import dev.weir.server.logging.LogConfigurator;
+import dev.weir.server.loop.Listener;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.SocketTransport;
+import dev.weir.server.peer.PeerNetwork;
+import dev.weir.storage.DataDirectory;
+import dev.weir.storage.DiskFaults;
+import dev.weir.storage.FileBlobStore;
+import dev.weir.storage.LogStore;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: its threads, files and ports. Its methods block, and accept any thread. */
+public final class WeirServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WeirServer.class);
+
+  /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
+  private static final long EXIT_TIMEOUT_SECONDS = 10;
+
+  private static final int RESOLVER_THREAD_COUNT = 4;
+
+  private final Deque<AutoCloseable> resources;
+  private final NettyEventLoop loop;
+  private final NodeServices services;
+
+  private WeirServer(ServerOptions options, Deque<AutoCloseable> resources) throws IOException {
+    this.resources = resources;
+    Configuration configuration = options.loadConfiguration();
+    InetAddress address = options.resolveListenAddress(configuration.credentials());
+    Settings settings = configuration.settings();
+    NodeDescriptor self = options.getDescriptor();
+    LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+    Executor worker = startThreadPool(self.id() + "-worker", 1);
+    Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
+    var tls = new Tls(settings, worker);
+    CompletableFuture<Void> preload = ClassPreloader.startLoading();
+
+    DataDirectory directory =
+        addResource(DataDirectory.open(options.dataDirectory, self.id().name()));
+    loop = addResource(new NettyEventLoop(self.id() + "-loop", settings));
+    var diskFaults = new DiskFaults();
+    FileBlobStore blobs =
+        addResource(FileBlobStore.open(directory.getBlobDirectory(), loop, diskFaults));
+    LogStore store =
+        addResource(LogStore.open(directory.getStoreDirectory(), settings, loop, diskFaults));
+    resources.push(loop); // Again, because the loop must stop before the stores close.
+    EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
+    preload.join();
+
+    HostPort listen = options.listen;
+    var clientAddress = new InetSocketAddress(address, listen.port());
+    var httpAddress = new InetSocketAddress(address, listen.getHttpPort());
+    var peerAddress = new InetSocketAddress(address, listen.getPeerPort());
+    var clientListener = new Listener("client", clientAddress, loop.getGroup(), tls);
+    var httpListener = new Listener("HTTP", httpAddress, httpThread, tls);
+    var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls);
+
+    var network =
+        new PeerNetwork(
+            self, settings, loop, configuration.credentials().peerSecret(), tls, resolver);
+    services =
+        callOnLoop(
+            () -> {
+              var context = NodeContext.create(self, settings, loop, network, store, blobs);
+              var started =
+                  new NodeServices(context, configuration, loop, network, diskFaults, worker);
+              network.start(context.messenger(), options.seeds);
+              started.node.start();
+              return started;
+            });
+    var guard = new RequestGuard(configuration.credentials(), self.host());
+    peerListener.startAccepting(network::acceptChannel);
+    clientListener.startAccepting(services.respServer::acceptChannel);
+    httpListener.startAccepting(
+        new HttpServer(settings, services.router, guard, loop)::acceptChannel);
+    resources.push(() -> drainRequests(clientListener));
+    LOG.info(
+        "node {} is listening on {} (HTTP port {}, peer port {}, TLS {})",
+        self.id(),
+        listen,
+        listen.getHttpPort(),
+        listen.getPeerPort(),
+        tls.isEnabled() ? "on" : "off");
+  }
+
+  /**
+   * Recovers the data directory and starts serving.
+   *
+   * @throws ConfigurationException for a bad option or setting, a port in use or an unusable
+   *     directory
+   */
+  public static WeirServer start(ServerOptions options) {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new WeirServer(options, resources);
+    } catch (IOException e) {
+      closeResources(resources);
+      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+    } catch (RuntimeException | Error e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  /**
+   * Runs a node as this process. A termination signal drains it and exits with status 0.
+   *
+   * @return the exit status after an internal error
+   */
+  public static int run(ServerOptions options) {
+    // Netty's sampling records a stack trace for some buffers, on the event loop.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    WeirServer server = start(options);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::exitProcess, "shutdown"));
+    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> server.loop.fail(cause));
+    server.loop.getFailure().join();
+    return 1;
+  }
+
+  private void exitProcess() {
+    CompletableFuture.runAsync(this::close)
+        .completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    LogConfigurator.stopLogging();
+    Runtime.getRuntime().halt(loop.getFailure().isDone() ? 1 : 0);
+  }
+
+  /** Runs {@code query} on the event loop and waits for its result. */
+  public <T> T queryNode(Function<Node, T> query) {
+    return callOnLoop(() -> query.apply(services.node));
+  }
+
+  private <T> T callOnLoop(Supplier<T> task) {
+    return awaitResult(CompletableFuture.supplyAsync(task, loop));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) {
+    try {
+      CompletableFuture.anyOf(result, loop.getFailure()).join();
+    } catch (CompletionException e) {
+      throw OperationException.unwrap(e) instanceof RuntimeException cause ? cause : e;
+    }
+    if (!result.isDone()) {
+      throw new IllegalStateException("the node has failed", loop.getFailure().join());
+    }
+    return result.join();
+  }
+
+  private void drainRequests(Listener clientListener) {
+    if (!loop.getFailure().isDone()) {
+      LOG.info("shutting down");
+      clientListener.stopAccepting();
+      awaitResult(callOnLoop(services::drainRequests));
+    }
+  }
+
+  private Executor startThreadPool(String name, int threadCount) {
+    ExecutorService pool =
+        Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    resources.push(pool::shutdownNow);
+    return pool;
+  }
+
+  private EventLoopGroup startHttpThread(String name) {
+    var group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(name), SocketTransport.createIoHandlerFactory());
+    resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    return group;
+  }
+
+  /** Resources close in the reverse order of these calls. */
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Answers the admitted requests, then releases the ports and the data directory. */
+  @Override
+  public synchronized void close() {
+    closeResources(resources);
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("cannot release a resource", e);
+      }
+    }
+  }
+}

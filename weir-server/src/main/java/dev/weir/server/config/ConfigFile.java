@@ -1,0 +1,69 @@
+package dev.weir.server.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Reads {@code NAME=VALUE} lines. Unlike {@link java.util.Properties} it has no escapes, which
+ * would alter a password, and it refuses a repeated name. Errors never quote a value.
+ */
+final class ConfigFile {
+  private static final Pattern ASSIGNMENT = Pattern.compile("(\\w+(?:\\.\\w+)+)\\s*=\\s*(.*)");
+  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|.*\\s#.*");
+  private static final int MAX_FILE_BYTES = 1024 * 1024;
+
+  private ConfigFile() {}
+
+  static Map<String, String> readAssignments(Path file) {
+    Map<String, String> values = new LinkedHashMap<>();
+    List<String> lines = readText(file).lines().map(String::strip).toList();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String location = file + " line " + (index + 1);
+      Map.Entry<String, String> assignment = parseAssignment(location, line);
+      String name = assignment.getKey();
+      if (AMBIGUOUS_VALUE.matcher(assignment.getValue()).matches()) {
+        throw new ConfigurationException(
+            location + ": write the value of " + name + " without quotes or a trailing comment");
+      }
+      if (values.put(name, assignment.getValue()) != null) {
+        throw new ConfigurationException(location + ": " + name + " is set twice");
+      }
+    }
+    return values;
+  }
+
+  static Map.Entry<String, String> parseAssignment(String location, String text) {
+    Matcher matcher = ASSIGNMENT.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new ConfigurationException(
+          location + ": expected NAME=VALUE, such as client.max_connections=1000");
+    }
+    return Map.entry(matcher.group(1).toLowerCase(Locale.ROOT), matcher.group(2));
+  }
+
+  /** Returns the UTF-8 text of {@code file} without a byte order mark. */
+  static String readText(Path file) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new ConfigurationException(file + " is larger than " + MAX_FILE_BYTES + " bytes");
+      }
+      return Files.readString(file).replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw new ConfigurationException(file + " is not UTF-8; save it in that encoding", e);
+    } catch (IOException e) {
+      throw new ConfigurationException("cannot read " + file + ": " + e, e);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.weir.server.data;
+
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import org.jspecify.annotations.Nullable;
+
+/** The unparsed options of a put or delete, over RESP or HTTP. Null means absent. */
+public record WriteArguments(
+    byte @Nullable [] writer,
+    byte @Nullable [] sequence,
+    byte @Nullable [] context,
+    byte @Nullable [] ttl) {
+
+  /**
+   * Checks the syntax; the coordinator checks the limits. {@code value} is null for a delete.
+   *
+   * @throws RequestException if the options are invalid
+   */
+  public WriteRequest toRequest(Key key, byte @Nullable [] value) {
+    if ((writer == null) != (sequence == null)) {
+      throw new RequestException("WRITER and SEQ must be given together");
+    }
+    // An unset variable in many clients would make them all one writer, replacing each other.
+    if (writer != null && writer.length == 0) {
+      throw new RequestException("WRITER must not be empty");
+    }
+    if (value == null && ttl != null) {
+      throw new RequestException("a delete takes no TTL");
+    }
+    return new WriteRequest(
+        key,
+        value,
+        writer,
+        sequence == null ? 0 : Arguments.parseInteger("SEQ", sequence, 0),
+        context,
+        ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.WriteArguments;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** {@code /v1/kv/{key}}: the data commands over HTTP. */
+public final class DataRoutes {
+  private static final String PATH = "/v1/kv/{key}";
+
+  private record WriteBody(WriteOutcome outcome) {}
+
+  private record ReadBody(String context, List<SiblingBody> siblings, ReadSource source) {}
+
+  /** The sequence is a string because JavaScript's numbers end at 2^53. */
+  private record SiblingBody(
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      @Nullable String sequence,
+      long timestampMs) {}
+
+  private DataRoutes() {}
+
+  public static void register(Router router, DataService service) {
+    router
+        .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
+        .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
+        .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call));
+  }
+
+  private static CompletableFuture<HttpReply> write(
+      DataService service, HttpCall call, byte @Nullable [] value) {
+    Key key = admitCall(service, call, List.of("writer", "seq", "context", "ttl"));
+    Map<String, byte[]> parameters = call.parameters();
+    var options =
+        new WriteArguments(
+            parameters.get("writer"),
+            parameters.get("seq"),
+            parameters.get("context"),
+            parameters.get("ttl"));
+    var reply = new CompletableFuture<HttpReply>();
+    service.write(
+        options.toRequest(key, value),
+        call.receivedNanos(),
+        createCallback(reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
+    return reply;
+  }
+
+  private static CompletableFuture<HttpReply> read(DataService service, HttpCall call) {
+    Key key = admitCall(service, call, List.of("stale"));
+    var reply = new CompletableFuture<HttpReply>();
+    service.read(
+        key,
+        call.getFlag("stale"),
+        call.receivedNanos(),
+        createCallback(reply, DataRoutes::describeResult));
+    return reply;
+  }
+
+  /** A misspelled {@code ttl} or {@code context} must not be ignored. */
+  private static Key admitCall(DataService service, HttpCall call, List<String> parameterNames) {
+    for (String name : call.parameters().keySet()) {
+      if (!name.equals("key") && !parameterNames.contains(name)) {
+        throw HttpError.createBadRequest(
+            "unknown parameter '" + name + "'; expected one of " + parameterNames);
+      }
+    }
+    service.admitRequest(call.receivedNanos());
+    return new Key(call.requireBytes("key"));
+  }
+
+  private static HttpReply describeResult(ReadResult result) {
+    List<SiblingBody> siblings =
+        result.siblings().stream().map(DataRoutes::describeSibling).toList();
+    return HttpReply.ofJson(
+        siblings.isEmpty() ? 404 : 200,
+        new ReadBody(new String(result.context(), US_ASCII), siblings, result.source()));
+  }
+
+  private static SiblingBody describeSibling(Version sibling) {
+    Actor actor = sibling.dot().actor();
+    return new SiblingBody(
+        sibling.value(),
+        actor.isWriter() ? actor.id() : null,
+        actor.isWriter() ? Long.toString(sibling.dot().sequence()) : null,
+        sibling.timestampMs());
+  }
+
+  private static <T> ResultCallback<T> createCallback(
+      CompletableFuture<HttpReply> reply, Function<T, HttpReply> describe) {
+    return new ResultCallback<>() {
+      @Override
+      public void onSuccess(T result) {
+        reply.complete(describe.apply(result));
+      }
+
+      @Override
+      public void onFailure(ErrorCode code, String message) {
+        reply.complete(HttpError.of(code, message).toReply());
+      }
+    };
+  }
+}

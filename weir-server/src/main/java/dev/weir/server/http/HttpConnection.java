@@ -1,0 +1,207 @@
+package dev.weir.server.http;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.server.data.RequestException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one HTTP/1.1 connection, one request at a time. A request is routed and authenticated from
+ * its headers, so a refused body is never buffered.
+ *
+ * <p>Thread ownership: the HTTP thread. Only {@link Route#handle} runs on the node's event loop.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** Fits a percent-encoded key and writer, and a context that covers many siblings. */
+  private static final int MAX_REQUEST_LINE_BYTES = 64 * 1024;
+
+  private static final int MAX_HEADER_BYTES = 16 * 1024;
+  private static final int MAX_CHUNK_BYTES = 64 * 1024;
+  private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+  private final Router router;
+  private final RequestGuard guard;
+  private final Executor nodeLoop;
+  private ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private Router.@Nullable Match match;
+  private @Nullable HttpError refusal;
+  private boolean isKeepAlive;
+  private boolean isRouteRunning;
+
+  private HttpConnection(Router router, RequestGuard guard, Executor nodeLoop) {
+    this.router = router;
+    this.guard = guard;
+    this.nodeLoop = nodeLoop;
+  }
+
+  static void addHandlers(
+      ChannelPipeline pipeline, Router router, RequestGuard guard, Executor nodeLoop) {
+    pipeline.addLast(
+        new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES),
+        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+        new FlowControlHandler(),
+        new HttpConnection(router, guard, nodeLoop));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      String cause = message.decoderResult().cause().getMessage();
+      refuseAndClose(context, HttpError.createBadRequest("malformed HTTP request: " + cause));
+    } else if (message instanceof HttpRequest request) {
+      startRequest(context, request);
+    } else if (message instanceof HttpContent content) {
+      long bodyBytes = (long) body.size() + content.content().readableBytes();
+      if (refusal == null && bodyBytes > Limits.MAX_VALUE_BYTES) {
+        refusal = createSizeError(bodyBytes);
+      }
+      if (refusal == null) {
+        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      }
+      if (content instanceof LastHttpContent) {
+        finishRequest(context);
+      }
+    }
+  }
+
+  private void startRequest(ChannelHandlerContext context, HttpRequest request) {
+    isKeepAlive = HttpUtil.isKeepAlive(request);
+    refusal = null;
+    try {
+      match = router.findRoute(request.method().name(), request.uri());
+      guard.checkAccess(match.access(), request.headers());
+      long bodyBytes = HttpUtil.getContentLength(request, 0L);
+      if (bodyBytes > Limits.MAX_VALUE_BYTES) {
+        refusal = createSizeError(bodyBytes);
+      }
+    } catch (HttpError e) {
+      refusal = e;
+    }
+    if (HttpUtil.is100ContinueExpected(request)) {
+      if (refusal == null) {
+        context.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      } else {
+        refuseAndClose(context, refusal);
+      }
+    }
+  }
+
+  private void finishRequest(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(false);
+    byte[] bytes = body.toByteArray();
+    body = new ByteArrayOutputStream();
+    if (refusal != null) {
+      sendReply(context, refusal.toReply());
+    } else if (match != null) {
+      Route route = match.route();
+      String remoteAddress = String.valueOf(context.channel().remoteAddress());
+      var call = new HttpCall(match.parameters(), bytes, remoteAddress, System.nanoTime());
+      isRouteRunning = true;
+      CompletableFuture.completedFuture(call)
+          .thenComposeAsync(route::handle, nodeLoop)
+          .thenApplyAsync(HttpConnection::serializeBody, context.executor())
+          .exceptionallyAsync(HttpConnection::describeFailure, context.executor())
+          .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
+    }
+  }
+
+  private static HttpReply serializeBody(HttpReply reply) {
+    return HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get());
+  }
+
+  private static HttpReply describeFailure(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof HttpError error) {
+      return error.toReply();
+    }
+    if (cause instanceof RequestException refusal) {
+      return HttpError.of(refusal.getCode(), refusal.getMessage()).toReply();
+    }
+    LOG.error("HTTP route failed", cause);
+    return new HttpError(500, "ERR", "internal error: " + cause).toReply();
+  }
+
+  private static HttpError createSizeError(long bodyBytes) {
+    return HttpError.of(
+        ErrorCode.TOOLARGE,
+        "body has at least " + bodyBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+  }
+
+  private void refuseAndClose(ChannelHandlerContext context, HttpError error) {
+    isKeepAlive = false;
+    refusal = error;
+    finishRequest(context);
+  }
+
+  private void sendReply(ChannelHandlerContext context, HttpReply reply) {
+    isRouteRunning = false;
+    byte[] bytes = reply.body().get();
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(bytes));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .set(HttpHeaderNames.CONTENT_LENGTH, bytes.length)
+        .set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close")
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .set("x-content-type-options", "nosniff");
+    if (reply.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"weir\"");
+    }
+    context
+        .writeAndFlush(response)
+        .addListener(
+            result -> {
+              if (result.isSuccess() && isKeepAlive) {
+                // A task, so that pipelined requests do not recurse.
+                context.executor().execute(() -> context.channel().config().setAutoRead(true));
+              } else {
+                context.close();
+              }
+            });
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && !isRouteRunning) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("closing HTTP connection from {}", context.channel().remoteAddress(), cause);
+    context.close();
+  }
+}

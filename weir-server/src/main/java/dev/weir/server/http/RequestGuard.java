@@ -1,0 +1,81 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.weir.server.config.Credentials;
+import dev.weir.server.config.Secret;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.NetUtil;
+import java.util.Base64;
+
+/** Decides from the headers whether a request may use a route. Thread-safe. */
+public final class RequestGuard {
+  private final Credentials credentials;
+  private final String advertisedHost;
+
+  public RequestGuard(Credentials credentials, String advertisedHost) {
+    this.credentials = credentials;
+    this.advertisedHost = advertisedHost;
+  }
+
+  /** Throws {@link HttpError} if the request is refused. */
+  void checkAccess(Access access, HttpHeaders headers) {
+    if (access == Access.PUBLIC) {
+      return;
+    }
+    String authority = headers.get(HttpHeaderNames.HOST, "localhost");
+    checkOrigin(authority, headers);
+    boolean isClient = access == Access.CLIENT;
+    Secret password = isClient ? credentials.clientPassword() : credentials.operatorPassword();
+    if (!password.isSet()) {
+      checkHost(authority.replaceFirst(":\\d+$", ""));
+    } else if (!password.matches(parsePassword(headers.get(HttpHeaderNames.AUTHORIZATION, "")))) {
+      throw new HttpError(
+          401,
+          "NOAUTH",
+          "the Authorization header must carry the %s password"
+              .formatted(isClient ? "client" : "operator"));
+    }
+  }
+
+  /** A browser attaches stored credentials to requests that another site's page makes. */
+  private static void checkOrigin(String authority, HttpHeaders headers) {
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    String site = headers.get("sec-fetch-site", "none");
+    if ((origin != null && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(authority))
+        || !(site.equals("none") || site.equals("same-origin"))) {
+      throw new HttpError(403, "NOAUTH", "cross-origin requests are refused");
+    }
+  }
+
+  /** DNS rebinding makes a foreign page same-origin, but under the foreign host name. */
+  private void checkHost(String host) {
+    if (!host.equalsIgnoreCase("localhost")
+        && !host.equalsIgnoreCase(advertisedHost)
+        && !NetUtil.isValidIpV4Address(host)
+        && !NetUtil.isValidIpV6Address(host)) {
+      throw new HttpError(
+          403,
+          "NOAUTH",
+          "without a password, Host must be localhost, an IP address or %s, but is '%s'"
+              .formatted(advertisedHost, host));
+    }
+  }
+
+  private static byte[] parsePassword(String authorization) {
+    String[] words = authorization.split(" +", 2);
+    if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
+      return words[1].getBytes(ISO_8859_1);
+    }
+    if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
+      try {
+        String pair = new String(Base64.getDecoder().decode(words[1]), ISO_8859_1);
+        return pair.substring(pair.indexOf(':') + 1).getBytes(ISO_8859_1);
+      } catch (IllegalArgumentException e) {
+        throw HttpError.createBadRequest("the Basic credentials are not base64");
+      }
+    }
+    return new byte[0];
+  }
+}

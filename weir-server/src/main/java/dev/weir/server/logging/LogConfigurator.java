@@ -1,0 +1,65 @@
+package dev.weir.server.logging;
+
+import ch.qos.logback.classic.AsyncAppender;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.Configurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.spi.ContextAwareBase;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs to stderr through a bounded queue. If stderr blocks, for example on a stalled disk, lines
+ * are dropped and the logging thread continues.
+ */
+public final class LogConfigurator extends ContextAwareBase implements Configurator {
+  /** Control characters are replaced, so that text from a client or peer cannot forge a line. */
+  private static final String PATTERN =
+      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
+          + " %replace(%msg){'\\p{Cntrl}','?'}%n";
+
+  private static final int QUEUE_LINE_COUNT = 8192;
+
+  @Override
+  public ExecutionStatus configure(LoggerContext loggerContext) {
+    var encoder = new PatternLayoutEncoder();
+    encoder.setContext(loggerContext);
+    encoder.setPattern(PATTERN);
+    encoder.start();
+
+    var console = new ConsoleAppender<ILoggingEvent>();
+    console.setContext(loggerContext);
+    console.setTarget("System.err");
+    console.setEncoder(encoder);
+    console.start();
+
+    var queue = new AsyncAppender();
+    queue.setContext(loggerContext);
+    queue.setQueueSize(QUEUE_LINE_COUNT);
+    queue.setNeverBlock(true);
+    queue.addAppender(console);
+    queue.start();
+
+    loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(queue);
+    loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.INFO);
+    loggerContext.getLogger("io.microraft").setLevel(Level.WARN);
+    return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /** Sets the level of Weir's own loggers. */
+  public static void setLevel(org.slf4j.event.Level level) {
+    getLoggerContext().getLogger("dev.weir").setLevel(Level.convertAnSLF4JLevel(level));
+  }
+
+  /** Writes the queued lines, waiting at most one second, and ends logging. */
+  public static void stopLogging() {
+    getLoggerContext().stop();
+  }
+
+  private static LoggerContext getLoggerContext() {
+    return (LoggerContext) LoggerFactory.getILoggerFactory();
+  }
+}

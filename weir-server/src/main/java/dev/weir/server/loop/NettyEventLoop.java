@@ -1,0 +1,195 @@
+package dev.weir.server.loop;
+
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that carries a node's client sockets, peer sockets and protocol code.
+ *
+ * <p>A pass reads the ready sockets, runs tasks and timers, and flushes each {@link OutputBuffer}
+ * once. Between passes the thread waits for the next event or, while {@link BatchingPolicy} asks
+ * for it, sleeps for a fixed interval during which no packet or disk completion wakes it.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+  public static final Setting<Integer> BATCH_INTERVAL_US =
+      Setting.ofInt("network.batch_interval_us", 2_000, 0, 10_000);
+
+  private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
+
+  /** Tasks yield to the sockets after this long. */
+  private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The kernel's default timer slack; a shorter sleep would overshoot. */
+  private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /** {@code batchIntervalSeconds} is 0 while every event is handled at once. */
+  public record Status(
+      long passCount, long flushCount, double batchIntervalSeconds, long taskCount) {}
+
+  private final Thread thread;
+  private final ManualIoEventLoop netty;
+  private final BatchingPolicy batchingPolicy;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final ArrayDeque<OutputBuffer> unflushedBuffers = new ArrayDeque<>();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile boolean isStopping;
+  private long intervalNanos;
+  private long passCount;
+  private long flushCount;
+  private long taskCount;
+
+  public NettyEventLoop(String threadName, Settings settings) {
+    long maxIntervalNanos = TimeUnit.MICROSECONDS.toNanos(settings.get(BATCH_INTERVAL_US));
+    batchingPolicy = new BatchingPolicy(maxIntervalNanos, System.nanoTime());
+    thread = new FastThreadLocalThread(this::runLoop, threadName);
+    netty = new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory());
+    thread.start();
+  }
+
+  private void runLoop() {
+    try {
+      long passStartNanos = System.nanoTime();
+      while (!isStopping) {
+        passStartNanos = runPass(passStartNanos);
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+    netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!netty.isTerminated()) {
+      netty.runNow();
+    }
+  }
+
+  /** Returns the time from which the next interval counts. */
+  private long runPass(long previousStartNanos) {
+    long startNanos = System.nanoTime();
+    intervalNanos = batchingPolicy.getIntervalNanos(startNanos);
+    long sleepNanos = previousStartNanos + intervalNanos - startNanos;
+    if (sleepNanos >= MIN_SLEEP_NANOS) {
+      LockSupport.parkNanos(sleepNanos);
+      startNanos = System.nanoTime();
+      netty.runNow(TASK_QUANTUM_NANOS);
+    } else {
+      netty.run(0, TASK_QUANTUM_NANOS);
+    }
+    passCount++;
+    while (!isStopping && !unflushedBuffers.isEmpty()) {
+      unflushedBuffers.remove().runScheduledFlush();
+    }
+    return startNanos;
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Drops {@code task} if the loop has stopped, as a crash would. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      netty.execute(() -> runTask(task));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("dropped a task because the event loop has stopped", e);
+    }
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> timer = netty.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  private void runTask(Runnable task) {
+    if (isStopping) {
+      return;
+    }
+    taskCount++;
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  /** Buffered output is discarded, because it may stem from the corrupt state. */
+  @Override
+  public void fail(Throwable cause) {
+    requestStop();
+    if (!failure.isDone()) {
+      LOG.error("stopping because of an internal error", cause);
+      failure.complete(cause);
+    }
+  }
+
+  /** Completes with the first argument of {@link #fail}. */
+  public CompletableFuture<Throwable> getFailure() {
+    return failure;
+  }
+
+  /** Returns the group with which this loop's channels register. */
+  public EventLoopGroup getGroup() {
+    return netty;
+  }
+
+  public BatchingPolicy getBatchingPolicy() {
+    return batchingPolicy;
+  }
+
+  public Status getStatus() {
+    return new Status(passCount, flushCount, intervalNanos / 1e9, taskCount);
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void scheduleFlush(OutputBuffer buffer) {
+    unflushedBuffers.add(buffer);
+  }
+
+  void recordFlush() {
+    flushCount++;
+  }
+
+  private void requestStop() {
+    isStopping = true;
+    execute(() -> {}); // Ends a blocking wait.
+  }
+
+  /** Closes every channel and waits for the thread to end. Not for the loop's own thread. */
+  @Override
+  public void close() {
+    requestStop();
+    netty.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+}

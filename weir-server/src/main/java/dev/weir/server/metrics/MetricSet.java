@@ -1,0 +1,40 @@
+package dev.weir.server.metrics;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Collects the samples of one scrape. {@code labels} alternate names and values. */
+final class MetricSet {
+  private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+
+  /** The exposition format appends {@code _total} to {@code name}. */
+  MetricSet addCounter(String name, String help, Number value, String... labels) {
+    counters
+        .computeIfAbsent(name, unused -> CounterSnapshot.builder().name(name).help(help))
+        .dataPoint(
+            new CounterSnapshot.CounterDataPointSnapshot(
+                value.doubleValue(), Labels.of(labels), null, 0));
+    return this;
+  }
+
+  MetricSet addGauge(String name, String help, Number value, String... labels) {
+    gauges
+        .computeIfAbsent(name, unused -> GaugeSnapshot.builder().name(name).help(help))
+        .dataPoint(
+            new GaugeSnapshot.GaugeDataPointSnapshot(value.doubleValue(), Labels.of(labels), null));
+    return this;
+  }
+
+  MetricSnapshots toSnapshots(MetricSnapshots others) {
+    MetricSnapshots.Builder all = MetricSnapshots.builder();
+    others.forEach(all::metricSnapshot);
+    counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
+    gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    return all.build();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.weir.server.metrics;
+
+import dev.weir.core.Node;
+import dev.weir.server.http.HttpCall;
+import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.Route;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.resp.RespServer;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code /metrics}. The event loop only copies status records; the HTTP thread does the rest. */
+public record MetricsRoute(
+    Node node,
+    NettyEventLoop loop,
+    PeerNetwork network,
+    RespServer respServer,
+    PrometheusRegistry registry)
+    implements Route {
+
+  @Override
+  public CompletableFuture<HttpReply> handle(HttpCall call) {
+    CoreMetrics core = CoreMetrics.capture(node);
+    NettyEventLoop.Status loopStatus = loop.getStatus();
+    PeerNetwork.Status networkStatus = network.getStatus();
+    RespServer.Status clientStatus = respServer.getStatus();
+    return CompletableFuture.completedFuture(
+        new HttpReply(
+            200,
+            PrometheusTextFormatWriter.CONTENT_TYPE,
+            () -> {
+              var metrics = new MetricSet();
+              core.addTo(metrics);
+              addLoopMetrics(metrics, loopStatus);
+              addNetworkMetrics(metrics, networkStatus);
+              addClientMetrics(metrics, clientStatus);
+              addProcessMetrics(metrics);
+              return encodeText(metrics);
+            }));
+  }
+
+  private byte[] encodeText(MetricSet metrics) {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, metrics.toSnapshots(registry.scrape()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private static void addLoopMetrics(MetricSet metrics, NettyEventLoop.Status loop) {
+    metrics
+        .addCounter("weir_loop_passes", "Event loop passes.", loop.passCount())
+        .addCounter("weir_loop_tasks", "Tasks and timers run.", loop.taskCount())
+        .addCounter("weir_loop_socket_writes", "Writes to clients and peers.", loop.flushCount())
+        .addGauge(
+            "weir_loop_batch_interval_seconds",
+            "Minimum time between passes; 0 while not batching.",
+            loop.batchIntervalSeconds());
+  }
+
+  private static void addNetworkMetrics(MetricSet metrics, PeerNetwork.Status peers) {
+    metrics
+        .addGauge("weir_peer_connections", "Open peer connections.", peers.connectionCount())
+        .addGauge("weir_peer_send_buffer_bytes", "Bytes queued for peers.", peers.pendingBytes())
+        .addCounter("weir_peer_sent_frames", "Frames queued for peers.", peers.sentFrameCount())
+        .addCounter("weir_peer_received_frames", "Frames from peers.", peers.receivedFrameCount())
+        .addCounter("weir_peer_sent_bytes", "Bytes written to peers.", peers.sentBytes())
+        .addCounter("weir_peer_received_bytes", "Bytes from peers.", peers.receivedBytes())
+        .addCounter(
+            "weir_peer_dropped_frames",
+            "Frames dropped for an unreachable peer or a full buffer.",
+            peers.droppedFrameCount())
+        .addCounter(
+            "weir_peer_connect_failures",
+            "Failed dials and refused handshakes.",
+            peers.failedHandshakeCount())
+        .addCounter(
+            "weir_peer_lost_connections", "Connections lost in use.", peers.lostConnectionCount());
+  }
+
+  private static void addClientMetrics(MetricSet metrics, RespServer.Status clients) {
+    metrics
+        .addGauge("weir_client_connections", "Open RESP connections.", clients.connectionCount())
+        .addGauge(
+            "weir_client_reply_buffer_bytes", "Unsent reply bytes.", clients.bufferedReplyBytes())
+        .addCounter(
+            "weir_client_refused_connections",
+            "Connections beyond client.max_connections.",
+            clients.refusedConnectionCount());
+  }
+
+  private static void addProcessMetrics(MetricSet metrics) {
+    ProcessSampler.Sample sample = ProcessSampler.readSample();
+    metrics
+        .addCounter(
+            "process_cpu_seconds",
+            "User and system CPU time.",
+            sample.userSeconds() + sample.systemSeconds())
+        .addGauge("process_resident_memory_bytes", "Resident memory.", sample.residentBytes())
+        .addGauge(
+            "process_start_time_seconds",
+            "Start time since the Unix epoch.",
+            ManagementFactory.getRuntimeMXBean().getStartTime() / 1e3)
+        .addGauge(
+            "jvm_memory_used_bytes",
+            "Used memory.",
+            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
+            "area",
+            "heap");
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      double seconds = Math.max(0, collector.getCollectionTime()) / 1e3;
+      metrics.addCounter("jvm_gc_seconds", "Collection time.", seconds, "gc", collector.getName());
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.weir.server.peer;
+
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.config.Secret;
+import dev.weir.server.config.Tls;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.SocketTransport;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns an address or an accepted socket into an authenticated peer connection. Its futures
+ * complete on the event loop, in a later task and within {@code timeoutMs}.
+ *
+ * @param resolverExecutor runs DNS lookups, which block
+ */
+record Connector(
+    NettyEventLoop loop,
+    Secret secret,
+    Tls tls,
+    Executor resolverExecutor,
+    long timeoutMs,
+    Function<TrafficClass, Hello> helloFactory) {
+
+  private static final int READ_BYTES = 128 * 1024;
+
+  /** Peers may deliver more per pass than a client, since their frames finish admitted work. */
+  private static final int MAX_READS_PER_PASS = 16;
+
+  CompletableFuture<Handshake.Result> dial(
+      HostPort address, TrafficClass trafficClass, Consumer<Hello> validator) {
+    CompletableFuture<Handshake.Result> result = createResult();
+    CompletableFuture.supplyAsync(address::resolvePeerAddress, resolverExecutor)
+        .thenAcceptAsync(
+            resolved -> {
+              if (resolved.isUnresolved()) {
+                throw new OperationException("cannot resolve host " + address.host());
+              }
+              if (!result.isDone()) {
+                Channel channel = SocketTransport.createChannel();
+                tls.addClientHandler(channel, address);
+                addHandshake(channel, trafficClass, validator, result);
+                connectChannel(channel, resolved, result);
+              }
+            },
+            loop)
+        .exceptionallyAsync(
+            cause -> {
+              result.completeExceptionally(cause);
+              return null;
+            },
+            loop);
+    return result;
+  }
+
+  CompletableFuture<Handshake.Result> accept(Channel channel, Consumer<Hello> validator) {
+    CompletableFuture<Handshake.Result> result = createResult();
+    addHandshake(channel, null, validator, result);
+    return result;
+  }
+
+  private void connectChannel(
+      Channel channel, InetSocketAddress address, CompletableFuture<Handshake.Result> result) {
+    // On the loop's own thread, registration finishes before it returns.
+    ChannelFuture registration = loop.getGroup().register(channel);
+    (registration.isSuccess() ? channel.connect(address) : registration)
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                result.completeExceptionally(attempt.cause());
+              }
+            });
+  }
+
+  private CompletableFuture<Handshake.Result> createResult() {
+    var result = new CompletableFuture<Handshake.Result>();
+    Cancellable timeout =
+        loop.scheduleMillis(
+            timeoutMs,
+            () ->
+                result.completeExceptionally(
+                    new OperationException("no handshake within timeoutMs=" + timeoutMs)));
+    result.whenComplete((unused, cause) -> timeout.cancel());
+    return result;
+  }
+
+  private void addHandshake(
+      Channel channel,
+      @Nullable TrafficClass dialledClass,
+      Consumer<Hello> validator,
+      CompletableFuture<Handshake.Result> result) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
+    channel
+        .pipeline()
+        .addLast(new Handshake(secret, helloFactory, validator, dialledClass, result));
+    result.whenComplete(
+        (unused, cause) -> {
+          if (cause != null && channel.isRegistered()) {
+            channel.close();
+          }
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package dev.weir.server.peer;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * What each side of a peer connection says about itself.
+ *
+ * @param clusterId 0 until the node has joined a cluster
+ * @param processId random, and new at every start
+ * @param trafficClass chosen by the dialling side
+ * @param nonce the challenge, which makes the proofs of each connection unique
+ */
+record Hello(
+    NodeDescriptor node, long clusterId, long processId, TrafficClass trafficClass, byte[] nonce) {
+
+  static final Codec<Hello> CODEC = Codec.of(Hello::encode, Hello::decode);
+
+  private void encode(ByteBuf output) {
+    Wire.writeString(output, node.id().name());
+    Wire.writeString(output, node.host());
+    Wire.writeVarLong(output, node.clientPort());
+    Wire.writeString(output, node.zone());
+    output.writeLong(clusterId).writeLong(processId).writeByte(trafficClass.ordinal());
+    Wire.writeBytes(output, nonce);
+  }
+
+  private static Hello decode(ByteBuf input) {
+    var id = new NodeId(Wire.readString(input));
+    return new Hello(
+        new NodeDescriptor(
+            id, Wire.readString(input), Wire.readVarInt(input), Wire.readString(input)),
+        input.readLong(),
+        input.readLong(),
+        Wire.readEnum(input, TrafficClass.values()),
+        Wire.readBytes(input));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.weir.server.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one peer for one traffic class, and the state of dialling it.
+ *
+ * <p>Invariant: frames are queued only while a dial is running and no connection exists.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class Link {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A failed dial says nothing about the peer after this long. */
+  private static final long FAILURE_EXPIRY_NANOS = 2 * MAX_BACKOFF_NANOS;
+
+  /** The first one carries this node's frames. The others only receive, until they are idle. */
+  private final List<PeerConnection> connections = new ArrayList<>(2);
+
+  private @Nullable ByteBuf queuedFrames;
+  private boolean isDialling;
+  private long failureNanos;
+  private long backoffNanos;
+
+  /** Returns whether the caller must dial, and then report the outcome. */
+  boolean startDialIfDue(long nowNanos) {
+    if (isDialling || (backoffNanos > 0 && nowNanos - failureNanos < backoffNanos)) {
+      return false;
+    }
+    isDialling = true;
+    // After a recent failure the peer counts as unreachable, so that senders divert at once.
+    if (backoffNanos == 0 || nowNanos - failureNanos > FAILURE_EXPIRY_NANOS) {
+      queuedFrames = Unpooled.buffer();
+    }
+    return true;
+  }
+
+  void finishDial() {
+    isDialling = false;
+    queuedFrames = null;
+  }
+
+  void recordDialFailure(long nowNanos) {
+    failureNanos = nowNanos;
+    backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+  }
+
+  /** Ends the backoff, because the peer has proved reachable. */
+  void resetBackoff() {
+    backoffNanos = 0;
+    if (isDialling && !isConnected() && queuedFrames == null) {
+      queuedFrames = Unpooled.buffer();
+    }
+  }
+
+  /** Returns false if the frame was dropped. One frame may exceed {@code maxPendingBytes}. */
+  boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes) {
+    if (isConnected()) {
+      PeerConnection connection = connections.get(0);
+      return connection.getPendingBytes() < maxPendingBytes && connection.sendFrame(frameWriter);
+    }
+    return queuedFrames != null
+        && queuedFrames.readableBytes() < maxPendingBytes
+        && PeerConnection.appendFrame(queuedFrames, frameWriter);
+  }
+
+  void addConnection(PeerConnection connection) {
+    boolean keepsFirst = isConnected() && connections.get(0).takesPrecedenceOver(connection);
+    connections.add(keepsFirst ? 1 : 0, connection);
+    if (queuedFrames != null) {
+      ByteBuf frames = queuedFrames;
+      queuedFrames = null;
+      connection.sendFrames(frames);
+    }
+  }
+
+  void removeConnection(PeerConnection connection) {
+    connections.remove(connection);
+  }
+
+  boolean isConnected() {
+    return !connections.isEmpty();
+  }
+
+  /** Returns a copy, because closing a connection removes it. */
+  List<PeerConnection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  void runTick(long timeoutMs) {
+    for (PeerConnection connection : getConnections()) {
+      if (!connection.runTick(timeoutMs)) {
+        // An older connection on the same path would only cost another timeout.
+        List<PeerConnection> all = getConnections();
+        all.subList(Math.max(0, all.indexOf(connection)), all.size())
+            .forEach(dead -> dead.close("no answer within timeoutMs=" + timeoutMs));
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.weir.server.peer;
+
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.OutputBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One authenticated TCP connection, which carries frames in both directions.
+ *
+ * <p>A frame is a 4-byte length and that many bytes. The length 0 is an acknowledgement, sent when
+ * input has arrived and nothing else went back for a tick; -1 asks for one. Output that stays
+ * unanswered therefore means a dead connection, long before TCP would say so. Time is counted in
+ * ticks, so a pause of this process expires nothing.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class PeerConnection extends ByteToMessageDecoder {
+  static final long TICK_MS = 250;
+
+  private static final int ACKNOWLEDGEMENT = 0;
+  private static final int PING = -1;
+  private static final long IDLE_CLOSE_TICK_COUNT = 120_000 / TICK_MS;
+
+  private final NettyEventLoop loop;
+  private final Messenger messenger;
+  private final PeerCounters counters;
+  private final Channel channel;
+  private final Hello remote;
+  private final byte[] diallerNonce;
+  private final OutputBuffer output;
+  private boolean isAwaitingInput;
+  private boolean owesAcknowledgement;
+  private long unansweredTickCount;
+  private long idleTickCount;
+  private long ageTickCount;
+  private String closeReason = "closed by the remote side";
+
+  PeerConnection(
+      NettyEventLoop loop, Messenger messenger, PeerCounters counters, Handshake.Result handshake) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.counters = counters;
+    channel = handshake.channel();
+    remote = handshake.remote();
+    diallerNonce = handshake.dialler().nonce();
+    output = new OutputBuffer(loop, channel, byteCount -> counters.sentBytes += byteCount);
+  }
+
+  /** Appends one frame. Returns false, with {@code buffer} unchanged, if it is too large. */
+  static boolean appendFrame(ByteBuf buffer, Consumer<ByteBuf> frameWriter) {
+    int startIndex = buffer.writerIndex();
+    frameWriter.accept(buffer.writeInt(0));
+    int length = buffer.writerIndex() - startIndex - Integer.BYTES;
+    if (length > Network.MAX_FRAME_BYTES) {
+      buffer.writerIndex(startIndex);
+      return false;
+    }
+    buffer.setInt(startIndex, length);
+    return true;
+  }
+
+  boolean sendFrame(Consumer<ByteBuf> frameWriter) {
+    boolean isAppended = appendFrame(output.startMessage(), frameWriter);
+    finishOutput();
+    return isAppended;
+  }
+
+  /** Sends frames that {@link #appendFrame} has put into {@code frames}. */
+  void sendFrames(ByteBuf frames) {
+    output.startMessage().writeBytes(frames);
+    finishOutput();
+  }
+
+  /** Makes {@link #runTick} find out whether the remote side is still there. */
+  void sendPing() {
+    output.startMessage().writeInt(PING);
+    finishOutput();
+  }
+
+  private void finishOutput() {
+    isAwaitingInput = true;
+    owesAcknowledgement = false;
+    idleTickCount = 0;
+    output.finishMessage();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    isAwaitingInput = false;
+    unansweredTickCount = 0;
+    while (input.isReadable(Integer.BYTES) && channel.isOpen()) {
+      int length = input.getInt(input.readerIndex());
+      if (length < PING || length > Network.MAX_FRAME_BYTES) {
+        close("invalid frame length " + length);
+        return;
+      }
+      if (length != ACKNOWLEDGEMENT) {
+        owesAcknowledgement = true;
+        idleTickCount = 0;
+      }
+      if (!input.isReadable(Integer.BYTES + Math.max(0, length))) {
+        return;
+      }
+      input.skipBytes(Integer.BYTES);
+      if (length > 0) {
+        receiveFrame(input.readSlice(length));
+      }
+    }
+  }
+
+  private void receiveFrame(ByteBuf frame) {
+    counters.receivedFrameCount++;
+    counters.receivedBytes += Integer.BYTES + frame.readableBytes();
+    try {
+      messenger.receive(remote.node().id(), frame);
+    } catch (RuntimeException | Error e) {
+      loop.fail(e);
+      close("internal error");
+    }
+  }
+
+  /** Returns false if output has stayed unanswered for more than {@code timeoutMs}. */
+  boolean runTick(long timeoutMs) {
+    ageTickCount++;
+    if (owesAcknowledgement) {
+      owesAcknowledgement = false;
+      output.startMessage().writeInt(ACKNOWLEDGEMENT);
+      output.finishMessage();
+    }
+    if (++idleTickCount > IDLE_CLOSE_TICK_COUNT) {
+      close("idle");
+    }
+    return !isAwaitingInput || ++unansweredTickCount * TICK_MS <= timeoutMs;
+  }
+
+  /**
+   * Returns whether this connection should stay in use although {@code newer} was established. If
+   * both nodes dialled at once, both choose the same one, so that replies carry TCP's
+   * acknowledgements. Otherwise the remote side dialled because it considers this one dead.
+   */
+  boolean takesPrecedenceOver(PeerConnection newer) {
+    return ageTickCount <= 2 && Arrays.compare(diallerNonce, newer.diallerNonce) > 0;
+  }
+
+  /** Returns false for a connection that either side may have closed for being idle. */
+  boolean wasRecentlyUsed() {
+    return idleTickCount < IDLE_CLOSE_TICK_COUNT / 2;
+  }
+
+  long getPendingBytes() {
+    return output.getPendingBytes();
+  }
+
+  Hello getRemote() {
+    return remote;
+  }
+
+  String getCloseReason() {
+    return closeReason;
+  }
+
+  void close(String reason) {
+    if (channel.isOpen()) {
+      closeReason = reason;
+      channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+  }
+}

@@ -1,0 +1,321 @@
+package dev.weir.server.peer;
+
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.config.Secret;
+import dev.weir.server.config.Tls;
+import dev.weir.server.logging.DeduplicatingLog;
+import dev.weir.server.loop.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TCP implementation of {@link Network}: one {@link Link} per peer and traffic class, dialled
+ * when a frame needs it.
+ *
+ * <p>Thread ownership: the event loop only, apart from the constructor.
+ */
+public final class PeerNetwork implements Network {
+  static final Setting<Long> TIMEOUT_MS = Setting.ofLong("peer.timeout_ms", 3_000, 1_000, 60_000);
+  static final Setting<Long> SEND_BUFFER_BYTES =
+      Setting.ofLong("peer.send_buffer_bytes", 32 << 20, 64 << 10, 1 << 30);
+  public static final List<Setting<?>> SETTINGS = List.of(TIMEOUT_MS, SEND_BUFFER_BYTES);
+
+  private static final int NONCE_BYTES = 16;
+  private static final int MAX_INBOUND_HANDSHAKE_COUNT = 1024;
+  private static final long SEED_RETRY_MS = 250;
+
+  /** Totals since the process started, except {@code connectionCount} and {@code pendingBytes}. */
+  public record Status(
+      int connectionCount,
+      long pendingBytes,
+      long sentFrameCount,
+      long droppedFrameCount,
+      long receivedFrameCount,
+      long sentBytes,
+      long receivedBytes,
+      long failedHandshakeCount,
+      long lostConnectionCount) {}
+
+  private static final class Peer {
+    final Link[] links =
+        Stream.of(TrafficClass.values()).map(unused -> new Link()).toArray(Link[]::new);
+    @Nullable HostPort address;
+
+    /** An address from the cluster's membership overrules the one in a handshake. */
+    boolean isAddressRegistered;
+
+    Stream<PeerConnection> streamConnections() {
+      return Stream.of(links).flatMap(link -> link.getConnections().stream());
+    }
+  }
+
+  private final NodeDescriptor self;
+  private final NettyEventLoop loop;
+  private final Connector connector;
+  private final long sendBufferBytes;
+  private final SecureRandom random = new SecureRandom();
+  private final long processId = random.nextLong();
+  private final Map<NodeId, Peer> peers = new HashMap<>();
+  private final PeerCounters counters = new PeerCounters();
+  private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
+  private @Nullable Messenger messenger;
+  private int inboundHandshakeCount;
+
+  public PeerNetwork(
+      NodeDescriptor self,
+      Settings settings,
+      NettyEventLoop loop,
+      Secret secret,
+      Tls tls,
+      Executor resolverExecutor) {
+    this.self = self;
+    this.loop = loop;
+    sendBufferBytes = settings.get(SEND_BUFFER_BYTES);
+    connector =
+        new Connector(
+            loop, secret, tls, resolverExecutor, settings.get(TIMEOUT_MS), this::createHello);
+    secret.computeMac(); // The first use reads the JDK's security policy files.
+  }
+
+  /** Starts to deliver frames to {@code receiver} and to dial {@code seeds}. */
+  public void start(Messenger receiver, List<HostPort> seeds) {
+    messenger = receiver;
+    seeds.stream()
+        .distinct()
+        .filter(seed -> !seed.equals(HostPort.of(self)))
+        .forEach(this::dialSeed);
+    loop.scheduleRepeating(PeerConnection.TICK_MS, this::runTick);
+  }
+
+  @Override
+  public boolean send(
+      NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> frameWriter) {
+    Peer peer = peers.get(destination);
+    if (peer != null) {
+      Link link = peer.links[trafficClass.ordinal()];
+      if (!link.isConnected() && peer.address != null && link.startDialIfDue(loop.getNanos())) {
+        dialPeer(destination, peer.address, trafficClass, link);
+      }
+      if (link.sendFrame(frameWriter, sendBufferBytes)) {
+        counters.sentFrameCount++;
+        return true;
+      }
+    }
+    counters.droppedFrameCount++;
+    return false;
+  }
+
+  @Override
+  public void registerAddress(NodeDescriptor node) {
+    Peer peer = getPeer(node.id());
+    HostPort address = HostPort.of(node);
+    if (!address.equals(peer.address)) {
+      Stream.of(peer.links).forEach(Link::resetBackoff);
+      peer.streamConnections()
+          .filter(connection -> !HostPort.of(connection.getRemote().node()).equals(address))
+          .toList()
+          .forEach(connection -> connection.close("its address changed to " + address));
+    }
+    peer.address = address;
+    peer.isAddressRegistered = true;
+  }
+
+  /** Takes over a socket accepted on the peer port. */
+  public void acceptChannel(Channel channel) {
+    if (inboundHandshakeCount >= MAX_INBOUND_HANDSHAKE_COUNT) {
+      channel.close();
+      return;
+    }
+    inboundHandshakeCount++;
+    String remoteHost = ((InetSocketAddress) channel.remoteAddress()).getHostString();
+    handleOutcome(
+        connector.accept(channel, this::validateHello),
+        unused -> inboundHandshakeCount--,
+        reason -> {
+          inboundHandshakeCount--;
+          log.warn("refused a peer connection from " + remoteHost + ": " + reason);
+        });
+  }
+
+  private void dialPeer(NodeId id, HostPort address, TrafficClass trafficClass, Link link) {
+    Consumer<Hello> validator =
+        remote -> {
+          if (!remote.node().id().equals(id)) {
+            throw new OperationException("the node at that address is " + remote.node().id());
+          }
+          validateHello(remote);
+        };
+    handleOutcome(
+        connector.dial(address, trafficClass, validator),
+        unused -> link.finishDial(),
+        reason -> {
+          link.finishDial();
+          if (!link.isConnected()) {
+            link.recordDialFailure(loop.getNanos());
+            log.warn("cannot connect to node " + id + " at " + address + ": " + reason);
+            reportUnreachable(id);
+          }
+        });
+  }
+
+  /** Dials until the seed answers, and again after a disconnect while there is no cluster yet. */
+  private void dialSeed(HostPort seed) {
+    Runnable retry = () -> loop.scheduleMillis(SEED_RETRY_MS, () -> dialSeed(seed));
+    var isSelf = new AtomicBoolean();
+    Consumer<Hello> validator =
+        remote -> {
+          isSelf.set(remote.processId() == processId);
+          validateHello(remote);
+        };
+    handleOutcome(
+        connector.dial(seed, TrafficClass.CONTROL, validator),
+        channel ->
+            channel
+                .closeFuture()
+                .addListener(
+                    closed -> {
+                      if (getMessenger().getClusterId() == 0) {
+                        retry.run();
+                      }
+                    }),
+        reason -> {
+          if (!isSelf.get()) {
+            log.warn("cannot connect to seed " + seed + ": " + reason);
+            retry.run();
+          }
+        });
+  }
+
+  private void handleOutcome(
+      CompletableFuture<Handshake.Result> handshake,
+      Consumer<Channel> onSuccess,
+      Consumer<String> onFailure) {
+    handshake
+        .handle(
+            (result, cause) -> {
+              if (cause == null) {
+                addConnection(result);
+                onSuccess.accept(result.channel());
+              } else {
+                counters.failedHandshakeCount++;
+                onFailure.accept(String.valueOf(OperationException.unwrap(cause).getMessage()));
+              }
+              return null;
+            })
+        .exceptionally(loop::failIfUnexpected);
+  }
+
+  private Hello createHello(TrafficClass trafficClass) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    return new Hello(self, getMessenger().getClusterId(), processId, trafficClass, nonce);
+  }
+
+  private void validateHello(Hello remote) {
+    NodeId id = remote.node().id();
+    long clusterId = getMessenger().getClusterId();
+    if (remote.clusterId() != clusterId && remote.clusterId() != 0 && clusterId != 0) {
+      throw new OperationException("node " + id + " belongs to another cluster");
+    }
+    if (id.equals(self.id())) {
+      throw new OperationException("the remote node has this node's name, " + id);
+    }
+    Peer peer = peers.get(id);
+    List<PeerConnection> connections = peer == null ? List.of() : peer.streamConnections().toList();
+    for (PeerConnection connection : connections) {
+      HostPort connectedAddress = HostPort.of(connection.getRemote().node());
+      if (!connectedAddress.equals(HostPort.of(remote.node()))) {
+        // If the node has moved, these connections time out and a later attempt succeeds.
+        connections.forEach(PeerConnection::sendPing);
+        throw new OperationException(
+            "another node named " + id + " is running at " + connectedAddress);
+      }
+    }
+  }
+
+  private void addConnection(Handshake.Result handshake) {
+    Hello remote = handshake.remote();
+    Peer peer = getPeer(remote.node().id());
+    peer.streamConnections()
+        .filter(connection -> connection.getRemote().processId() != remote.processId())
+        .toList()
+        .forEach(connection -> connection.close("the node restarted"));
+    if (!peer.isAddressRegistered) {
+      peer.address = HostPort.of(remote.node());
+    }
+    var connection = new PeerConnection(loop, getMessenger(), counters, handshake);
+    Link link = peer.links[handshake.dialler().trafficClass().ordinal()];
+    link.addConnection(connection);
+    Stream.of(peer.links).forEach(Link::resetBackoff);
+    handshake.channel().closeFuture().addListener(closed -> removeConnection(link, connection));
+    getMessenger().onPeerIdentified(remote.node());
+    // Last, because this passes on any frames that arrived behind the handshake.
+    handshake.channel().pipeline().replace(Handshake.class, "frames", connection);
+  }
+
+  private void removeConnection(Link link, PeerConnection connection) {
+    link.removeConnection(connection);
+    if (connection.wasRecentlyUsed()) {
+      NodeId id = connection.getRemote().node().id();
+      counters.lostConnectionCount++;
+      loop.execute(
+          () -> log.warn("lost a connection to node " + id + ": " + connection.getCloseReason()));
+      reportUnreachable(id);
+    }
+  }
+
+  private void reportUnreachable(NodeId id) {
+    loop.execute(() -> getMessenger().onPeerUnreachable(id));
+  }
+
+  private void runTick() {
+    for (Peer peer : peers.values()) {
+      for (Link link : peer.links) {
+        link.runTick(connector.timeoutMs());
+      }
+    }
+  }
+
+  private Peer getPeer(NodeId id) {
+    return peers.computeIfAbsent(id, unused -> new Peer());
+  }
+
+  private Messenger getMessenger() {
+    return Objects.requireNonNull(messenger, "start has not been called");
+  }
+
+  public Status getStatus() {
+    List<PeerConnection> connections =
+        peers.values().stream().flatMap(Peer::streamConnections).toList();
+    return new Status(
+        connections.size(),
+        connections.stream().mapToLong(PeerConnection::getPendingBytes).sum(),
+        counters.sentFrameCount,
+        counters.droppedFrameCount,
+        counters.receivedFrameCount,
+        counters.sentBytes,
+        counters.receivedBytes,
+        counters.failedHandshakeCount,
+        counters.lostConnectionCount);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.weir.server.resp;
+
+import org.jspecify.annotations.Nullable;
+
+/** One command, from its receipt until its reply is in the connection's output buffer. */
+final class Call {
+  /** The position on the connection, counted from {@code KV.UNORDERED}; -1 before it. */
+  final long unorderedIndex;
+
+  final long receivedNanos;
+  final int requestBytes;
+
+  /** The size of the read results that {@link #reply} refers to. */
+  long reservedBytes;
+
+  @Nullable ReplyWriter reply;
+
+  Call(long unorderedIndex, long receivedNanos, int requestBytes) {
+    this.unorderedIndex = unorderedIndex;
+    this.receivedNanos = receivedNanos;
+    this.requestBytes = requestBytes;
+  }
+}

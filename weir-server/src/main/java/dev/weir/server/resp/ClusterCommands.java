@@ -1,0 +1,104 @@
+package dev.weir.server.resp;
+
+import static dev.weir.server.resp.SessionCommands.matchesSubcommand;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Topology;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Slots;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.RequestException;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** {@code CLUSTER} and {@code KV.REPLICAS}. Thread ownership: the event loop only. */
+final class ClusterCommands {
+  private final NodeId selfId;
+  private final Topology topology;
+  private final Predicate<NodeId> isUsable;
+  private @Nullable SlotMap cachedSlotMap;
+
+  ClusterCommands(NodeId selfId, Topology topology, Predicate<NodeId> isUsable) {
+    this.selfId = selfId;
+    this.topology = topology;
+    this.isUsable = isUsable;
+  }
+
+  ReplyWriter runSubcommand(byte[][] arguments) {
+    if (matchesSubcommand(arguments, "SLOTS", 0)) {
+      return getSlotMap().getSlotsReply();
+    }
+    if (matchesSubcommand(arguments, "SHARDS", 0)) {
+      return getSlotMap().createShardsReply();
+    }
+    if (matchesSubcommand(arguments, "NODES", 0)) {
+      return getSlotMap().getNodesReply();
+    }
+    if (matchesSubcommand(arguments, "INFO", 0)) {
+      return ReplyWriter.ofText(formatInfo());
+    }
+    if (matchesSubcommand(arguments, "MYID", 0)) {
+      return ReplyWriter.ofText(SlotMap.computeHexId(selfId));
+    }
+    if (matchesSubcommand(arguments, "KEYSLOT", 1)) {
+      return ReplyWriter.ofInteger(Slots.getSlot(arguments[2]));
+    }
+    throw SessionCommands.createSubcommandError(
+        arguments, "CLUSTER SLOTS|SHARDS|NODES|INFO|MYID|KEYSLOT key");
+  }
+
+  ReplyWriter listReplicas(byte[] key) {
+    int slot = Arguments.parseKey(key).getSlot();
+    ClusterView view = requireView();
+    return ReplyWriter.ofArray(
+        view.getPlacement(view.getPartitionIndex(slot)).replicas().stream()
+            .map(replica -> ReplyWriter.ofText(replica.name()))
+            .toList());
+  }
+
+  private String formatInfo() {
+    ClusterView view = topology.getView();
+    return """
+        cluster_state:%s\r
+        cluster_slots_assigned:%2$s\r
+        cluster_slots_ok:%2$s\r
+        cluster_slots_pfail:0\r
+        cluster_slots_fail:0\r
+        cluster_known_nodes:%3$s\r
+        cluster_size:%3$s\r
+        cluster_current_epoch:%4$s\r
+        cluster_my_epoch:%4$s\r
+        """
+        .formatted(
+            view == null ? "fail" : "ok",
+            view == null ? 0 : Slots.SLOT_COUNT,
+            view == null ? 1 : view.getMembers().size(),
+            view == null ? 0 : view.getEpoch());
+  }
+
+  private SlotMap getSlotMap() {
+    ClusterView view = requireView();
+    Set<NodeId> unusableIds =
+        view.getMembers().stream()
+            .map(Member::id)
+            .filter(id -> view.isBanned(id) || !isUsable.test(id))
+            .collect(Collectors.toSet());
+    if (cachedSlotMap == null || !cachedSlotMap.describes(view, unusableIds)) {
+      cachedSlotMap = new SlotMap(selfId, view, unusableIds);
+    }
+    return cachedSlotMap;
+  }
+
+  private ClusterView requireView() {
+    ClusterView view = topology.getView();
+    if (view == null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "this node is not in a cluster yet; see weir cluster init");
+    }
+    return view;
+  }
+}

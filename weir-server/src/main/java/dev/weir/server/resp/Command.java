@@ -1,0 +1,104 @@
+package dev.weir.server.resp;
+
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.RequestException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The commands, most frequent first. */
+enum Command {
+  KV_PUT(Kind.WRITE, 2, 10),
+  KV_GET(Kind.READ, 1, 2),
+  KV_MGET(Kind.KEYLESS_READ, 1, Integer.MAX_VALUE),
+  KV_DEL(Kind.WRITE, 1, 7),
+  GET(Kind.READ, 1, 1),
+  KV_LOCAL(Kind.READ, 1, 1),
+  KV_REPLICAS(Kind.READ, 1, 1),
+  KV_UNORDERED(Kind.BARRIER, 0, 0),
+  SET(Kind.WRITE, 0, Integer.MAX_VALUE),
+  DEL(Kind.WRITE, 0, Integer.MAX_VALUE),
+  PING(Kind.OTHER, 0, 1),
+  ECHO(Kind.OTHER, 1, 1),
+  AUTH(Kind.BARRIER, 1, 2),
+  HELLO(Kind.BARRIER, 0, 6),
+  QUIT(Kind.BARRIER, 0, 0),
+  INFO(Kind.OTHER, 0, Integer.MAX_VALUE),
+  COMMAND(Kind.OTHER, 0, Integer.MAX_VALUE),
+  CLIENT(Kind.OTHER, 1, Integer.MAX_VALUE),
+  CLUSTER(Kind.OTHER, 1, 2),
+  SELECT(Kind.OTHER, 1, 1),
+  READONLY(Kind.OTHER, 0, 0),
+  READWRITE(Kind.OTHER, 0, 0);
+
+  enum Kind {
+    WRITE,
+    READ,
+    /** Reports no key positions, so that cluster clients accept keys of several slots. */
+    KEYLESS_READ,
+    /** Changes the connection's state, so it waits for the replies to all earlier commands. */
+    BARRIER,
+    OTHER
+  }
+
+  private static final Command[] ALL = values();
+
+  private final String wireName = name().replace('_', '.');
+  private final Kind kind;
+  private final int minArgumentCount;
+  private final int maxArgumentCount;
+
+  Command(Kind kind, int minArgumentCount, int maxArgumentCount) {
+    this.kind = kind;
+    this.minArgumentCount = minArgumentCount;
+    this.maxArgumentCount = maxArgumentCount;
+  }
+
+  static @Nullable Command find(byte[] name) {
+    for (Command command : ALL) {
+      if (Arguments.matchesKeyword(name, command.wireName)) {
+        return command;
+      }
+    }
+    return null;
+  }
+
+  /** {@code arguments} starts with the command name. */
+  void checkArgumentCount(byte[][] arguments) {
+    int count = arguments.length - 1;
+    if (count < minArgumentCount || count > maxArgumentCount) {
+      throw new RequestException("wrong number of arguments for " + wireName + ": " + count);
+    }
+  }
+
+  boolean isBarrier() {
+    return kind == Kind.BARRIER;
+  }
+
+  boolean isAllowedBeforeAuthentication() {
+    return this == AUTH || this == HELLO || this == QUIT;
+  }
+
+  boolean hasKey() {
+    return kind == Kind.WRITE || kind == Kind.READ;
+  }
+
+  /** Returns the entry of {@code COMMAND}, in the seven-element form of Redis 6. */
+  ReplyWriter describe() {
+    int arity = minArgumentCount + 1;
+    ReplyWriter keyIndex = ReplyWriter.ofInteger(hasKey() ? 1 : 0);
+    String flag =
+        switch (kind) {
+          case WRITE -> "write";
+          case READ, KEYLESS_READ -> "readonly";
+          case BARRIER, OTHER -> "fast";
+        };
+    return ReplyWriter.ofArray(
+        ReplyWriter.ofText(wireName.toLowerCase(Locale.ROOT)),
+        ReplyWriter.ofInteger(minArgumentCount == maxArgumentCount ? arity : -arity),
+        ReplyWriter.ofArray(ReplyWriter.ofStatus(flag)),
+        keyIndex,
+        keyIndex,
+        keyIndex,
+        ReplyWriter.ofArray());
+  }
+}

@@ -1,0 +1,86 @@
+package dev.weir.server.resp;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a command and gives it exactly one reply. Thread ownership: the event loop only. */
+record CommandDispatcher(
+    DataCommands data, SessionCommands sessions, ClusterCommands cluster, InfoCommand info) {
+
+  static final ReplyWriter AUTHENTICATION_REQUIRED =
+      ReplyWriter.ofError(ErrorCode.NOAUTH, "Authentication required.");
+
+  private static final ReplyWriter PONG = ReplyWriter.ofStatus("PONG");
+
+  /** Approximates an array's header and reference, so that empty arguments count too. */
+  private static final int ARGUMENT_OVERHEAD_BYTES = 16;
+
+  boolean isPasswordRequired() {
+    return sessions.password().isSet();
+  }
+
+  /** {@code command} is null if {@code arguments[0]} names none. */
+  void dispatchCommand(
+      Session session, @Nullable Command command, byte[][] arguments, long receivedNanos) {
+    int requestBytes = 0;
+    for (byte[] argument : arguments) {
+      requestBytes += ARGUMENT_OVERHEAD_BYTES + argument.length;
+    }
+    Call call = session.replies.startCall(receivedNanos, requestBytes);
+    ReplyWriter reply;
+    try {
+      if (command == null) {
+        throw new RequestException("unknown command " + Arguments.quote(arguments[0]));
+      }
+      command.checkArgumentCount(arguments);
+      reply =
+          session.isAuthenticated || command.isAllowedBeforeAuthentication()
+              ? runCommand(session, call, command, arguments)
+              : AUTHENTICATION_REQUIRED;
+    } catch (RequestException e) {
+      reply = ReplyWriter.ofError(e.getCode(), e.getMessage());
+    }
+    if (reply != null) {
+      session.replies.finishCall(call, reply);
+    }
+  }
+
+  /** Returns null if the command finishes {@code call} itself. */
+  private @Nullable ReplyWriter runCommand(
+      Session session, Call call, Command command, byte[][] arguments) {
+    return switch (command) {
+      case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
+      case KV_DEL -> data.startWrite(session, call, arguments, null);
+      case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
+      case KV_MGET -> data.startMultiRead(session, call, arguments);
+      case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
+      case SET ->
+          throw new RequestException(
+              "SET would drop concurrent writes;"
+                  + " use KV.PUT key value [WRITER id SEQ n] [CONTEXT token] [TTL seconds]");
+      case DEL ->
+          throw new RequestException(
+              "DEL would drop concurrent writes; use KV.DEL key [WRITER id SEQ n] [CONTEXT token]");
+      case PING -> arguments.length == 1 ? PONG : ReplyWriter.ofBytes(arguments[1]);
+      case ECHO -> ReplyWriter.ofBytes(arguments[1]);
+      case AUTH -> sessions.authenticate(session, arguments[arguments.length - 1]);
+      case HELLO -> sessions.runHello(session, arguments);
+      case CLIENT -> SessionCommands.runClient(session, arguments);
+      case COMMAND -> SessionCommands.describeCommands(arguments);
+      case SELECT -> SessionCommands.selectDatabase(arguments[1]);
+      case CLUSTER -> cluster.runSubcommand(arguments);
+      case INFO -> info.startInfo(session, call, arguments);
+      case READONLY, READWRITE -> ReplyWriter.OK;
+      case KV_UNORDERED -> {
+        session.replies.enableUnorderedMode();
+        yield ReplyWriter.OK;
+      }
+      case QUIT -> {
+        session.isClosing = true;
+        yield ReplyWriter.OK;
+      }
+    };
+  }
+}

@@ -1,0 +1,251 @@
+package dev.weir.server.resp;
+
+import static dev.weir.server.data.Arguments.matchesKeyword;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.RequestException;
+import dev.weir.server.data.WriteArguments;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that read or write keys. Each method returns a refusal, or null after it has taken
+ * over the call.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class DataCommands {
+  private static final List<String> WRITE_OPTIONS = List.of("WRITER", "SEQ", "CONTEXT", "TTL");
+
+  /** Bounds what an unordered connection, which gets no backpressure, can queue. */
+  private static final int MAX_OPERATION_COUNT = 16_384;
+
+  private static final long MAX_REQUEST_BYTES = 160 << 20;
+
+  /** An upper estimate of the RESP framing and numbers of one sibling. */
+  private static final int SIBLING_OVERHEAD_BYTES = 80;
+
+  private static final ReplyWriter HINTED = ReplyWriter.ofStatus(WriteOutcome.HINTED.name());
+  private static final ReplyWriter QUEUE_FULL =
+      ReplyWriter.ofError(ErrorCode.OVERLOADED, "too many requests in flight on this connection");
+  private static final ReplyWriter REPLIES_FULL =
+      ReplyWriter.ofError(
+          ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
+
+  private final DataService service;
+
+  DataCommands(DataService service) {
+    this.service = service;
+  }
+
+  /** {@code value} is null for a delete. */
+  @Nullable ReplyWriter startWrite(
+      Session session, Call call, byte[][] arguments, byte @Nullable [] value) {
+    if (!admitCall(session, call)) {
+      return QUEUE_FULL;
+    }
+    WriteArguments options = parseWriteOptions(arguments, value == null ? 2 : 3);
+    WriteRequest request = options.toRequest(new Key(arguments[1]), value);
+    session.sequencer.submitOperation(new Write(session, call, request));
+    return null;
+  }
+
+  @Nullable ReplyWriter startRead(Session session, Call call, Command command, byte[][] arguments) {
+    if (!admitCall(session, call)) {
+      return QUEUE_FULL;
+    }
+    boolean allowsStale = arguments.length > 2;
+    if (allowsStale && !matchesKeyword(arguments[2], "STALE")) {
+      throw new RequestException("expected STALE, but found " + Arguments.quote(arguments[2]));
+    }
+    Consumer<ReplyWriter> receiver = reply -> session.replies.finishCall(call, reply);
+    session.sequencer.submitOperation(
+        new Read(session, call, command, new Key(arguments[1]), allowsStale, receiver));
+    return null;
+  }
+
+  @Nullable ReplyWriter startMultiRead(Session session, Call call, byte[][] arguments) {
+    if (!admitCall(session, call)) {
+      return QUEUE_FULL;
+    }
+    var replies = new ReplyWriter[arguments.length - 1];
+    int[] remainingCount = {replies.length};
+    for (int index = 0; index < replies.length; index++) {
+      int replyIndex = index;
+      Consumer<ReplyWriter> receiver =
+          reply -> {
+            replies[replyIndex] = reply;
+            if (--remainingCount[0] == 0) {
+              session.replies.finishCall(call, ReplyWriter.ofArray(replies));
+            }
+          };
+      session.sequencer.submitOperation(
+          new Read(session, call, Command.KV_GET, new Key(arguments[index + 1]), false, receiver));
+    }
+    return null;
+  }
+
+  private boolean admitCall(Session session, Call call) {
+    service.admitRequest(call.receivedNanos);
+    return session.sequencer.getOperationCount() < MAX_OPERATION_COUNT
+        && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;
+  }
+
+  private static WriteArguments parseWriteOptions(byte[][] arguments, int firstIndex) {
+    byte[][] values = new byte[WRITE_OPTIONS.size()][];
+    for (int index = firstIndex; index < arguments.length; index += 2) {
+      int optionIndex = findWriteOption(arguments[index]);
+      if (index + 1 == arguments.length) {
+        throw new RequestException(WRITE_OPTIONS.get(optionIndex) + " needs a value");
+      }
+      if (values[optionIndex] != null) {
+        throw new RequestException(WRITE_OPTIONS.get(optionIndex) + " is given twice");
+      }
+      values[optionIndex] = arguments[index + 1];
+    }
+    return new WriteArguments(values[0], values[1], values[2], values[3]);
+  }
+
+  private static int findWriteOption(byte[] name) {
+    for (int index = 0; index < WRITE_OPTIONS.size(); index++) {
+      if (matchesKeyword(name, WRITE_OPTIONS.get(index))) {
+        return index;
+      }
+    }
+    throw new RequestException(
+        "unknown option " + Arguments.quote(name) + "; expected one of " + WRITE_OPTIONS);
+  }
+
+  private final class Write extends KeySequencer.Operation implements ResultCallback<WriteOutcome> {
+    private final Session session;
+    private final Call call;
+    private final WriteRequest request;
+
+    Write(Session session, Call call, WriteRequest request) {
+      super(request.key().getHash(), true);
+      this.session = session;
+      this.call = call;
+      this.request = request;
+    }
+
+    @Override
+    void start() {
+      service.write(request, call.receivedNanos, this);
+    }
+
+    @Override
+    public void onSuccess(WriteOutcome outcome) {
+      finishWrite(outcome == WriteOutcome.OK ? ReplyWriter.OK : HINTED);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      finishWrite(ReplyWriter.ofError(code, message));
+    }
+
+    private void finishWrite(ReplyWriter reply) {
+      session.replies.finishCall(call, reply);
+      session.sequencer.finishOperation(this, 0);
+    }
+  }
+
+  private final class Read extends KeySequencer.Operation implements ResultCallback<ReadResult> {
+    private final Session session;
+    private final Call call;
+    private final Command command;
+    private final Key key;
+    private final boolean allowsStale;
+    private final Consumer<ReplyWriter> receiver;
+
+    Read(
+        Session session,
+        Call call,
+        Command command,
+        Key key,
+        boolean allowsStale,
+        Consumer<ReplyWriter> receiver) {
+      super(key.getHash(), false);
+      this.session = session;
+      this.call = call;
+      this.command = command;
+      this.key = key;
+      this.allowsStale = allowsStale;
+      this.receiver = receiver;
+    }
+
+    @Override
+    void start() {
+      if (command == Command.KV_LOCAL) {
+        service.readLocal(key, this);
+      } else {
+        service.read(key, allowsStale, call.receivedNanos, this);
+      }
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+      long replyBytes = result.context().length;
+      for (Version sibling : result.siblings()) {
+        replyBytes +=
+            SIBLING_OVERHEAD_BYTES + sibling.valueLength() + sibling.dot().actor().id().length;
+      }
+      if (!session.replies.tryReserve(call, replyBytes)) {
+        receiver.accept(REPLIES_FULL);
+      } else if (command == Command.GET) {
+        receiver.accept(describeSingleValue(result.siblings()));
+      } else {
+        receiver.accept((output, version) -> writeResult(output, version, result));
+      }
+      session.sequencer.finishOperation(this, replyBytes);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      receiver.accept(ReplyWriter.ofError(code, message));
+      session.sequencer.finishOperation(this, 0);
+    }
+  }
+
+  private static ReplyWriter describeSingleValue(List<Version> siblings) {
+    if (siblings.size() > 1) {
+      return ReplyWriter.ofError(
+          ErrorCode.SIBLINGS,
+          "the key has " + siblings.size() + " concurrent values; read them with KV.GET");
+    }
+    return siblings.isEmpty()
+        ? ReplyWriter.NULL
+        : ReplyWriter.ofBytes(Objects.requireNonNull(siblings.get(0).value()));
+  }
+
+  private static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {
+    RespWriter.writeArrayHeader(output, 3);
+    RespWriter.writeBulkString(output, result.context());
+    RespWriter.writeArrayHeader(output, result.siblings().size());
+    for (Version sibling : result.siblings()) {
+      RespWriter.writeArrayHeader(output, 4);
+      RespWriter.writeBulkString(output, Objects.requireNonNull(sibling.value()));
+      if (sibling.dot().actor().isWriter()) {
+        RespWriter.writeBulkString(output, sibling.dot().actor().id());
+        RespWriter.writeBulkDecimal(output, sibling.dot().sequence());
+      } else {
+        RespWriter.writeNull(output, version);
+        RespWriter.writeNull(output, version);
+      }
+      RespWriter.writeInteger(output, sibling.timestampMs());
+    }
+    RespWriter.writeBulkString(output, result.source().name());
+  }
+}

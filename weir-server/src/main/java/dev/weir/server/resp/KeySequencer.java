@@ -1,0 +1,131 @@
+package dev.weir.server.resp;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each operation of one connection starts. On one key, a read waits for earlier writes
+ * and a write for earlier reads; writes commute, so they do not wait for each other. Reads also
+ * share a window that shrinks as their results grow, which bounds the memory that they can claim.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class KeySequencer {
+  /** Each started operation calls {@link #finishOperation} exactly once, possibly at once. */
+  abstract static class Operation {
+    private final long keyHash;
+    private final boolean isWrite;
+
+    Operation(long keyHash, boolean isWrite) {
+      this.keyHash = keyHash;
+      this.isWrite = isWrite;
+    }
+
+    abstract void start();
+  }
+
+  /** The operations on one key hash. A collision only adds an unnecessary wait. */
+  private static final class KeyLock {
+    boolean isWrite;
+    int holderCount;
+    @Nullable ArrayDeque<Operation> waiters;
+  }
+
+  private static final long READ_WINDOW_BYTES = 4 << 20;
+  private static final int MIN_READ_WINDOW = 4;
+  private static final int MAX_READ_WINDOW = 1024;
+  private static final long INITIAL_RESULT_BYTES = READ_WINDOW_BYTES / 16;
+
+  private final BooleanSupplier isOutputFull;
+  private final Long2ObjectOpenHashMap<KeyLock> locks = new Long2ObjectOpenHashMap<>();
+  private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
+  private final ArrayDeque<Operation> readyReads = new ArrayDeque<>();
+  private long expectedResultBytes = INITIAL_RESULT_BYTES;
+  private int runningReadCount;
+  private int operationCount;
+  private boolean isStarting;
+
+  KeySequencer(BooleanSupplier isOutputFull) {
+    this.isOutputFull = isOutputFull;
+  }
+
+  /** Returns the number of waiting and running operations. */
+  int getOperationCount() {
+    return operationCount;
+  }
+
+  void submitOperation(Operation operation) {
+    operationCount++;
+    KeyLock lock = locks.get(operation.keyHash);
+    if (lock == null) {
+      lock = new KeyLock();
+      locks.put(operation.keyHash, lock);
+    }
+    if ((lock.waiters == null || lock.waiters.isEmpty()) && canGrant(lock, operation)) {
+      grantLock(lock, operation);
+      startReadyOperations();
+    } else {
+      if (lock.waiters == null) {
+        lock.waiters = new ArrayDeque<>();
+      }
+      lock.waiters.add(operation);
+    }
+  }
+
+  void finishOperation(Operation operation, long resultBytes) {
+    operationCount--;
+    if (!operation.isWrite) {
+      runningReadCount--;
+      expectedResultBytes = Math.max(resultBytes, expectedResultBytes - expectedResultBytes / 8);
+    }
+    KeyLock lock = locks.get(operation.keyHash);
+    lock.holderCount--;
+    while (lock.waiters != null
+        && !lock.waiters.isEmpty()
+        && canGrant(lock, lock.waiters.element())) {
+      grantLock(lock, lock.waiters.remove());
+    }
+    if (lock.holderCount == 0) {
+      locks.remove(operation.keyHash);
+    }
+    startReadyOperations();
+  }
+
+  /** Iterates, so that operations that finish at once do not recurse. */
+  void startReadyOperations() {
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (true) {
+      if (!readyWrites.isEmpty()) {
+        readyWrites.remove().start();
+      } else if (!readyReads.isEmpty() && hasRoomForRead()) {
+        runningReadCount++;
+        readyReads.remove().start();
+      } else {
+        break;
+      }
+    }
+    isStarting = false;
+  }
+
+  private boolean hasRoomForRead() {
+    return !isOutputFull.getAsBoolean()
+        && (runningReadCount < MIN_READ_WINDOW
+            || (runningReadCount < MAX_READ_WINDOW
+                && runningReadCount * expectedResultBytes < READ_WINDOW_BYTES));
+  }
+
+  private static boolean canGrant(KeyLock lock, Operation operation) {
+    return lock.holderCount == 0 || lock.isWrite == operation.isWrite;
+  }
+
+  private void grantLock(KeyLock lock, Operation operation) {
+    lock.isWrite = operation.isWrite;
+    lock.holderCount++;
+    (operation.isWrite ? readyWrites : readyReads).add(operation);
+  }
+}

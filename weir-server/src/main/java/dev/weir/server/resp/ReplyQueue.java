@@ -1,0 +1,153 @@
+package dev.weir.server.resp;
+
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.loop.OutputBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+
+/**
+ * Sends one connection's replies, in the order of the commands or, after {@code KV.UNORDERED}, in
+ * the order of completion.
+ *
+ * <p>Invariant: the budget counts exactly the reserved bytes plus the output's pending bytes.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class ReplyQueue {
+  /** Lets a client send a long pipeline before it reads any reply, as several libraries do. */
+  private static final long MAX_OUTPUT_BYTES = 32 << 20;
+
+  private final Channel channel;
+  private final ReplyBudget budget;
+  private final Runnable progressListener;
+  private final OutputBuffer output;
+
+  /** In ordered mode every unanswered call; in unordered mode only the completed ones. */
+  private final ArrayDeque<Call> queue = new ArrayDeque<>();
+
+  private RespVersion version = RespVersion.RESP2;
+  private long nextUnorderedIndex = -1;
+  private int callCount;
+  private long requestBytes;
+  private long reservedBytes;
+  private long sentBytes;
+
+  /**
+   * @param progressListener runs when a limit may have been left, and must not reenter this object
+   */
+  ReplyQueue(NettyEventLoop loop, Channel channel, ReplyBudget budget, Runnable progressListener) {
+    this.channel = channel;
+    this.budget = budget;
+    this.progressListener = progressListener;
+    output = new OutputBuffer(loop, channel, this::releaseOutput);
+  }
+
+  Call startCall(long receivedNanos, int callBytes) {
+    var call = new Call(isUnordered() ? nextUnorderedIndex++ : -1, receivedNanos, callBytes);
+    callCount++;
+    requestBytes += callBytes;
+    if (!isUnordered()) {
+      queue.add(call);
+    }
+    return call;
+  }
+
+  /** Returns false, and reserves nothing, if a read result of this size must be refused. */
+  boolean tryReserve(Call call, long replyBytes) {
+    if (!budget.hasRoom(reservedBytes + output.getPendingBytes(), replyBytes)) {
+      return false;
+    }
+    call.reservedBytes += replyBytes;
+    reservedBytes += replyBytes;
+    budget.addBytes(replyBytes);
+    return true;
+  }
+
+  void finishCall(Call call, ReplyWriter reply) {
+    call.reply = reply;
+    if (call.unorderedIndex >= 0) {
+      queue.add(call);
+    }
+    writeReadyReplies();
+  }
+
+  void writeReadyReplies() {
+    while (!queue.isEmpty() && !isOutputFull()) {
+      Call call = queue.element();
+      if (call.reply == null) {
+        return;
+      }
+      queue.remove();
+      if (channel.isOpen()) {
+        writeReply(call, call.reply);
+      }
+      callCount--;
+      requestBytes -= call.requestBytes;
+      reservedBytes -= call.reservedBytes;
+      budget.addBytes(-call.reservedBytes);
+      progressListener.run();
+    }
+  }
+
+  private void writeReply(Call call, ReplyWriter reply) {
+    ByteBuf buffer = output.startMessage();
+    int startIndex = buffer.writerIndex();
+    if (call.unorderedIndex >= 0) {
+      RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);
+    }
+    reply.writeTo(buffer, version);
+    budget.addBytes(buffer.writerIndex() - startIndex);
+    output.finishMessage();
+  }
+
+  private void releaseOutput(int byteCount) {
+    sentBytes += byteCount;
+    budget.addBytes(-byteCount);
+    progressListener.run();
+  }
+
+  boolean isOutputFull() {
+    return output.getPendingBytes() >= MAX_OUTPUT_BYTES;
+  }
+
+  boolean hasPendingOutput() {
+    return output.getPendingBytes() > 0;
+  }
+
+  /** Returns how long the command that blocks all later replies has been running. */
+  long getHeadAgeNanos(long nowNanos) {
+    return queue.isEmpty() ? 0 : nowNanos - queue.element().receivedNanos;
+  }
+
+  int getCallCount() {
+    return callCount;
+  }
+
+  long getRequestBytes() {
+    return requestBytes;
+  }
+
+  long getSentBytes() {
+    return sentBytes;
+  }
+
+  RespVersion getVersion() {
+    return version;
+  }
+
+  void setVersion(RespVersion version) {
+    this.version = version;
+  }
+
+  boolean isUnordered() {
+    return nextUnorderedIndex >= 0;
+  }
+
+  /** Numbers the later calls from 0. It has no effect the second time. */
+  void enableUnorderedMode() {
+    nextUnorderedIndex = Math.max(0, nextUnorderedIndex);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Setting;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespWriter;
+import dev.weir.server.config.Configuration;
+import dev.weir.server.data.DataService;
+import dev.weir.server.loop.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** The connections of the client port. Thread ownership: the event loop only. */
+public final class RespServer {
+  static final Setting<Integer> MAX_CONNECTIONS =
+      Setting.ofInt("client.max_connections", 10_000, 1, 1_000_000);
+  static final Setting<Long> MAX_REPLY_BYTES =
+      Setting.ofLong("client.max_reply_bytes", 192 << 20, 1 << 20, Long.MAX_VALUE / 2);
+  static final Setting<Long> OUTPUT_TIMEOUT_MS =
+      Setting.ofLong("client.output_timeout_ms", 30_000, 100, 3_600_000);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
+
+  private static final long TICK_MS = 100;
+  private static final int READ_BYTES = 128 * 1024;
+  private static final int MAX_READS_PER_PASS = 4;
+
+  public record Status(int connectionCount, long bufferedReplyBytes, long refusedConnectionCount) {}
+
+  private final NettyEventLoop loop;
+  private final CommandDispatcher dispatcher;
+  private final ReplyBudget budget;
+  private final int maxConnectionCount;
+  private final long outputTimeoutNanos;
+  private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private long lastConnectionId;
+  private long refusedConnectionCount;
+
+  /**
+   * @param isUsable whether cluster clients should be steered to a node
+   * @param worker runs what must stay off the event loop
+   */
+  public RespServer(
+      NodeDescriptor self,
+      Configuration configuration,
+      NettyEventLoop loop,
+      DataService service,
+      Topology topology,
+      Predicate<NodeId> isUsable,
+      Executor worker) {
+    this.loop = loop;
+    budget = new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES));
+    maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
+    outputTimeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
+    dispatcher =
+        new CommandDispatcher(
+            new DataCommands(service),
+            new SessionCommands(configuration.credentials().clientPassword()),
+            new ClusterCommands(self.id(), topology, isUsable),
+            new InfoCommand(self, loop, topology, worker, connections::size));
+    loop.scheduleRepeating(TICK_MS, this::runTick);
+  }
+
+  /** Takes over a socket accepted on the client port. */
+  public void acceptChannel(Channel channel) {
+    if (connections.size() >= maxConnectionCount) {
+      refuseChannel(channel);
+      return;
+    }
+    var connection = new ClientConnection(loop, channel, ++lastConnectionId, budget, dispatcher);
+    connections.add(connection);
+    channel.closeFuture().addListener(closed -> connections.remove(connection));
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
+    channel.pipeline().addLast(connection);
+  }
+
+  private void refuseChannel(Channel channel) {
+    refusedConnectionCount++;
+    ByteBuf reply = channel.alloc().buffer();
+    RespWriter.writeError(
+        reply,
+        ErrorCode.OVERLOADED,
+        MAX_CONNECTIONS.name() + "=" + maxConnectionCount + " is reached");
+    channel.writeAndFlush(reply).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void runTick() {
+    long nowNanos = loop.getNanos();
+    List.copyOf(connections).forEach(client -> client.runTick(nowNanos, outputTimeoutNanos));
+  }
+
+  /** Returns whether every command that was read has been answered. */
+  public boolean isIdle() {
+    return connections.stream().allMatch(ClientConnection::isIdle);
+  }
+
+  public Status getStatus() {
+    return new Status(connections.size(), budget.getUsedBytes(), refusedConnectionCount);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.weir.server.resp;
+
+import static dev.weir.server.data.Arguments.matchesKeyword;
+import static dev.weir.server.data.Arguments.quote;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.server.config.Secret;
+import dev.weir.server.data.RequestException;
+import dev.weir.server.resp.ReplyWriter.Field;
+import java.util.stream.Stream;
+
+/** The commands with which a client library sets up a connection. */
+record SessionCommands(Secret password) {
+  /** Client libraries choose their features by this version. */
+  static final String REDIS_VERSION = "7.0.0";
+
+  private static final int MAX_FAILED_AUTHENTICATION_COUNT = 3;
+  private static final int MAX_NAME_BYTES = 1024;
+
+  /** There is one client identity, so callers ignore the user name. */
+  ReplyWriter authenticate(Session session, byte[] candidate) {
+    if (!password.isSet()) {
+      throw new RequestException("a password was sent, but this node has no client password");
+    }
+    if (!password.matches(candidate)) {
+      session.isClosing |= ++session.failedAuthenticationCount >= MAX_FAILED_AUTHENTICATION_COUNT;
+      throw new RequestException(ErrorCode.NOAUTH, "invalid password");
+    }
+    session.isAuthenticated = true;
+    return ReplyWriter.OK;
+  }
+
+  ReplyWriter runHello(Session session, byte[][] arguments) {
+    boolean isResp3 = session.replies.getVersion() == RespVersion.RESP3;
+    if (arguments.length > 1) {
+      isResp3 = matchesKeyword(arguments[1], "3");
+      if (!isResp3 && !matchesKeyword(arguments[1], "2")) {
+        return (output, version) ->
+            RespWriter.writeError(output, "NOPROTO the protocol version must be 2 or 3");
+      }
+    }
+    byte[] name = session.name;
+    for (int index = 2; index < arguments.length; ) {
+      if (matchesKeyword(arguments[index], "AUTH") && index + 2 < arguments.length) {
+        authenticate(session, arguments[index + 2]);
+        index += 3;
+      } else if (matchesKeyword(arguments[index], "SETNAME") && index + 1 < arguments.length) {
+        name = arguments[index + 1];
+        index += 2;
+      } else {
+        throw new RequestException("expected HELLO [2|3 [AUTH user password] [SETNAME name]]");
+      }
+    }
+    if (!session.isAuthenticated) {
+      return CommandDispatcher.AUTHENTICATION_REQUIRED;
+    }
+    setName(session, name);
+    session.replies.setVersion(isResp3 ? RespVersion.RESP3 : RespVersion.RESP2);
+    return ReplyWriter.ofMap(
+        new Field("server", "weir"),
+        new Field("version", REDIS_VERSION),
+        new Field("proto", isResp3 ? 3 : 2),
+        new Field("id", session.id),
+        new Field("mode", "cluster"),
+        new Field("role", "master"),
+        new Field("modules", ReplyWriter.ofArray()));
+  }
+
+  static ReplyWriter runClient(Session session, byte[][] arguments) {
+    if (matchesSubcommand(arguments, "SETNAME", 1)) {
+      setName(session, arguments[2]);
+      return ReplyWriter.OK;
+    }
+    if (matchesSubcommand(arguments, "GETNAME", 0)) {
+      return session.name.length == 0 ? ReplyWriter.NULL : ReplyWriter.ofBytes(session.name);
+    }
+    if (matchesSubcommand(arguments, "ID", 0)) {
+      return ReplyWriter.ofInteger(session.id);
+    }
+    if (matchesSubcommand(arguments, "SETINFO", 2)) {
+      return ReplyWriter.OK;
+    }
+    throw createSubcommandError(arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value");
+  }
+
+  static ReplyWriter describeCommands(byte[][] arguments) {
+    if (arguments.length == 1 || matchesSubcommand(arguments, "INFO", 0)) {
+      return ReplyWriter.ofArray(Stream.of(Command.values()).map(Command::describe).toList());
+    }
+    if (matchesSubcommand(arguments, "COUNT", 0)) {
+      return ReplyWriter.ofInteger(Command.values().length);
+    }
+    if (matchesKeyword(arguments[1], "INFO")) {
+      return ReplyWriter.ofArray(
+          Stream.of(arguments)
+              .skip(2)
+              .map(Command::find)
+              .map(command -> command == null ? ReplyWriter.NULL : command.describe())
+              .toList());
+    }
+    if (matchesKeyword(arguments[1], "GETKEYS") && arguments.length > 2) {
+      Command command = Command.find(arguments[2]);
+      if (command == null || !command.hasKey() || arguments.length == 3) {
+        throw new RequestException("The command has no key arguments");
+      }
+      return ReplyWriter.ofArray(ReplyWriter.ofBytes(arguments[3]));
+    }
+    throw createSubcommandError(arguments, "COMMAND [COUNT|INFO name...|GETKEYS command...]");
+  }
+
+  static ReplyWriter selectDatabase(byte[] index) {
+    if (!matchesKeyword(index, "0")) {
+      throw new RequestException("only database 0 exists, not " + quote(index));
+    }
+    return ReplyWriter.OK;
+  }
+
+  static boolean matchesSubcommand(byte[][] arguments, String name, int argumentCount) {
+    return arguments.length == 2 + argumentCount && matchesKeyword(arguments[1], name);
+  }
+
+  static RequestException createSubcommandError(byte[][] arguments, String syntax) {
+    return new RequestException(
+        "unknown subcommand or wrong number of arguments for %s; expected %s"
+            .formatted(quote(arguments[1]), syntax));
+  }
+
+  private static void setName(Session session, byte[] name) {
+    if (name.length > MAX_NAME_BYTES) {
+      throw new RequestException("a connection name has at most " + MAX_NAME_BYTES + " bytes");
+    }
+    session.name = name;
+  }
+}

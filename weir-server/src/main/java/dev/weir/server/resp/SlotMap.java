@@ -1,0 +1,156 @@
+package dev.weir.server.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.resp.ReplyWriter.Field;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ring view in the terms of Redis Cluster. Each slot range lists its usable replicas first, and
+ * stock clients send to the first, which they take for the primary.
+ */
+final class SlotMap {
+  private static final int HEX_ID_BYTES = 20;
+
+  private record SlotRange(int firstSlot, int lastSlot, List<Endpoint> replicas) {}
+
+  private record Endpoint(
+      NodeDescriptor node, String hexId, boolean isUsable, List<Integer> primaryRangeIndexes) {}
+
+  private final NodeId selfId;
+  private final long epoch;
+  private final Set<NodeId> unusableIds;
+  private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
+  private final List<SlotRange> ranges = new ArrayList<>();
+  private @Nullable ReplyWriter slotsReply;
+  private @Nullable ReplyWriter nodesReply;
+
+  SlotMap(NodeId selfId, ClusterView view, Set<NodeId> unusableIds) {
+    this.selfId = selfId;
+    this.unusableIds = unusableIds;
+    epoch = view.getEpoch();
+    for (Member member : view.getMembers()) {
+      NodeId id = member.id();
+      boolean isUsable = !unusableIds.contains(id);
+      endpoints.put(
+          id, new Endpoint(member.descriptor(), computeHexId(id), isUsable, new ArrayList<>()));
+    }
+    for (int index = 0; index < view.getPartitionCount(); index++) {
+      List<Endpoint> replicas = new ArrayList<>();
+      for (NodeId id : view.getPlacement(index).replicas()) {
+        replicas.add(Objects.requireNonNull(endpoints.get(id)));
+      }
+      replicas.sort(Comparator.comparing(replica -> !replica.isUsable()));
+      replicas.get(0).primaryRangeIndexes().add(index);
+      ranges.add(
+          new SlotRange(view.getFirstSlot(index), view.getFirstSlot(index + 1) - 1, replicas));
+    }
+  }
+
+  /** Returns the 40 hexadecimal digits that stock clients expect as a node id. */
+  static String computeHexId(NodeId id) {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(id.name().getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest, 0, HEX_ID_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK provides SHA-256", e);
+    }
+  }
+
+  boolean describes(ClusterView view, Set<NodeId> currentUnusableIds) {
+    return epoch == view.getEpoch() && unusableIds.equals(currentUnusableIds);
+  }
+
+  ReplyWriter getSlotsReply() {
+    if (slotsReply == null) {
+      ReplyWriter reply = ReplyWriter.ofArray(ranges.stream().map(SlotMap::describeRange).toList());
+      slotsReply = ReplyWriter.ofEncoded(output -> reply.writeTo(output, RespVersion.RESP2));
+    }
+    return slotsReply;
+  }
+
+  private static ReplyWriter describeRange(SlotRange range) {
+    List<ReplyWriter> elements = describeBounds(range);
+    for (Endpoint replica : range.replicas()) {
+      elements.add(
+          ReplyWriter.ofArray(
+              ReplyWriter.ofText(replica.node().host()),
+              ReplyWriter.ofInteger(replica.node().clientPort()),
+              ReplyWriter.ofText(replica.hexId())));
+    }
+    return ReplyWriter.ofArray(elements);
+  }
+
+  private static List<ReplyWriter> describeBounds(SlotRange range) {
+    return new ArrayList<>(
+        List.of(ReplyWriter.ofInteger(range.firstSlot()), ReplyWriter.ofInteger(range.lastSlot())));
+  }
+
+  /** A Redis node has one role, so this form and {@code NODES} show every node as a primary. */
+  ReplyWriter createShardsReply() {
+    return (output, version) -> {
+      RespWriter.writeArrayHeader(output, endpoints.size());
+      endpoints.values().forEach(endpoint -> describeShard(endpoint).writeTo(output, version));
+    };
+  }
+
+  private ReplyWriter describeShard(Endpoint endpoint) {
+    List<ReplyWriter> bounds = new ArrayList<>();
+    endpoint
+        .primaryRangeIndexes()
+        .forEach(index -> bounds.addAll(describeBounds(ranges.get(index))));
+    ReplyWriter node =
+        ReplyWriter.ofMap(
+            new Field("id", endpoint.hexId()),
+            new Field("port", endpoint.node().clientPort()),
+            new Field("ip", endpoint.node().host()),
+            new Field("endpoint", endpoint.node().host()),
+            new Field("role", "master"),
+            new Field("replication-offset", 0),
+            new Field("health", endpoint.isUsable() || !bounds.isEmpty() ? "online" : "failed"));
+    return ReplyWriter.ofMap(
+        new Field("slots", ReplyWriter.ofArray(bounds)),
+        new Field("nodes", ReplyWriter.ofArray(node)));
+  }
+
+  ReplyWriter getNodesReply() {
+    if (nodesReply == null) {
+      var text = new StringBuilder();
+      endpoints.values().forEach(endpoint -> text.append(formatNode(endpoint)));
+      nodesReply = ReplyWriter.ofBytes(text.toString().getBytes(UTF_8));
+    }
+    return nodesReply;
+  }
+
+  private String formatNode(Endpoint endpoint) {
+    NodeDescriptor node = endpoint.node();
+    boolean isFailed = !endpoint.isUsable() && endpoint.primaryRangeIndexes().isEmpty();
+    var line = new StringJoiner(" ", "", "\n");
+    line.add(endpoint.hexId())
+        .add(node.host() + ":" + node.clientPort() + "@" + HostPort.of(node).getPeerPort())
+        .add(node.id().equals(selfId) ? "myself,master" : isFailed ? "master,fail" : "master")
+        .add("- 0 0 " + epoch + " connected");
+    for (int index : endpoint.primaryRangeIndexes()) {
+      line.add(ranges.get(index).firstSlot() + "-" + ranges.get(index).lastSlot());
+    }
+    return line.toString();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.weir.server;
+
+import static dev.weir.server.HttpTestClient.formatRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.protocol.Limits;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpApiTest extends SharedCluster {
+  @Test
+  void sharesBinaryKeysWithResp() throws IOException {
+    String path = "/v1/kv/a/b+c;%20%FF%2F%3F";
+    assertThat(http.send("PUT " + path + "?writer=w&seq=7&ttl=600", "hi").getOutcome())
+        .isEqualTo("200 OK");
+    assertThat(client.call("GET", "a/b+c; ÿ/?")).isEqualTo("hi");
+
+    JsonNode body = http.get(path).getJson();
+    assertThat(body.get("source").asText()).isEqualTo("QUORUM");
+    assertThat(body.at("/siblings/0").toString())
+        .startsWith("{\"value\":\"aGk=\",\"writer\":\"dw==\",\"sequence\":\"7\",\"timestamp_ms\":");
+    assertThat(http.send("PUT " + path + "?writer=w&seq=6", "old").getOutcome())
+        .isEqualTo("409 SUPERSEDED");
+
+    String context = body.get("context").asText();
+    assertThat(http.send("DELETE " + path + "?context=" + context, "").status()).isEqualTo(200);
+    assertThat(http.get(path + "?stale").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT /v1/kv/bad?tll=5, 400 ERR",
+    "PUT /v1/kv/bad?ttl=5&ttl=6, 400 ERR",
+    "PUT /v1/kv/bad?key=other, 400 ERR",
+    "PUT /v1/kv/bad?writer=&seq=1, 400 ERR",
+    "PUT /v1/kv/bad?context=junk, 400 BADCONTEXT",
+    "PUT /v1/kv/bad%zz, 400 ERR",
+    "DELETE /v1/kv/bad, 400 ERR",
+    "GET /v1/kv/bad?stale=maybe, 400 ERR",
+    "POST /v1/kv/bad, 405 ERR",
+    "GET /v2, 404 ERR"
+  })
+  void refusesBadRequestsAndStoresNothing(String target, String expected) throws IOException {
+    assertThat(http.send(target, "v").getOutcome()).isEqualTo(expected);
+    assertThat(client.call("GET", "bad")).isNull();
+  }
+
+  @Test
+  void refusesAnOversizedBodyInEveryFraming() throws IOException {
+    String value = "v".repeat(Limits.MAX_VALUE_BYTES);
+    String start = "PUT /v1/kv/huge HTTP/1.1\r\nConnection: close\r\n";
+    String chunks = "100000\r\n" + value + "\r\n1\r\nv\r\n0\r\n\r\n";
+
+    assertThat(http.send("PUT /v1/kv/huge", value + "v").getOutcome()).isEqualTo("413 TOOLARGE");
+    assertThat(http.sendRaw(start + "Transfer-Encoding: chunked\r\n\r\n" + chunks).status())
+        .isEqualTo(413);
+    assertThat(
+            http.sendRaw(start + "Expect: 100-continue\r\nContent-Length: 9999999999\r\n\r\n")
+                .status())
+        .isEqualTo(413);
+    assertThat(client.call("GET", "huge")).isNull();
+    assertThat(http.send("PUT /v1/kv/huge", value).status()).isEqualTo(200);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String requests =
+        formatRequest("PUT /v1/kv/piped", "hi")
+            + formatRequest("GET /absent", "")
+            + formatRequest("GET /v1/kv/piped", "", "Connection: close");
+    assertThat(http.sendRaw(requests).text()).containsSubsequence("outcome", "404", "aGk=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Origin: http://site.invalid",
+        "Origin: null",
+        "Sec-Fetch-Site: cross-site",
+        "Host: site.invalid:7401"
+      })
+  void refusesRequestsFromForeignPages(String header) throws IOException {
+    assertThat(http.send("PUT /v1/kv/foreign", "v", header).getOutcome()).isEqualTo("403 NOAUTH");
+    assertThat(http.get("/metrics", header).status()).isEqualTo(403);
+    assertThat(client.call("GET", "foreign")).isNull();
+  }
+
+  @Test
+  void acceptsItsOwnOrigin() throws IOException {
+    assertThat(http.get("/metrics", "Host: localhost:1", "Origin: http://localhost:1").status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void countsRequestsInMetrics() throws IOException {
+    String series = "weir_request_duration_seconds_count{operation=\"write\"}";
+    double countBefore = http.readMetric(series);
+    client.call("KV.PUT", "counted", "v");
+
+    assertThat(http.readMetric(series)).isEqualTo(countBefore + 1);
+    assertThat(http.readMetric("weir_requests_total{operation=\"write\",result=\"ok\"}"))
+        .isEqualTo(countBefore + 1);
+    assertThat(http.readMetric("weir_ring_members")).isEqualTo(3);
+    assertThat(http.get("/readyz").status()).isEqualTo(200);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.weir.server;
+
+import static dev.weir.server.RespTestClient.asList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.server.config.ConfigurationException;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LifecycleTest {
+  @TempDir Path directory;
+  private final int port = TestSupport.findFreePorts();
+
+  private WeirServer startNode(String... overrides) {
+    return WeirServer.start(
+        TestCluster.createOptions(directory, "n0", port, List.of(overrides)).build());
+  }
+
+  @Test
+  void namesAPortInUseAndReleasesEverything() throws IOException {
+    try (ServerSocket occupant = TestSupport.bindLoopback(port + 2)) {
+      assertThatThrownBy(this::startNode)
+          .isInstanceOf(ConfigurationException.class)
+          .hasMessageContainingAll("peer port 127.0.0.1:" + occupant.getLocalPort(), "in use");
+    }
+    startNode().close();
+    assertThat(List.of(port, port + 1, port + 2)).allMatch(TestSupport::isPortFree);
+  }
+
+  @Test
+  void isAliveButNotReadyBeforeItJoins() throws IOException {
+    WeirServer server = startNode("client.max_connections=1");
+    try (server;
+        var client = new RespTestClient(port)) {
+      var http = new HttpTestClient(port);
+      assertThat(http.get("/healthz").status()).isEqualTo(200);
+      assertThat(http.get("/readyz").status()).isEqualTo(503);
+      assertThat(client.callForText("KV.PUT", "k", "v")).startsWith("-UNAVAILABLE");
+      assertThat(client.callForText("CLUSTER", "INFO")).contains("cluster_state:fail");
+      try (var excess = new RespTestClient(port)) {
+        assertThat((String) excess.readReply()).startsWith("-OVERLOADED client.max_connections=1");
+      }
+    }
+  }
+
+  @Test
+  void drainsOnCloseSteersClientsAwayAndRejoins() throws Exception {
+    try (var cluster = new TestCluster(directory, Map.of())) {
+      cluster.formRing();
+      try (RespTestClient client = cluster.connect(2)) {
+        client.appendRaw("KV.UNORDERED\r\nKV.PUT drained v\r\nPING\r\n").flush();
+        client.readReply();
+        assertThat(asList(client.readReply())).isEqualTo(List.of(1L, "+PONG"));
+        cluster.stopNode(2);
+        assertThat(asList(client.readReply())).isEqualTo(List.of(0L, "+OK"));
+      }
+      try (RespTestClient client = cluster.connect(0)) {
+        long stoppedPort = cluster.getPort(2);
+        TestSupport.waitUntil(
+            "n2 is no primary", () -> !listPrimaryPorts(client).contains(stoppedPort));
+        assertThat(client.call("GET", "drained")).isEqualTo("v");
+        cluster.restartNode(2);
+        TestSupport.waitUntil(
+            "n2 is a primary", () -> listPrimaryPorts(client).contains(stoppedPort));
+      }
+    }
+  }
+
+  private static List<Long> listPrimaryPorts(RespTestClient client) throws IOException {
+    return client.callForList("CLUSTER", "SLOTS").stream()
+        .map(range -> (Long) asList(asList(range).get(2)).get(1))
+        .toList();
+  }
+}

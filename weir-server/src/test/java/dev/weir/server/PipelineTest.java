@@ -1,0 +1,74 @@
+package dev.weir.server;
+
+import static dev.weir.server.RespTestClient.asList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.Limits;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PipelineTest extends SharedCluster {
+  private static final String REPLY_BYTES = "weir_client_reply_buffer_bytes";
+
+  @Test
+  void appliesPipelinedCommandsOnOneKeyInOrder() throws IOException {
+    for (int index = 0; index < 20; index++) {
+      client.appendCommand("KV.PUT", "ordered", "v" + index, "WRITER", "w", "SEQ", "" + index);
+      client.appendCommand("GET", "ordered").appendCommand("ECHO", "e" + index);
+    }
+    client.flush();
+    for (int index = 0; index < 20; index++) {
+      assertThat(List.of(client.readReply(), client.readReply(), client.readReply()))
+          .containsExactly("+OK", "v" + index, "e" + index);
+    }
+  }
+
+  @Test
+  void slowsALongPipelineInsteadOfSheddingIt() throws IOException {
+    int writeCount = 20_000;
+    for (int index = 0; index < writeCount; index++) {
+      client.appendCommand("KV.PUT", "bulk" + index, "v", "WRITER", "w", "SEQ", "1");
+    }
+    assertThat(client.readRawToEnd().lines()).hasSize(writeCount).containsOnly("+OK");
+  }
+
+  @Test
+  void answersOutOfOrderAfterUnordered() throws IOException {
+    client.appendRaw("KV.PUT before v\r\nKV.UNORDERED\r\nKV.PUT unordered v\r\nPING\r\n");
+    client.appendRaw("GET unordered\r\n").flush();
+
+    assertThat(List.of(client.readReply(), client.readReply())).containsOnly("+OK");
+    assertThat(asList(client.readReply())).isEqualTo(List.of(1L, "+PONG"));
+    assertThat(asList(client.readReply())).isEqualTo(List.of(0L, "+OK"));
+    assertThat(asList(client.readReply())).isEqualTo(List.of(2L, "v"));
+  }
+
+  @Test
+  void answersEarlierCommandsBeforeAProtocolErrorOrQuit() throws IOException {
+    assertThat(client.appendRaw("KV.PUT early v\r\n*1\r\n$x\r\nPING\r\n").readRawToEnd())
+        .matches("\\+OK\r\n-ERR Protocol error.*\r\n");
+    try (RespTestClient other = cluster.connect(0)) {
+      assertThat(other.appendRaw("GET early\r\nQUIT\r\nPING\r\n").readRawToEnd())
+          .isEqualTo("$1\r\nv\r\n+OK\r\n");
+    }
+  }
+
+  @Test
+  void boundsAndDisconnectsAClientThatDoesNotRead() throws Exception {
+    client.call("KV.PUT", "large", "v".repeat(Limits.MAX_VALUE_BYTES));
+    try (RespTestClient stalled = cluster.connect(0)) {
+      stalled.appendRaw("GET large\r\n".repeat(500)).flush();
+      TestSupport.waitUntil("replies are buffered", () -> http.readMetric(REPLY_BYTES) > 0);
+      TestSupport.waitUntil(
+          "the client is disconnected",
+          () -> {
+            assertThat(client.call("KV.PUT", "beside", "v", "WRITER", "w", "SEQ", "1"))
+                .isEqualTo("+OK");
+            assertThat(http.readMetric(REPLY_BYTES)).isLessThan(70 << 20);
+            return http.readMetric("weir_client_connections") == 1;
+          });
+      TestSupport.waitUntil("the replies are freed", () -> http.readMetric(REPLY_BYTES) == 0);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.weir.server;
+
+import static dev.weir.server.RespTestClient.asList;
+import static dev.weir.server.RespTestClient.getValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.Limits;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RespCommandsTest extends SharedCluster {
+  @Test
+  void returnsWriterSequenceAndSourceThroughAnotherNode() throws IOException {
+    String sequence = Long.toString(Long.MAX_VALUE);
+    assertThat(client.call("kv.put", "a\0\r\nÿ", "v\r\n", "seq", sequence, "Writer", "w"))
+        .isEqualTo("+OK");
+
+    try (RespTestClient other = cluster.connect(1)) {
+      List<?> reply = other.callForList("KV.GET", "a\0\r\nÿ", "STALE");
+      List<?> sibling = asList(asList(reply.get(1)).get(0));
+      assertThat(sibling.subList(0, 3)).isEqualTo(List.of("v\r\n", "w", sequence));
+      assertThat((Long) sibling.get(3)).isLessThanOrEqualTo(System.currentTimeMillis());
+      assertThat(reply.get(2)).isEqualTo("QUORUM");
+    }
+  }
+
+  @Test
+  void keepsConcurrentWritesUntilAContextReplacesThem() throws IOException {
+    client.call("KV.PUT", "siblings", "a");
+    client.call("KV.PUT", "siblings", "b");
+    List<?> read = client.callForList("KV.GET", "siblings");
+    assertThat(getValues(read)).containsExactlyInAnyOrder("a", "b");
+    assertThat(client.callForText("GET", "siblings")).startsWith("-SIBLINGS");
+
+    client.call("KV.PUT", "siblings", "c", "CONTEXT", (String) read.get(0));
+    assertThat(client.call("GET", "siblings")).isEqualTo("c");
+
+    String context = (String) client.callForList("KV.GET", "siblings").get(0);
+    assertThat(client.call("KV.DEL", "siblings", "CONTEXT", context)).isEqualTo("+OK");
+    assertThat(client.call("GET", "siblings")).isNull();
+  }
+
+  @Test
+  void reportsASupersededSequence() throws IOException {
+    client.call("KV.PUT", "superseded", "new", "WRITER", "w", "SEQ", "9");
+    assertThat(client.callForText("KV.PUT", "superseded", "old", "WRITER", "w", "SEQ", "3"))
+        .startsWith("-SUPERSEDED");
+  }
+
+  @Test
+  void readsTheLocalCopyAndListsReplicas() throws Exception {
+    client.call("KV.PUT", "local", "v", "TTL", "3600");
+    TestSupport.waitUntil(
+        "node 0 has its copy",
+        () -> getValues(client.call("KV.LOCAL", "local")).equals(List.of("v")));
+    assertThat(client.callForList("KV.LOCAL", "local").get(2)).isEqualTo("LOCAL");
+    assertThat(client.callForList("KV.REPLICAS", "local").toArray())
+        .containsExactlyInAnyOrder("n0", "n1", "n2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          KV.PUT bad | -ERR wrong number of arguments
+          KV.PUT bad v WRITER w | -ERR WRITER and SEQ
+          KV.PUT bad v SEQ 1 | -ERR WRITER and SEQ
+          KV.PUT bad v WRITER w SEQ -1 | -ERR SEQ must be
+          KV.PUT bad v WRITER w SEQ 9223372036854775808 | -ERR SEQ must be
+          KV.PUT bad v WRITER w SEQ 18446744073709551617 | -ERR SEQ must be
+          KV.PUT bad v TTL 0 | -ERR TTL must be
+          KV.PUT bad v TTL 1.5 | -ERR TTL must be
+          KV.PUT bad v TTL 9223372036854775807 | -ERR TTL
+          KV.PUT bad v TTL | -ERR TTL needs a value
+          KV.PUT bad v TTL 1 TTL 2 | -ERR TTL is given twice
+          KV.PUT bad v EX 1 | -ERR unknown option
+          KV.PUT bad v CONTEXT junk | -BADCONTEXT
+          KV.DEL bad | -ERR a delete needs
+          KV.DEL bad WRITER w SEQ 1 TTL 5 | -ERR a delete takes no TTL
+          KV.GET bad FRESH | -ERR expected STALE
+          SET bad v | -ERR SET would drop concurrent writes; use KV.PUT
+          DEL bad | -ERR DEL would drop concurrent writes; use KV.DEL
+          FLUSHALL | -ERR unknown command
+          CLUSTER MEET | -ERR unknown subcommand
+          SELECT 1 | -ERR only database 0
+          HELLO 4 | -NOPROTO
+          AUTH secret | -ERR a password was sent
+          """)
+  void refusesBadSyntaxAndStoresNothing(String command, String expectedPrefix) throws IOException {
+    assertThat(client.callForText(command.split(" "))).startsWith(expectedPrefix);
+    assertThat(client.call("GET", "bad")).isNull();
+  }
+
+  @Test
+  void acceptsEachLimitAndRefusesOneMore() throws IOException {
+    String key = "k".repeat(Limits.MAX_KEY_BYTES);
+    String value = "v".repeat(Limits.MAX_VALUE_BYTES);
+    String writer = "w".repeat(Limits.MAX_WRITER_BYTES);
+    assertThat(client.call("KV.PUT", key, value, "WRITER", writer, "SEQ", "0")).isEqualTo("+OK");
+
+    assertThat(client.callForText("KV.PUT", key + "k", "v")).startsWith("-TOOLARGE");
+    assertThat(client.callForText("KV.PUT", key, value + "v")).startsWith("-TOOLARGE");
+    assertThat(client.callForText("KV.PUT", key, "v", "WRITER", writer + "w", "SEQ", "0"))
+        .startsWith("-TOOLARGE");
+    assertThat(client.call("GET", key)).isEqualTo(value);
+  }
+
+  @Test
+  void answersEachKeyOfTheLargestMultiGet() throws IOException {
+    client.call("KV.PUT", "multi9999", "last");
+    List<String> keys =
+        IntStream.range(0, Limits.MAX_MGET_KEY_COUNT)
+            .mapToObj(index -> index == 1 ? "k".repeat(2000) : "multi" + index)
+            .toList();
+    List<?> replies = client.callForList(prependArgument("KV.MGET", keys));
+
+    assertThat(replies).hasSize(keys.size());
+    assertThat((String) replies.get(1)).startsWith("-TOOLARGE");
+    assertThat(replies.subList(2, 9999)).allMatch(reply -> getValues(reply).isEmpty());
+    assertThat(getValues(replies.get(9999))).containsExactly("last");
+    assertThat(client.callForText(prependArgument("KV.MGET", Collections.nCopies(10_001, "k"))))
+        .startsWith("-TOOLARGE");
+  }
+
+  private static String[] prependArgument(String first, List<String> others) {
+    return Stream.concat(Stream.of(first), others.stream()).toArray(String[]::new);
+  }
+
+  @Test
+  void switchesTheProtocolVersionAfterEarlierReplies() throws IOException {
+    String replies = client.appendRaw("GET absent\r\nHELLO 3\r\nGET absent\r\n").readRawToEnd();
+    assertThat(replies).startsWith("$-1\r\n%7\r\n").contains("proto\r\n:3").endsWith("\r\n_\r\n");
+  }
+
+  @Test
+  void coversEverySlotWithThreeReplicas() throws IOException {
+    long nextSlot = 0;
+    for (Object entry : client.callForList("CLUSTER", "SLOTS")) {
+      List<?> range = asList(entry);
+      assertThat(range).hasSize(5).first().isEqualTo(nextSlot);
+      assertThat((String) asList(range.get(2)).get(2)).matches("[0-9a-f]{40}");
+      nextSlot = (Long) range.get(1) + 1;
+    }
+    assertThat(nextSlot).isEqualTo(16_384);
+    assertThat(client.callForText("CLUSTER", "NODES").lines())
+        .hasSize(3)
+        .allMatch(line -> line.matches("\\w{40} 127.0.0.1:\\d+@\\d+ \\S+ - 0 0 \\d+ connected.*"))
+        .filteredOn(line -> line.contains("myself"))
+        .singleElement()
+        .asString()
+        .startsWith(client.callForText("CLUSTER", "MYID"));
+    assertThat(client.callForList("CLUSTER", "SHARDS")).hasSize(3);
+    assertThat(client.callForText("CLUSTER", "INFO")).contains("cluster_state:ok\r\n");
+    assertThat(client.call("CLUSTER", "KEYSLOT", "foo")).isEqualTo(12_182L);
+  }
+
+  @Test
+  void describesKeyPositionsAndTheProcess() throws IOException {
+    List<?> commands = client.callForList("COMMAND", "INFO", "kv.put", "kv.mget");
+    assertThat(asList(commands.get(0)).subList(3, 6)).isEqualTo(List.of(1L, 1L, 1L));
+    assertThat(asList(commands.get(1)).subList(3, 6)).isEqualTo(List.of(0L, 0L, 0L));
+    assertThat(client.callForText("INFO"))
+        .contains("weir_node_name:n0\r\n", "weir_partition_count:8\r\n", "used_memory_rss:")
+        .containsPattern("used_cpu_user:\\d+\\.\\d+");
+    assertThat(client.callForText("INFO", "cluster"))
+        .isEqualTo("# Cluster\r\ncluster_enabled:1\r\n");
+  }
+}

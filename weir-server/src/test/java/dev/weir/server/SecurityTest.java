@@ -1,0 +1,138 @@
+package dev.weir.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.server.config.ConfigurationException;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+  private static final Map<String, String> SECRETS =
+      Map.of(
+          "WEIR_PASSWORD", "for-clients",
+          "WEIR_OPERATOR_PASSWORD", "for-operators",
+          "WEIR_PEER_SECRET", "for-peers");
+
+  @TempDir Path directory;
+  private final int port = TestSupport.findFreePorts();
+
+  @Test
+  void refusesANonLoopbackAddressWithoutThreeDistinctSecrets() {
+    for (String variable : SECRETS.keySet()) {
+      Map<String, String> environment = new HashMap<>(SECRETS);
+      environment.remove(variable);
+      assertWildcardIsRefused(environment, "set " + variable);
+      environment.put(variable, environment.values().iterator().next());
+      assertWildcardIsRefused(environment, "must all differ");
+    }
+    assertWildcardIsRefused(SECRETS, "set --advertise");
+  }
+
+  private void assertWildcardIsRefused(Map<String, String> environment, String expectedText) {
+    ServerOptions options =
+        ServerOptions.builder(directory, "n0", "0.0.0.0:" + port).environment(environment).build();
+    assertThatThrownBy(() -> WeirServer.start(options))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(expectedText)
+        .hasMessageNotContaining("for-");
+  }
+
+  @Test
+  void requiresTheRightPasswordOnEachPort() throws IOException {
+    WeirServer server =
+        WeirServer.start(
+            TestCluster.createOptions(directory, "n0", port, List.of())
+                .environment(SECRETS)
+                .build());
+    try (server;
+        var client = new RespTestClient(port);
+        var guesser = new RespTestClient(port)) {
+      for (String command : List.of("PING", "INFO", "GET k", "HELLO 3", "AUTH for-operators")) {
+        assertThat(client.callForText(command.split(" "))).startsWith("-NOAUTH");
+      }
+      String large = "x".repeat(100_000);
+      assertThat(client.callForText("ECHO", large)).startsWith("-NOAUTH");
+      client.appendRaw("HELLO 2 AUTH default for-clients\r\n").appendCommand("ECHO", large).flush();
+      assertThat(client.readReply()).isInstanceOf(List.class);
+      assertThat(client.readReply()).isEqualTo(large);
+      assertThat(guesser.appendRaw("AUTH wrong\r\n".repeat(5)).readRawToEnd().lines()).hasSize(3);
+
+      var http = new HttpTestClient(port);
+      String clientHeader = "Authorization: Bearer for-clients";
+      String operatorHeader =
+          "Authorization: Basic "
+              + Base64.getEncoder().encodeToString("any:for-operators".getBytes(UTF_8));
+      assertThat(http.get("/healthz").status()).isEqualTo(200);
+      assertThat(http.get("/metrics").getOutcome()).isEqualTo("401 NOAUTH");
+      assertThat(http.get("/metrics", clientHeader).status()).isEqualTo(401);
+      assertThat(http.get("/metrics", operatorHeader).status()).isEqualTo(200);
+      assertThat(http.get("/v1/kv/k", operatorHeader).status()).isEqualTo(401);
+      assertThat(http.get("/v1/kv/k", clientHeader).getOutcome()).isEqualTo("503 UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void servesAllThreePortsOverTls() throws Exception {
+    SSLSocketFactory sockets = generateCertificate();
+    try (var cluster =
+        new TestCluster(
+            directory,
+            Map.of("WEIR_PEER_SECRET", "for-peers"),
+            "tls.certificate_file=" + directory.resolve("certificate.pem"),
+            "tls.key_file=" + directory.resolve("key.pem"))) {
+      int firstPort = cluster.getPort(0);
+      cluster.formRing(() -> new RespTestClient(sockets.createSocket("127.0.0.1", firstPort)));
+      try (var client = new RespTestClient(sockets.createSocket("127.0.0.1", firstPort));
+          Socket https = sockets.createSocket("127.0.0.1", cluster.getPort(1) + 1);
+          RespTestClient plaintext = cluster.connect(0)) {
+        assertThat(client.call("KV.PUT", "k", "hi")).isEqualTo("+OK");
+        String request = HttpTestClient.formatRequest("GET /v1/kv/k", "", "Connection: close");
+        assertThat(HttpTestClient.exchange(https, request).getBody()).contains("aGk=");
+        assertThat(plaintext.appendCommand("GET", "k").readRawToEnd()).doesNotContain("hi");
+      }
+    }
+  }
+
+  /** Writes a self-signed certificate and its key, and returns sockets that trust it. */
+  private SSLSocketFactory generateCertificate() throws Exception {
+    Path storeFile = directory.resolve("store.p12");
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=node"));
+    command.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", "password", "-keystore"));
+    command.add(storeFile.toString());
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+
+    char[] password = "password".toCharArray();
+    KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
+    writePem("certificate.pem", "CERTIFICATE", store.getCertificate("node").getEncoded());
+    writePem("key.pem", "PRIVATE KEY", store.getKey("node", password).getEncoded());
+    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context.getSocketFactory();
+  }
+
+  private void writePem(String fileName, String label, byte[] der) throws IOException {
+    String body = Base64.getMimeEncoder().encodeToString(der);
+    Files.writeString(
+        directory.resolve(fileName),
+        "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+  }
+}

@@ -1,0 +1,95 @@
+package dev.weir.server;
+
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three nodes in this process, on real sockets and a real disk. */
+final class TestCluster implements AutoCloseable {
+  static final int NODE_COUNT = 3;
+  static final int PARTITION_COUNT = 8;
+
+  private final Path directory;
+  private final Map<String, String> environment;
+  private final List<String> overrides;
+  private final int[] ports =
+      IntStream.generate(TestSupport::findFreePorts).limit(NODE_COUNT).toArray();
+  private final List<WeirServer> servers = new ArrayList<>();
+
+  TestCluster(Path directory, Map<String, String> environment, String... overrides) {
+    this.directory = directory;
+    this.environment = environment;
+    this.overrides = List.of(overrides);
+    IntStream.range(0, NODE_COUNT).forEach(index -> servers.add(startNode(index)));
+  }
+
+  static ServerOptions.Builder createOptions(
+      Path directory, String name, int port, List<String> overrides) {
+    Stream<String> footprint =
+        StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue());
+    return ServerOptions.builder(directory.resolve(name), name, "127.0.0.1:" + port)
+        .overrides(Stream.concat(footprint, overrides.stream()).toList())
+        .environment(Map.of());
+  }
+
+  private WeirServer startNode(int index) {
+    return WeirServer.start(
+        createOptions(directory, "n" + index, ports[index], overrides)
+            .seeds(List.of("127.0.0.1:" + ports[0]))
+            .environment(environment)
+            .build());
+  }
+
+  void formRing() throws Exception {
+    formRing(() -> connect(0));
+  }
+
+  /** Returns when every partition answers quorum reads and every node knows the ring. */
+  void formRing(Callable<RespTestClient> connector) throws Exception {
+    servers
+        .get(0)
+        .queryNode(node -> node.getOperations().initCluster(NODE_COUNT, PARTITION_COUNT, false))
+        .get(60, TimeUnit.SECONDS);
+    for (WeirServer server : servers) {
+      TestSupport.waitUntil(
+          "the node has a view",
+          () -> server.queryNode(node -> node.getTopology().getDurableView() != null));
+    }
+    try (RespTestClient client = connector.call()) {
+      for (int index = 0; index < 16 * PARTITION_COUNT; index++) {
+        String key = "probe" + index;
+        TestSupport.waitUntil(key + " is readable", () -> client.call("GET", key) == null);
+      }
+    }
+  }
+
+  int getPort(int index) {
+    return ports[index];
+  }
+
+  RespTestClient connect(int index) throws IOException {
+    return new RespTestClient(ports[index]);
+  }
+
+  void stopNode(int index) {
+    servers.get(index).close();
+  }
+
+  void restartNode(int index) {
+    stopNode(index);
+    servers.set(index, startNode(index));
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(WeirServer::close);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.weir.server;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Ports and polling for tests on real sockets. */
+public final class TestSupport {
+  /** Below Linux's ephemeral range, so no outgoing connection takes a port after the check. */
+  private static final int FIRST_PORT = 26_200;
+
+  private static final int PORT_GROUP_COUNT = 260;
+  private static final AtomicInteger nextGroupIndex =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_GROUP_COUNT));
+
+  private TestSupport() {}
+
+  /** Returns a port that is free together with the next two. */
+  public static int findFreePorts() {
+    for (int attempt = 0; attempt < PORT_GROUP_COUNT; attempt++) {
+      int port = FIRST_PORT + 3 * (nextGroupIndex.getAndIncrement() % PORT_GROUP_COUNT);
+      if (isPortFree(port) && isPortFree(port + 1) && isPortFree(port + 2)) {
+        return port;
+      }
+    }
+    throw new IllegalStateException("no free ports from " + FIRST_PORT);
+  }
+
+  public static ServerSocket bindLoopback(int port) throws IOException {
+    return new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
+  }
+
+  static boolean isPortFree(int port) {
+    try {
+      bindLoopback(port).close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (!condition.call()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        fail("timed out waiting until " + description);
+      }
+      Thread.sleep(20);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.weir.server.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class BatchingPolicyTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long MAX_INTERVAL_NANOS = 2 * MILLISECOND;
+
+  private final BatchingPolicy policy = new BatchingPolicy(MAX_INTERVAL_NANOS, 0);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long nowNanos;
+
+  /** Returns the share of a minute spent batching. {@code gap} maps an interval to the next gap. */
+  private double runLoad(boolean isConcurrent, LongUnaryOperator gap) {
+    long durationNanos = 60_000 * MILLISECOND;
+    long batchedNanos = 0;
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      policy.recordRequest(nowNanos, isConcurrent);
+      long intervalNanos = policy.getIntervalNanos(nowNanos);
+      long gapNanos = gap.applyAsLong(intervalNanos);
+      batchedNanos += intervalNanos > 0 ? gapNanos : 0;
+      nowNanos += gapNanos;
+    }
+    return (double) batchedNanos / durationNanos;
+  }
+
+  private double runPoissonLoad(double requestsPerSecond) {
+    return runLoad(true, unused -> (long) (random.nextExponential() * 1e9 / requestsPerSecond));
+  }
+
+  @Test
+  void batchesSteadyOpenLoopLoad() {
+    assertThat(runPoissonLoad(3_333)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void neverDelaysSparseRequests() {
+    assertThat(runPoissonLoad(300)).isZero();
+  }
+
+  @Test
+  void neverDelaysSequentialRequests() {
+    assertThat(runLoad(false, unused -> 100_000)).isZero();
+  }
+
+  @Test
+  void backsOffForClientsThatWaitForReplies() {
+    assertThat(runLoad(true, intervalNanos -> (500_000 + intervalNanos) / 8)).isLessThan(0.04);
+    assertThat(runPoissonLoad(3_333)).isGreaterThan(0.85);
+  }
+
+  @Test
+  void shortensTheIntervalAtHighRatesAndDropsItWhenIdle() {
+    runLoad(true, unused -> 10_000);
+    assertThat(policy.getIntervalNanos(nowNanos)).isBetween(600_000L, 700_000L);
+    assertThat(policy.getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.weir.server.peer;
+
+import static dev.weir.server.TestSupport.findFreePorts;
+import static dev.weir.server.TestSupport.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.runtime.Settings;
+import dev.weir.server.config.HostPort;
+import dev.weir.server.config.Secret;
+import dev.weir.server.config.Tls;
+import dev.weir.server.loop.Listener;
+import dev.weir.server.loop.NettyEventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class PeerNetworkTest {
+  private static final MessageType<String> TEXT =
+      new MessageType<>(
+          1,
+          TrafficClass.FOREGROUND,
+          Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
+  private static final Settings SETTINGS =
+      new Settings(Map.of("peer.timeout_ms", "1000", "peer.send_buffer_bytes", "1048576"));
+  private static final Executor THREAD_PER_TASK = task -> new Thread(task).start();
+
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  private final class TestNode {
+    final NodeDescriptor self;
+    final NettyEventLoop loop;
+    final PeerNetwork network;
+    final Messenger messenger;
+    final List<String> received = new CopyOnWriteArrayList<>();
+    final List<String> events = new CopyOnWriteArrayList<>();
+
+    TestNode(String name) {
+      this(describeNode(name, findFreePorts()), "secret", 0, List.of());
+    }
+
+    TestNode(NodeDescriptor self, String secret, long clusterId, List<HostPort> seeds) {
+      this.self = self;
+      loop = new NettyEventLoop(self.id().name(), SETTINGS);
+      var tls = new Tls(SETTINGS, THREAD_PER_TASK);
+      network = new PeerNetwork(self, SETTINGS, loop, new Secret(secret), tls, THREAD_PER_TASK);
+      messenger = new Messenger(self.id(), loop, network);
+      messenger.setClusterId(clusterId);
+      messenger.register(TEXT, (sender, text) -> received.add(text));
+      messenger.addPeerIdentifiedListener(peer -> events.add("identified " + peer.id()));
+      messenger.addPeerUnreachableListener(peer -> events.add("unreachable " + peer));
+      loop.execute(() -> network.start(messenger, seeds));
+      InetSocketAddress address = HostPort.of(self).resolvePeerAddress();
+      new Listener("peer", address, loop.getGroup(), tls).startAccepting(network::acceptChannel);
+      nodes.add(this);
+    }
+
+    <T> T callOnLoop(Supplier<T> task) throws Exception {
+      return CompletableFuture.supplyAsync(task, loop).get(20, TimeUnit.SECONDS);
+    }
+
+    void registerAddress(NodeDescriptor peer) {
+      loop.execute(() -> network.registerAddress(peer));
+    }
+
+    boolean sendText(String peer, String text) throws Exception {
+      return callOnLoop(() -> messenger.send(new NodeId(peer), TEXT, text));
+    }
+
+    void sendUntilReceived(TestNode peer, String text) throws Exception {
+      waitUntil(
+          text + " is received",
+          () -> sendText(peer.self.id().name(), text) && peer.received.contains(text));
+    }
+  }
+
+  private static NodeDescriptor describeNode(String name, int port) {
+    return new NodeDescriptor(new NodeId(name), "127.0.0.1", port, "");
+  }
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(node -> node.loop.close());
+    assertThat(nodes).allMatch(node -> !node.loop.getFailure().isDone());
+  }
+
+  @Test
+  void deliversFramesQueuedDuringTheDialAndRepliesOnTheSameConnection() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    assertThat(a.sendText("b", "no address")).isFalse();
+    a.registerAddress(b.self);
+    List<String> texts = new ArrayList<>(IntStream.range(0, 500).mapToObj(i -> "t" + i).toList());
+    texts.add("x".repeat(5 << 20));
+    for (String text : texts) {
+      assertThat(a.sendText("b", text)).isTrue();
+    }
+    waitUntil("all frames arrive", () -> b.received.size() == texts.size());
+    assertThat(b.received).isEqualTo(texts);
+
+    b.sendUntilReceived(a, "reply");
+    assertThat(b.callOnLoop(b.network::getStatus).connectionCount()).isEqualTo(1);
+    // Traffic in one direction is acknowledged, so it outlives peer.timeout_ms.
+    Thread.sleep(1_750);
+    assertThat(a.events).containsExactly("identified b");
+    assertThat(b.events).containsExactly("identified a");
+  }
+
+  @Test
+  void dialsASeedUntilItStartsAndReconnectsAfterItsRestart() throws Exception {
+    NodeDescriptor seed = describeNode("seed", findFreePorts());
+    var a = new TestNode(describeNode("a", findFreePorts()), "s", 7, List.of(HostPort.of(seed)));
+    waitUntil("a dial fails", () -> a.callOnLoop(a.network::getStatus).failedHandshakeCount() > 0);
+
+    var first = new TestNode(seed, "s", 0, List.of());
+    a.sendUntilReceived(first, "before");
+    first.loop.close();
+    waitUntil("sends are refused", () -> !a.sendText("seed", "lost"));
+    assertThat(a.events).contains("identified seed", "unreachable seed");
+    a.sendUntilReceived(new TestNode(seed, "s", 7, List.of()), "after");
+  }
+
+  @Test
+  void boundsItsBufferAndReplacesASilentConnection() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    int proxyPort = findFreePorts();
+    try (var proxy = new BlackHoleProxy(proxyPort + 2, HostPort.of(b.self).getPeerPort())) {
+      a.registerAddress(describeNode("b", proxyPort));
+      a.sendUntilReceived(b, "before");
+      proxy.silenceConnections();
+
+      String large = "x".repeat(256 << 10);
+      long acceptedCount =
+          a.callOnLoop(
+              () ->
+                  IntStream.range(0, 400)
+                      .filter(unused -> a.messenger.send(b.self.id(), TEXT, large))
+                      .count());
+      assertThat(acceptedCount).isBetween(4L, 200L);
+      assertThat(a.callOnLoop(a.network::getStatus).pendingBytes()).isLessThan(2 << 20);
+
+      a.sendUntilReceived(b, "after");
+      assertThat(a.events).contains("unreachable b");
+      b.sendUntilReceived(a, "reply");
+    }
+  }
+
+  @Test
+  void refusesAWrongSecretClusterOrName() throws Exception {
+    var b = new TestNode(describeNode("b", findFreePorts()), "secret", 7, List.of());
+    int port = b.self.clientPort();
+    assertIsRefused(new TestNode(describeNode("a", findFreePorts()), "", 7, List.of()), b.self);
+    assertIsRefused(
+        new TestNode(describeNode("a", findFreePorts()), "secret", 8, List.of()), b.self);
+    assertIsRefused(new TestNode("a"), describeNode("c", port));
+    assertThat(b.events).isEmpty();
+
+    var original = new TestNode("a");
+    original.registerAddress(b.self);
+    original.sendUntilReceived(b, "original");
+    assertIsRefused(new TestNode("a"), b.self);
+    assertThat(b.received).containsOnly("original");
+  }
+
+  private static void assertIsRefused(TestNode sender, NodeDescriptor target) throws Exception {
+    sender.registerAddress(target);
+    sender.sendText(target.id().name(), "refused");
+    waitUntil("the dial ends", () -> !sender.events.isEmpty());
+    assertThat(sender.events).containsExactly("unreachable " + target.id());
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.server.resp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class KeySequencerTest {
+  private final List<TestOperation> running = new ArrayList<>();
+  private final List<TestOperation> unfinished = new ArrayList<>();
+  private final KeySequencer sequencer = new KeySequencer(() -> false);
+
+  private final class TestOperation extends KeySequencer.Operation {
+    final long keyHash;
+    final boolean isWrite;
+
+    TestOperation(long keyHash, boolean isWrite) {
+      super(keyHash, isWrite);
+      this.keyHash = keyHash;
+      this.isWrite = isWrite;
+      unfinished.add(this);
+    }
+
+    boolean isBlocked() {
+      return unfinished.subList(0, unfinished.indexOf(this)).stream()
+          .anyMatch(earlier -> earlier.keyHash == keyHash && earlier.isWrite != isWrite);
+    }
+
+    @Override
+    void start() {
+      assertThat(isBlocked()).isFalse();
+      running.add(this);
+    }
+  }
+
+  private void finishOperation(int runningIndex, long resultBytes) {
+    TestOperation operation = running.remove(runningIndex);
+    unfinished.remove(operation);
+    sequencer.finishOperation(operation, resultBytes);
+  }
+
+  @Property(tries = 200)
+  void startsAWriteExactlyWhenNoEarlierReadOfItsKeyIsUnfinished(@ForAll long seed) {
+    var random = new Random(seed);
+    for (int step = 0; step < 100 || !running.isEmpty(); step++) {
+      if (step < 100 && (running.isEmpty() || random.nextInt(3) > 0)) {
+        sequencer.submitOperation(new TestOperation(random.nextInt(3), random.nextBoolean()));
+      } else {
+        finishOperation(random.nextInt(running.size()), 0);
+      }
+      assertThat(unfinished)
+          .filteredOn(operation -> operation.isWrite && !operation.isBlocked())
+          .allMatch(running::contains);
+    }
+    assertThat(unfinished).isEmpty();
+    assertThat(sequencer.getOperationCount()).isZero();
+  }
+
+  @Test
+  void sizesTheReadWindowByRecentResults() {
+    for (int index = 0; index < 3_000; index++) {
+      sequencer.submitOperation(new TestOperation(index, false));
+    }
+    for (int count = 0; count < 100; count++) {
+      finishOperation(0, 1 << 20);
+    }
+    assertThat(running).hasSize(4);
+    for (int count = 0; count < 100; count++) {
+      finishOperation(0, 1024);
+    }
+    assertThat(running).hasSize(1024);
+  }
+}
