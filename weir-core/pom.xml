@@ -57,6 +57,10 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
+            <configuration>
+              <!-- Other modules resolve this jar even under -Dmaven.test.skip, which bin/weir uses. -->
+              <skip>false</skip>
+            </configuration>
           </execution>
         </executions>
       </plugin>

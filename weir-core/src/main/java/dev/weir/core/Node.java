@@ -1,5 +1,6 @@
 package dev.weir.core;
 
+import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
@@ -44,6 +45,7 @@ public final class Node {
   private final Handoff handoff;
   private final Replica replica;
   private final Coordinator coordinator;
+  private final ClusterAdmin admin;
 
   public Node(NodeContext context) {
     this.context = context;
@@ -63,6 +65,7 @@ public final class Node {
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
+    admin = new ClusterAdmin(context, topology, operations, health, repair);
   }
 
   public void start() {
@@ -75,6 +78,7 @@ public final class Node {
     handoff.start();
     replica.start();
     coordinator.start();
+    admin.start();
     context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);
   }
 
@@ -115,6 +119,10 @@ public final class Node {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
   }
 
   public Coordinator getCoordinator() {

@@ -1,0 +1,60 @@
+package dev.weir.core.admin;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.core.metadata.QuorumStatus;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply of {@code weir status}.
+ *
+ * @param health empty for a healthy cluster
+ * @param unjoinedNodes started nodes that are not members
+ */
+public record ClusterStatus(
+    long epoch,
+    int partitionCount,
+    List<HealthCheck> health,
+    List<NodeRow> nodes,
+    List<String> unjoinedNodes,
+    int transferCount,
+    @Nullable QuorumStatus metadata) {
+
+  /** A failed check. {@code message} names the cause and the next command. */
+  public record HealthCheck(HealthCode code, String message) {}
+
+  /** One member. {@code report} is null if it did not answer. */
+  public record NodeRow(
+      String name,
+      NodeState state,
+      String address,
+      String zone,
+      int partitionCount,
+      @Nullable NodeReport report) {}
+
+  /** A node's most important condition. */
+  public enum NodeState {
+    /** In full service. */
+    HEALTHY,
+    /** Has no ring. */
+    UNJOINED,
+    /** A member that owns no partition yet. */
+    JOINING,
+    /** Accepts writes, but does not serve reads of some partitions yet. */
+    CATCHING_UP,
+    /** Answers, but its disk is slow or most of its peers avoid it. */
+    SLOW,
+    /** Answers, but cannot write to its disk. */
+    FAILING,
+    LEAVING,
+    DOWN,
+    /** Removed by force; its partitions are being copied from the other replicas. */
+    LOST;
+
+    @JsonValue
+    public String getLabel() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package dev.weir.core.admin;
+
+/** The stable codes of {@code weir status}, most urgent first. */
+public enum HealthCode {
+  NOT_JOINED,
+  PARTITIONS_UNAVAILABLE,
+  NODE_DOWN,
+  DISK_ERROR,
+  DISK_FULL,
+  DISK_SLOW,
+  NODE_SLOW,
+  METADATA_QUORUM_LOST,
+  TRANSFER_STALLED,
+  CLOCK_SKEW,
+  CATCHING_UP
+}

@@ -1,0 +1,236 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.ClusterStatus.NodeRow;
+import dev.weir.core.admin.ClusterStatus.NodeState;
+import dev.weir.core.metadata.QuorumStatus;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.transfer.TransferStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Derives node states and health checks from the nodes' reports. One instance per evaluation. */
+final class HealthRules {
+  static final long STALLED_TRANSFER_IDLE_MS = 5_000;
+  static final long MIN_FREE_DISK_BYTES = 1L << 30;
+
+  private final ClusterView view;
+  private final Map<NodeId, NodeReport> reports;
+  private final Map<NodeId, Integer> partitionCounts = new HashMap<>();
+  private final Map<String, Integer> coolingPeerCounts = new HashMap<>();
+  private final List<HealthCheck> checks = new ArrayList<>();
+
+  /** A member that is absent from {@code reports} did not answer. */
+  HealthRules(ClusterView view, Map<NodeId, NodeReport> reports) {
+    this.view = view;
+    this.reports = reports;
+    for (Placement placement : view.getPlacements()) {
+      placement.replicas().forEach(replica -> partitionCounts.merge(replica, 1, Integer::sum));
+    }
+    for (NodeReport report : reports.values()) {
+      report.cooledPeers().forEach(peer -> coolingPeerCounts.merge(peer, 1, Integer::sum));
+    }
+  }
+
+  static ClusterStatus describeUnjoined(
+      NodeDescriptor self, NodeReport report, List<String> unjoinedNodes) {
+    String cause = report.problem() != null ? report.problem() : "it has no ring yet";
+    HealthCheck check =
+        new HealthCheck(
+            HealthCode.NOT_JOINED,
+            ("%s is not in a cluster: %s. Next: `weir cluster init` forms a new cluster; to join"
+                    + " one, start the node with --seeds and run `weir node add %s`")
+                .formatted(self.id(), cause, self.id()));
+    NodeRow row = createRow(self, NodeState.UNJOINED, 0, report);
+    return new ClusterStatus(0, 0, List.of(check), List.of(row), unjoinedNodes, 0, null);
+  }
+
+  ClusterStatus evaluate(
+      List<TransferStatus> transfers, QuorumStatus quorum, List<String> unjoinedNodes) {
+    List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
+    checkPartitions();
+    checkTransfers(transfers);
+    if (!quorum.available()) {
+      addCheck(
+          HealthCode.METADATA_QUORUM_LOST,
+          "the metadata log has no quorum, so the ring cannot change; reads and writes continue."
+              + " Voters: %s. Next: start the unreachable voters",
+          quorum.voters().stream().map(voter -> voter.name() + " " + voter.role()).toList());
+    }
+    checks.sort(Comparator.comparing(HealthCheck::code));
+    return new ClusterStatus(
+        view.getEpoch(),
+        view.getPartitionCount(),
+        List.copyOf(checks),
+        rows,
+        unjoinedNodes,
+        transfers.size(),
+        quorum);
+  }
+
+  private NodeRow evaluateMember(Member member) {
+    NodeReport report = reports.get(member.id());
+    int partitionCount = partitionCounts.getOrDefault(member.id(), 0);
+    NodeState state;
+    if (member.state() == MemberState.LOST) {
+      state = NodeState.LOST;
+    } else if (report == null) {
+      state = NodeState.DOWN;
+      addCheck(
+          HealthCode.NODE_DOWN,
+          "%1$s (%2$s) does not answer; it holds copies of %3$d partitions. Next: start it again,"
+              + " or if its disk is destroyed, `weir node remove %1$s --force`",
+          member.id(),
+          formatAddress(member.descriptor()),
+          partitionCount);
+    } else {
+      state = checkReport(member, report);
+      if (state == NodeState.HEALTHY && member.state() == MemberState.LEAVING) {
+        state = NodeState.LEAVING;
+      } else if (state == NodeState.HEALTHY && isJoining(member.id(), partitionCount)) {
+        state = NodeState.JOINING;
+      }
+    }
+    return createRow(member.descriptor(), state, partitionCount, report);
+  }
+
+  private boolean isJoining(NodeId node, int partitionCount) {
+    return partitionCount == 0
+        && view.getPlacements().stream().anyMatch(placement -> placement.isTransferTarget(node));
+  }
+
+  /** Later conditions are more important, and replace the state of earlier ones. */
+  private NodeState checkReport(Member member, NodeReport report) {
+    NodeState state = NodeState.HEALTHY;
+    if (report.clockOffsetMs() != 0) {
+      addCheck(
+          HealthCode.CLOCK_SKEW,
+          "the clock of %s is %d ms from its peers', so it uses theirs. Next: check NTP on %s",
+          report.name(),
+          report.clockOffsetMs(),
+          member.descriptor().host());
+    }
+    if (report.store().freeDiskBytes() < MIN_FREE_DISK_BYTES) {
+      addCheck(
+          HealthCode.DISK_FULL,
+          "%s has %d MiB of disk space left. Next: free some, or `weir node add NAME`",
+          report.name(),
+          report.store().freeDiskBytes() >> 20);
+    }
+    if (report.repair().notCaughtUpPartitionCount() > 0) {
+      state = NodeState.CATCHING_UP;
+      addCheck(
+          HealthCode.CATCHING_UP,
+          "%s accepts writes, and serves reads of %d partitions only after it has synced them."
+              + " Next: `weir repair status` shows the progress",
+          report.name(),
+          report.repair().notCaughtUpPartitionCount());
+    }
+    if (checkSpeed(member, report)) {
+      state = NodeState.SLOW;
+    }
+    if (report.store().error() != null) {
+      state = NodeState.FAILING;
+      addCheck(
+          HealthCode.DISK_ERROR,
+          "%1$s cannot write: %2$s. Next: repair the disk and restart the node, or `weir node"
+              + " replace %1$s`",
+          report.name(),
+          report.store().error());
+    }
+    if (report.epoch() == 0) {
+      state = NodeState.UNJOINED;
+      addCheck(
+          HealthCode.NOT_JOINED,
+          "%s is a member, but has no ring: %s. Next: check its --seeds and its log",
+          report.name(),
+          report.problem() != null ? report.problem() : "no peer has sent it one yet");
+    }
+    return state;
+  }
+
+  /** Returns whether the node is slow. */
+  private boolean checkSpeed(Member member, NodeReport report) {
+    int coolingCount = coolingPeerCounts.getOrDefault(report.name(), 0);
+    if (report.diskSlow()) {
+      addCheck(
+          HealthCode.DISK_SLOW,
+          "the disk of %1$s is slow (oldest pending sync: %2$d ms); %3$d nodes write around it."
+              + " Next: check the disk on %4$s; if it stays slow, `weir node replace %1$s`",
+          report.name(),
+          report.store().oldestPendingSyncMs(),
+          coolingCount,
+          member.descriptor().host());
+      return true;
+    }
+    // One peer's opinion may be that peer's own problem.
+    if (coolingCount > 0 && 2 * coolingCount > view.getPeers(member.id()).size()) {
+      addCheck(
+          HealthCode.NODE_SLOW,
+          "%s answers writes late; %d nodes write around it and probe it until it recovers."
+              + " Next: check the CPU, disk and network on %s",
+          report.name(),
+          coolingCount,
+          member.descriptor().host());
+      return true;
+    }
+    return false;
+  }
+
+  private void checkPartitions() {
+    long count =
+        view.getPlacements().stream()
+            .filter(each -> each.replicas().stream().filter(reports::containsKey).count() < 2)
+            .count();
+    if (count > 0) {
+      addCheck(
+          HealthCode.PARTITIONS_UNAVAILABLE,
+          "%d of %d partitions have fewer than 2 reachable replicas: their reads need STALE, and"
+              + " their writes need fallbacks. Next: start the nodes that are down",
+          count,
+          view.getPartitionCount());
+    }
+  }
+
+  private void checkTransfers(List<TransferStatus> transfers) {
+    for (TransferStatus transfer : transfers) {
+      if (transfer.idleMs() >= STALLED_TRANSFER_IDLE_MS) {
+        addCheck(
+            HealthCode.TRANSFER_STALLED,
+            "transfer %1$d of partition %2$d from %3$s to %4$s has made no progress for %5$d s%6$s;"
+                + " writes continue. Next: `weir transfer abort %1$d`, or if %3$s is the cause,"
+                + " `weir transfer force %1$d`",
+            transfer.id(),
+            transfer.partition(),
+            transfer.source(),
+            transfer.target(),
+            transfer.idleMs() / 1000,
+            transfer.hung() ? " (injected fault)" : "");
+      }
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
+  private void addCheck(HealthCode code, String format, @Nullable Object... arguments) {
+    checks.add(new HealthCheck(code, format.formatted(arguments)));
+  }
+
+  private static NodeRow createRow(
+      NodeDescriptor node, NodeState state, int partitionCount, @Nullable NodeReport report) {
+    return new NodeRow(
+        node.id().name(), state, formatAddress(node), node.zone(), partitionCount, report);
+  }
+
+  private static String formatAddress(NodeDescriptor node) {
+    return node.host() + ":" + node.clientPort();
+  }
+}

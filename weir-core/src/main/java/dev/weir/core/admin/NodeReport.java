@@ -1,0 +1,26 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.store.StoreStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node reports about itself.
+ *
+ * @param epoch of the node's latest view, or 0 if it has none
+ * @param problem why the node cannot join or serve, or null
+ * @param hintKeyCount keys held for partitions that the node neither owns nor is receiving
+ * @param cooledPeers the peers that the node's writes currently avoid
+ * @param clockOffsetMs the host's wall clock minus the cluster's time, or 0 if they are close
+ */
+public record NodeReport(
+    String name,
+    long epoch,
+    @Nullable String problem,
+    long hintKeyCount,
+    boolean diskSlow,
+    List<String> cooledPeers,
+    long clockOffsetMs,
+    StoreStatus store,
+    RepairStatus repair) {}

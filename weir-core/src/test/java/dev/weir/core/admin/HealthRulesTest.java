@@ -1,0 +1,127 @@
+package dev.weir.core.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.ClusterStatus.NodeRow;
+import dev.weir.core.admin.ClusterStatus.NodeState;
+import dev.weir.core.metadata.QuorumStatus;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.store.StoreStatus;
+import dev.weir.core.transfer.TransferStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HealthRulesTest {
+  private static final List<NodeId> NODES = Stream.of("a", "b", "c").map(NodeId::new).toList();
+  private static final StoreStatus HEALTHY_STORE =
+      new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null);
+
+  private final Map<NodeId, NodeReport> reports = new TreeMap<>();
+  private final List<TransferStatus> transfers = new ArrayList<>();
+  private boolean hasQuorum = true;
+
+  @BeforeEach
+  void addHealthyReports() {
+    NODES.forEach(node -> putReport(node.name(), false, List.of(), HEALTHY_STORE, 0));
+  }
+
+  private void putReport(
+      String name, boolean diskSlow, List<String> cooled, StoreStatus store, int notCaughtUpCount) {
+    var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0);
+    reports.put(
+        new NodeId(name), new NodeReport(name, 1, null, 0, diskSlow, cooled, 0, store, repair));
+  }
+
+  private ClusterStatus evaluate() {
+    List<Member> members =
+        NODES.stream()
+            .map(
+                id ->
+                    new Member(new NodeDescriptor(id, id + ".test", 7400, ""), MemberState.ACTIVE))
+            .toList();
+    var view =
+        new ClusterView(
+            1, 1, members, List.of(), List.of(new Placement(0, 1, NODES, List.of(), null)));
+    return new HealthRules(view, reports)
+        .evaluate(transfers, new QuorumStatus(hasQuorum, null, List.of(), 0), List.of());
+  }
+
+  private void assertOnlyCheck(
+      HealthCode code, NodeState expectedStateOfB, String... messageParts) {
+    ClusterStatus status = evaluate();
+    assertThat(status.health()).extracting(HealthCheck::code).containsExactly(code);
+    assertThat(status.health().get(0).message()).contains(messageParts).contains("Next:");
+    assertThat(status.nodes())
+        .extracting(NodeRow::state)
+        .containsExactly(NodeState.HEALTHY, expectedStateOfB, NodeState.HEALTHY);
+  }
+
+  @Test
+  void silentMemberIsDown() {
+    reports.remove(NODES.get(1));
+    assertOnlyCheck(
+        HealthCode.NODE_DOWN, NodeState.DOWN, "b.test:7400", "weir node remove b --force");
+  }
+
+  @Test
+  void twoSilentReplicasMakePartitionUnavailable() {
+    reports.keySet().retainAll(List.of(NODES.get(0)));
+    assertThat(evaluate().health())
+        .extracting(HealthCheck::code)
+        .containsExactly(
+            HealthCode.PARTITIONS_UNAVAILABLE, HealthCode.NODE_DOWN, HealthCode.NODE_DOWN);
+  }
+
+  @Test
+  void slowDiskOutranksCoolDown() {
+    putReport("a", false, List.of("b"), HEALTHY_STORE, 0);
+    putReport("b", true, List.of(), HEALTHY_STORE, 0);
+    putReport("c", false, List.of("b"), HEALTHY_STORE, 0);
+    assertOnlyCheck(HealthCode.DISK_SLOW, NodeState.SLOW, "disk of b", "2 nodes");
+  }
+
+  @Test
+  void nodeIsSlowOnlyIfMostPeersCoolIt() {
+    putReport("a", false, List.of("b"), HEALTHY_STORE, 0);
+    assertThat(evaluate().health()).isEmpty();
+    putReport("c", false, List.of("b"), HEALTHY_STORE, 0);
+    assertOnlyCheck(HealthCode.NODE_SLOW, NodeState.SLOW, "b answers writes late");
+  }
+
+  @Test
+  void diskErrorIsQuoted() {
+    putReport("b", false, List.of(), new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, "100% EIO"), 0);
+    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.FAILING, "100% EIO");
+  }
+
+  @Test
+  void nodeThatIsCatchingUpIsNotHealthy() {
+    putReport("b", false, List.of(), HEALTHY_STORE, 7);
+    assertOnlyCheck(HealthCode.CATCHING_UP, NodeState.CATCHING_UP, "7 partitions");
+  }
+
+  @Test
+  void onlyIdleTransferIsStalled() {
+    transfers.add(new TransferStatus(8, 0, "a", "d", "copying", 4_999, 0, false, false));
+    transfers.add(new TransferStatus(9, 0, "a", "d", "copying", 5_000, 0, false, false));
+    assertOnlyCheck(HealthCode.TRANSFER_STALLED, NodeState.HEALTHY, "weir transfer abort 9");
+  }
+
+  @Test
+  void lostQuorumLeavesNodesHealthy() {
+    hasQuorum = false;
+    assertOnlyCheck(HealthCode.METADATA_QUORUM_LOST, NodeState.HEALTHY, "writes continue");
+  }
+}
