@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
@@ -22,6 +23,10 @@ import java.util.function.ToLongFunction;
  */
 final class RepairFixture {
   static final long GRACE_MS = 5_000;
+  static final int SCAN_MESSAGE_ID = 51;
+  static final int FETCH_MESSAGE_ID = 54;
+  static final int SUMMARIZE_MESSAGE_ID = 56;
+  static final int HINT_OFFER_MESSAGE_ID = 80;
 
   final SimulatedCluster cluster;
   final SimulatedHost first;
@@ -51,6 +56,17 @@ final class RepairFixture {
     byte[] value = (writer + ":" + sequence).getBytes(UTF_8);
     return KeyState.ofWrite(
         Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, value), context);
+  }
+
+  /** Drops the requests of the continuous exchange, so that only the sync under test repairs. */
+  void disableExchange() {
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != SUMMARIZE_MESSAGE_ID);
+  }
+
+  /** Deletes the versions of the writer {@code "writer"} below {@code sequence}. */
+  void deleteKey(SimulatedHost coordinator, String key, long sequence) {
+    var request = new WriteRequest(Key.of(key), null, "writer".getBytes(UTF_8), sequence, null, 0);
+    cluster.waitForResponse(cluster.submitWrite(coordinator, request)).getResult();
   }
 
   static RepairStatus getStatus(SimulatedHost host) {

@@ -1,0 +1,165 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static dev.weir.sim.repair.RepairFixture.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.version.Key;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CatchUpTest {
+  private static final String KEY = "key";
+
+  private final RepairFixture fixture =
+      new RepairFixture(SimulatedCluster.builder().nodeCount(5).partitionCount(16));
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost returning = replicas.get(0);
+  private final SimulatedHost holder = replicas.get(1);
+  private final SimulatedHost bystander = replicas.get(2);
+
+  @Test
+  void newClusterServesReadsWithinOneSecondOfItsFirstView() {
+    SimulatedCluster fresh = SimulatedCluster.builder().partitionCount(64).buildUninitialized();
+    fresh.submitCall(fresh.getHost(0), node -> node.getOperations().initCluster(5, 64, false));
+    fresh.runUntil(
+        () -> fresh.getHosts().stream().allMatch(host -> host.getView() != null),
+        Duration.ofSeconds(30));
+    fresh.runFor(Duration.ofSeconds(1));
+
+    assertThat(fresh.getHosts()).allMatch(host -> getStatus(host).notCaughtUpPartitionCount() == 0);
+  }
+
+  @Test
+  void emptyDiskCountsOnlyAfterSyncsFromBothOtherReplicas() {
+    storeAcknowledgedWrite();
+    holder.crash();
+    returning.replaceDisk(new DiskImage());
+    returning.start();
+
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @Test
+  void intactDiskCountsWhileAnotherReplicaIsDown() {
+    storeAcknowledgedWrite();
+    holder.cutPower();
+    returning.cutPower();
+    returning.start();
+
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(3));
+    assertThat(cluster.readValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rolledBackDiskStaysBehindAfterItsLogPassesTheOldPosition(boolean isFromEarlierProcess) {
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    if (isFromEarlierProcess) {
+      restartHost(returning);
+      fixture.waitUntilCaughtUp();
+    }
+    storeAcknowledgedWrite();
+    holder.crash();
+    returning.replaceDisk(oldImage);
+    returning.start();
+    fixture.storeKeys("{" + KEY + "}", 100, returning);
+    fixture.runSeconds(3);
+    assertThat(fixture.isCaughtUp(returning, KEY)).isFalse();
+    restartHost(returning);
+
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @Test
+  void rolledBackDiskThatCrashesBeforeTheCheckStaysBehind() {
+    fixture.runSeconds(1);
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    storeAcknowledgedWrite();
+    holder.crash();
+    returning.replaceDisk(oldImage);
+    returning.start();
+    restartHost(returning);
+
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @Test
+  void peersRememberThePositionAcrossTheirOwnRestart() {
+    fixture.runSeconds(1);
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    storeAcknowledgedWrite();
+    fixture.runSeconds(6);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    returning.replaceDisk(oldImage);
+    cluster.getHosts().stream().filter(host -> !host.equals(holder)).forEach(SimulatedHost::start);
+
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @Test
+  void coversWriteThatWasInFlightWhenTheDiskWasLost() {
+    fixture.disableExchange();
+    returning.replaceDisk(new DiskImage());
+    returning.start();
+    fixture.runSeconds(1.5);
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs() - 1_500), holder);
+
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(10));
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void corruptionSuspendsReadsUntilTheKeyIsRestored() {
+    storeAcknowledgedWrite();
+    holder.crash();
+    returning.getStore().corruptKey(fixture.getPartitionIndex(KEY), Key.of(KEY));
+
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @Test
+  void nodesThatAllRestartCatchUpFromEachOther() {
+    storeAcknowledgedWrite();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    returning.replaceDisk(new DiskImage());
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(4);
+
+    assertThat(fixture.sumStatus(RepairStatus::notCaughtUpPartitionCount)).isZero();
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  /** Leaves the write on two replicas, and gives the peers time to learn the log positions. */
+  private void storeAcknowledgedWrite() {
+    fixture.disableExchange();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), returning, holder);
+    fixture.runSeconds(1.5);
+  }
+
+  private void assertStaysBehindUntilHolderReturns() {
+    assertThat(
+            cluster
+                .getSimulator()
+                .tryRunUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(20)))
+        .isFalse();
+    assertThat(cluster.waitForResponse(cluster.submitRead(bystander, KEY, false)).isSuccess())
+        .isFalse();
+    holder.start();
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(15));
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  private static void restartHost(SimulatedHost host) {
+    host.crash();
+    host.start();
+  }
+}

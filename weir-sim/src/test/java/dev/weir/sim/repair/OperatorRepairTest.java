@@ -1,0 +1,92 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static dev.weir.sim.repair.RepairFixture.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.VerifyResult;
+import dev.weir.core.version.KeyState;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OperatorRepairTest {
+  private final RepairFixture fixture = new RepairFixture(RepairFixture.configureThreeNodes());
+  private final SimulatedHost first = fixture.first;
+  private final SimulatedHost second = fixture.second;
+  private final SimulatedHost third = fixture.third;
+
+  @BeforeEach
+  void disableExchange() {
+    fixture.disableExchange();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void verifyFailsUntilRepairHasFetchedTheMissingKey(boolean isFull) {
+    fixture.storeKeys("key", 2_000, first, second, third);
+    fixture.storeKeys("missing", 1, first);
+
+    assertThat(verifyHost(first).isConsistent()).isTrue();
+    assertThat(verifyHost(third).failures())
+        .containsExactly(
+            new VerifyResult.Failure(
+                fixture.getPartitionIndex("missing0"),
+                "n0",
+                "at least 1 keys lack a write that node n0 holds"));
+    runRepair(third, isFull);
+
+    assertThat(getStatus(third).treesRebuilt()).isEqualTo(isFull ? 2 : 0);
+    assertThat(getStatus(third).keysRepaired()).isEqualTo(1);
+    assertThat(getStatus(third).failedPartitionCount()).isZero();
+    assertThat(verifyHost(third).isConsistent()).isTrue();
+  }
+
+  @Test
+  void verifyPassesWithWritesInFlight() {
+    var sequence = new AtomicLong();
+    fixture.repeatTask(
+        5,
+        () -> {
+          String key = "key" + sequence.incrementAndGet() % 500;
+          KeyState write = createWrite("writer", sequence.get(), fixture.getNowMs());
+          fixture.storeState(key, write, first, second);
+          fixture
+              .cluster
+              .getSimulator()
+              .scheduleMillis(300, () -> fixture.storeState(key, write, third));
+        });
+    fixture.runSeconds(1);
+
+    assertThat(verifyHost(third).isConsistent()).isTrue();
+    assertThat(getStatus(third).keysScanned()).isPositive();
+  }
+
+  @Test
+  void verifyAndRepairReportReplicaThatIsDown() {
+    fixture.storeKeys("key", 10, second);
+    first.crash();
+
+    runRepair(third, true);
+
+    assertThat(getStatus(third).failedPartitionCount()).isEqualTo(2);
+    assertThat(getStatus(third).keysRepaired()).isEqualTo(10);
+    assertThat(verifyHost(third).failures())
+        .extracting(VerifyResult.Failure::peer)
+        .containsExactly("n0", "n0");
+  }
+
+  private VerifyResult verifyHost(SimulatedHost host) {
+    return fixture.cluster.callNode(host, node -> node.getRepair().verify());
+  }
+
+  private void runRepair(SimulatedHost host, boolean isFull) {
+    host.getNode().getRepair().startRepair(isFull);
+    assertThat(getStatus(host).running()).isTrue();
+    fixture.cluster.runUntil(() -> !getStatus(host).running(), Duration.ofSeconds(30));
+  }
+}

@@ -1,0 +1,162 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static dev.weir.sim.repair.RepairFixture.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.repair.sync.SyncOptions;
+import dev.weir.core.repair.sync.SyncResult;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionSyncTest {
+  private static final SyncOptions OPTIONS = SyncOptions.of(WorkClass.TRANSFER);
+
+  private final RepairFixture fixture =
+      new RepairFixture(RepairFixture.configureThreeNodes().partitionCount(1));
+  private final SimulatedHost source = fixture.first;
+  private final SimulatedHost puller = fixture.second;
+
+  @BeforeEach
+  void disableExchange() {
+    fixture.disableExchange();
+  }
+
+  /** The overwrites reach the source only. 3,000 per request overflow its overwrite log. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 3_000})
+  void coversKeysThatMoveToOtherBucketsDuringTheSync(int overwritesPerRequest) {
+    int keyCount = 1_000;
+    fixture.storeKeys("key", keyCount, source);
+    var sequence = new AtomicLong(1);
+    fixture
+        .cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              if (id == RepairFixture.SCAN_MESSAGE_ID) {
+                for (int i = 0; i < overwritesPerRequest; i++) {
+                  long next = sequence.incrementAndGet();
+                  // Each request's overwrites land in an earlier bucket than any before.
+                  long timestampMs =
+                      fixture.getNowMs() - 20_000 - next / overwritesPerRequest * 2_000;
+                  fixture.storeState(
+                      "key" + next % keyCount, createWrite("writer", next, timestampMs), source);
+                }
+              }
+              return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
+            });
+
+    runSync(OPTIONS);
+
+    for (int i = 0; i < keyCount; i++) {
+      assertThat(fixture.cluster.getDurableValues(puller, "key" + i)).as("key" + i).hasSize(1);
+    }
+  }
+
+  @Test
+  void learnsThatSiblingWasReplacedAlthoughTheVersionsAreEqual() {
+    KeyState sibling = createWrite("other", 1, fixture.getNowMs() - 9_000);
+    fixture.storeState(
+        "key", createWrite("writer", 1, fixture.getNowMs() - 5_000, sibling.vector()), source);
+    fixture.storeState("key", createWrite("writer", 2, fixture.getNowMs()), source, puller);
+
+    runSync(OPTIONS);
+    fixture.storeState("key", sibling, puller);
+
+    assertThat(fixture.getValues(puller, "key")).containsExactly("writer:2");
+  }
+
+  @Test
+  void failsBeforeTheSourceHasPersistedTheRequiredEpoch() {
+    long epoch = fixture.cluster.getPlacement("key").epoch();
+
+    assertThat(runSync(OPTIONS.withMinPlacementEpoch(epoch)))
+        .isEqualTo(new SyncResult(true, epoch));
+    assertThatThrownBy(() -> runSync(OPTIONS.withMinPlacementEpoch(epoch + 1)))
+        .hasMessageContaining("has not persisted placementEpoch=" + (epoch + 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failsWhenEitherNodeLosesDataMeanwhile(boolean isLossOnSource) {
+    fixture.storeKeys("key", 3_000, source);
+    SimulatedHost damaged = isLossOnSource ? source : puller;
+    SyncOptions options =
+        OPTIONS.withProgressListener(progress -> damaged.getStore().corruptKey(0, Key.of("key1")));
+
+    assertThatThrownBy(() -> runSync(options)).hasMessageContaining("lost data");
+  }
+
+  @Test
+  void resumesAfterCancellationWithoutFetchingAgain() {
+    fixture.storeKeys("key", 5_000, source);
+    var isCancelled = new AtomicBoolean();
+    SyncOptions options =
+        OPTIONS
+            .withProgressListener(progress -> isCancelled.set(true))
+            .withCancellation(isCancelled::get);
+
+    assertThatThrownBy(() -> runSync(options)).hasMessageContaining("cancelled");
+    assertThat(getStatus(puller).keysRepaired()).isBetween(1L, 2_500L);
+    runSync(OPTIONS);
+    assertThat(getStatus(puller).keysRepaired()).isEqualTo(5_000);
+  }
+
+  @Test
+  void sendsAtMostEightMebibytesToNodeWhoseDiskStalls() {
+    byte[] value = new byte[256 << 10];
+    for (int i = 0; i < 400; i++) {
+      KeyState write =
+          createWrite("writer", 1, fixture.getNowMs() - 1_000L * i)
+              .mapVersions(
+                  version ->
+                      Version.ofValue(
+                          version.dot(), version.timestampMs(), Version.NEVER_EXPIRES, value));
+      fixture.storeState("key" + i, write, source);
+    }
+    var outcome =
+        fixture.cluster.submitCall(
+            puller,
+            node -> node.getRepair().getPartitionSync().syncFrom(0, source.getId(), OPTIONS));
+    fixture.cluster.runUntil(() -> getStatus(puller).keysRepaired() >= 100, Duration.ofSeconds(30));
+    puller.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    fixture.runSeconds(5);
+
+    long durableBytes = getStatus(puller).keysRepaired() * value.length;
+    assertThat(getStatus(source).bytesSent() - durableBytes).isBetween(1L, 8L << 20);
+    puller.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.cluster.runUntil(outcome::isDone, Duration.ofSeconds(30));
+    assertThat(outcome).isCompleted();
+    assertThat(puller.getStore().getKeyCount(0)).isEqualTo(400);
+  }
+
+  @Test
+  void copiesMoreSiblingsThanClientsMayCreate() {
+    for (int i = 0; i < 100; i++) {
+      fixture.storeState(
+          "key", createWrite("writer" + i, 1, fixture.getNowMs()), i % 2 == 0 ? source : puller);
+    }
+
+    runSync(OPTIONS);
+
+    assertThat(fixture.getValues(puller, "key")).hasSize(100);
+  }
+
+  private SyncResult runSync(SyncOptions options) {
+    return fixture.cluster.callNode(
+        puller, node -> node.getRepair().getPartitionSync().syncFrom(0, source.getId(), options));
+  }
+}

@@ -1,0 +1,182 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static dev.weir.sim.repair.RepairFixture.getStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.version.Key;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WatermarkTest {
+  private static final String KEY = "key";
+
+  /** 12 nodes give the horizon's aggregation tree three levels. */
+  private final RepairFixture fixture =
+      new RepairFixture(
+          SimulatedCluster.builder()
+              .nodeCount(12)
+              .partitionCount(8)
+              .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost[] allReplicas = replicas.toArray(new SimulatedHost[0]);
+  private final SimulatedHost returning = replicas.get(0);
+  private final SimulatedHost survivor = replicas.get(1);
+  private final SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+
+  @Test
+  void followsTheClockAtTheGracePeriodDespiteOneFastClock() {
+    returning.setClockSkewMs(3_600_000);
+    fixture.runSeconds(20);
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(fixture.getNowMs() - fixture.getWatermarkMs(replica, KEY))
+          .isBetween(GRACE_MS, GRACE_MS + 8_000);
+    }
+    assertThat(fixture.getWatermarkMs(fallback, KEY)).isZero();
+  }
+
+  @Test
+  void stopsWhileAnyMemberIsDown() {
+    fixture.runSeconds(10);
+    long crashMs = fixture.getNowMs();
+    fallback.crash();
+    fixture.runSeconds(20);
+
+    assertThat(fixture.getWatermarkMs(survivor, KEY)).isLessThanOrEqualTo(crashMs - GRACE_MS);
+    fallback.start();
+    waitUntilWatermarkPasses(crashMs);
+  }
+
+  @Test
+  void waitsForAnUndeliveredHint() {
+    assertWatermarkWaitsForWrite(RepairFixture.HINT_OFFER_MESSAGE_ID, fallback);
+  }
+
+  @Test
+  void waitsForReplicaThatLacksWrite() {
+    assertWatermarkWaitsForWrite(RepairFixture.FETCH_MESSAGE_ID, survivor);
+  }
+
+  @Test
+  void oldDiskDoesNotRestoreKeyWhoseTombstoneWasCollected() {
+    fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
+    fixture.storeKeys("{" + KEY + "}kept", 300, allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    deleteAndCollectKey();
+    returning.replaceDisk(oldImage);
+    returning.start();
+
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(10));
+    assertThat(cluster.getDurableValues(returning, KEY)).isEmpty();
+    fixture.runSeconds(5);
+    assertThat(fixture.sumStatus(RepairStatus::versionsDiscarded)).isEqualTo(1);
+    for (SimulatedHost replica : replicas) {
+      assertThat(replica.getStore().getStates(fixture.getPartitionIndex(KEY))).hasSize(300);
+    }
+  }
+
+  @Test
+  void oldDiskDoesNotReplaceWriteWithRestartedSequence() {
+    fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
+    fixture.runSeconds(1);
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    deleteAndCollectKey();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    returning.replaceDisk(oldImage);
+    returning.start();
+    fixture.runSeconds(10);
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(fixture.getValues(replica, KEY)).containsExactly("writer:1");
+    }
+  }
+
+  @Test
+  void oldHintDoesNotRestoreKeyWhoseTombstoneWasCollected() {
+    fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), fallback);
+    fixture.runSeconds(0.01);
+    DiskImage imageWithHint = fallback.getDisk().getImage().copy();
+    cluster.waitUntilConverged();
+    deleteAndCollectKey();
+    fallback.replaceDisk(imageWithHint);
+    fallback.start();
+    assertThat(fixture.getValues(fallback, KEY)).containsExactly("writer:100");
+
+    cluster.waitUntilConverged();
+    assertThat(fixture.getValues(survivor, KEY)).isEmpty();
+  }
+
+  @Test
+  void emptyAndCorruptedDisksRecoverDataBelowTheWatermark() {
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    returning.replaceDisk(new DiskImage());
+    returning.start();
+    survivor.getStore().corruptKey(fixture.getPartitionIndex(KEY), Key.of(KEY));
+    fixture.waitUntilCaughtUp();
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
+    }
+    waitUntilWatermarkPasses(fixture.getNowMs());
+  }
+
+  @Test
+  void ordinaryRestartListsNoDataBelowTheWatermark() {
+    fixture.storeKeys("{" + KEY + "}", 500, allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    returning.cutPower();
+    fixture.storeKeys("{" + KEY + "}new", 1, survivor, replicas.get(2));
+    fixture.runSeconds(10);
+    returning.start();
+    fixture.waitUntilCaughtUp();
+
+    assertThat(getStatus(returning).keysScanned()).isEqualTo(1);
+  }
+
+  private void assertWatermarkWaitsForWrite(int droppedMessageId, SimulatedHost holder) {
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != droppedMessageId);
+    long timestampMs = fixture.getNowMs();
+    fixture.storeState(KEY, createWrite("writer", 1, timestampMs), holder);
+    fixture.runSeconds(30);
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(fixture.getWatermarkMs(replica, KEY)).isLessThanOrEqualTo(timestampMs);
+    }
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPasses(timestampMs);
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
+    }
+  }
+
+  private void deleteAndCollectKey() {
+    fixture.deleteKey(survivor, KEY, 101);
+    int partitionIndex = fixture.getPartitionIndex(KEY);
+    cluster.runUntil(
+        () ->
+            replicas.stream()
+                .allMatch(host -> host.getStore().getState(partitionIndex, Key.of(KEY)).isEmpty()),
+        Duration.ofSeconds(40));
+  }
+
+  private void waitUntilWatermarkPasses(long timeMs) {
+    int partitionIndex = fixture.getPartitionIndex(KEY);
+    cluster.runUntil(
+        () ->
+            replicas.stream()
+                .allMatch(host -> host.getStore().getWatermarkMs(partitionIndex) > timeMs),
+        Duration.ofSeconds(40));
+  }
+}
