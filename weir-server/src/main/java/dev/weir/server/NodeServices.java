@@ -4,6 +4,7 @@ import dev.weir.core.Node;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.NodeContext;
+import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.data.DataService;
 import dev.weir.server.http.Access;
@@ -56,6 +57,7 @@ final class NodeServices {
             this::isUsable,
             worker);
     DataRoutes.register(router, service);
+    AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
     router
         .addRoute(
             "GET",

@@ -2,6 +2,7 @@ package dev.weir.server;
 
 import dev.weir.core.Node;
 import dev.weir.core.runtime.Setting;
+import dev.weir.server.admin.FaultRoutes;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.http.HttpServer;
 import dev.weir.server.loop.NettyEventLoop;
@@ -25,6 +26,7 @@ public final class ServerSettings {
               PeerNetwork.SETTINGS,
               RespServer.SETTINGS,
               HttpServer.SETTINGS,
+              FaultRoutes.SETTINGS,
               List.<Setting<?>>of(NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL))
           .flatMap(List::stream)
           .toList();

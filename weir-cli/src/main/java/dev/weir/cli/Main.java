@@ -1,0 +1,135 @@
+package dev.weir.cli;
+
+import dev.weir.bench.BenchCommand;
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.command.ClusterCommand;
+import dev.weir.cli.command.DataCommands;
+import dev.weir.cli.command.FaultCommand;
+import dev.weir.cli.command.NodeCommand;
+import dev.weir.cli.command.RepairCommand;
+import dev.weir.cli.command.ServerCommand;
+import dev.weir.cli.command.StatusCommands;
+import dev.weir.cli.command.TransferCommand;
+import dev.weir.cli.demo.DemoCommand;
+import dev.weir.client.WeirException;
+import dev.weir.server.config.ConfigurationException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code weir} command. Exits with 0 on success, 1 on failure and 2 on bad input. */
+@Command(
+    name = "weir",
+    description = "A leaderless key-value store whose writes never wait for background work.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ServerCommand.class,
+          ClusterCommand.class,
+          StatusCommands.Status.class,
+          StatusCommands.Ring.class,
+          StatusCommands.Locate.class,
+          DataCommands.Put.class,
+          DataCommands.Get.class,
+          DataCommands.Delete.class,
+          RepairCommand.class,
+          NodeCommand.class,
+          TransferCommand.class,
+          FaultCommand.class,
+          BenchCommand.class);
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  public static void main(String[] arguments) {
+    // HttpURLConnection would otherwise resend an operator action after a lost reply.
+    System.setProperty("sun.net.http.retryPost", "false");
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  static CommandLine createCommandLine(String... arguments) {
+    CommandLine commandLine = new CommandLine(new Main());
+    commandLine
+        .getCommandSpec()
+        .version("weir " + Main.class.getPackage().getImplementationVersion());
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    addHelpOptions(commandLine);
+    return commandLine
+        .registerConverter(NodeAddress.class, Main::parseAddress)
+        // A key or value may start with '@'.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(Main::handleBadArguments)
+        .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  /** Only the named command, if there is one: building every command's model slows the start. */
+  private static List<Class<?>> selectCommands(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
+  }
+
+  private static void addHelpOptions(CommandLine command) {
+    if (command.getCommandSpec().findOption("--help") == null) {
+      command
+          .getCommandSpec()
+          .addOption(
+              OptionSpec.builder("-h", "--help")
+                  .usageHelp(true)
+                  .description("Show this help.")
+                  .build());
+    }
+    command.getSubcommands().values().forEach(Main::addHelpOptions);
+  }
+
+  private static NodeAddress parseAddress(String text) {
+    try {
+      return NodeAddress.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int handleBadArguments(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    PrintWriter err = command.getErr();
+    err.println("weir: " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, err);
+    if (command.getSubcommands().isEmpty()) {
+      err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    } else {
+      command.usage(err);
+    }
+    return ExitCode.USAGE;
+  }
+
+  private static int handleFailure(Exception error, CommandLine command, ParseResult parsed)
+      throws Exception {
+    boolean isBadInput =
+        error instanceof ConfigurationException || error instanceof IllegalArgumentException;
+    if (!isBadInput
+        && !(error instanceof CommandException
+            || error instanceof WeirException
+            || error instanceof UncheckedIOException)) {
+      throw error;
+    }
+    command.getErr().println("weir: " + error.getMessage());
+    return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+}

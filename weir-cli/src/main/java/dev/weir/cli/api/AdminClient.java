@@ -1,0 +1,122 @@
+package dev.weir.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking client of one node's operator HTTP API. Thread-safe. */
+public record AdminClient(NodeAddress address, Duration timeout, @Nullable String password) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  public AdminClient withTimeout(Duration newTimeout) {
+    return new AdminClient(address, newTimeout, password);
+  }
+
+  public JsonNode get(String path) {
+    return get(path, Map.of());
+  }
+
+  public JsonNode get(String path, Map<String, ?> parameters) {
+    return sendRequest("GET", path, parameters);
+  }
+
+  /** Empty if the node is unreachable or answers 503; any other refusal is thrown. */
+  public Optional<JsonNode> getIfAvailable(String path) {
+    try {
+      return Optional.of(get(path));
+    } catch (CommandException e) {
+      if (e instanceof RequestRefusedException refusal
+          && refusal.getHttpStatus() != HttpURLConnection.HTTP_UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  public JsonNode post(String path) {
+    return post(path, Map.of());
+  }
+
+  public JsonNode post(String path, Map<String, ?> parameters) {
+    return sendRequest("POST", path, parameters);
+  }
+
+  /** Percent-encodes one path segment or query value. */
+  public static String encodeComponent(Object value) {
+    return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
+  }
+
+  private JsonNode sendRequest(String method, String path, Map<String, ?> parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    new TreeMap<>(parameters)
+        .forEach((name, value) -> query.add(name + "=" + encodeComponent(value)));
+    try {
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              address.toHttpUri(path + query).toURL().openConnection(Proxy.NO_PROXY);
+      connection.setRequestMethod(method);
+      connection.setInstanceFollowRedirects(false);
+      connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));
+      connection.setReadTimeout(Math.toIntExact(timeout.toMillis()));
+      if (password != null) {
+        byte[] credentials = ("operator:" + password).getBytes(UTF_8);
+        connection.setRequestProperty(
+            "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+      }
+      return readResponse(connection);
+    } catch (SocketTimeoutException e) {
+      throw new CommandException(
+          "no reply from %s (HTTP port %d) within %d ms; try another --host or a longer --timeout"
+              .formatted(address, address.getHttpPort(), timeout.toMillis()),
+          e);
+    } catch (JacksonException e) {
+      throw new CommandException(
+          "port %d did not reply with JSON; --host names a node's client port, got %s"
+              .formatted(address.getHttpPort(), address),
+          e);
+    } catch (IOException e) {
+      throw new CommandException(
+          "cannot reach %s (HTTP port %d): %s".formatted(address, address.getHttpPort(), e), e);
+    }
+  }
+
+  private JsonNode readResponse(HttpURLConnection connection) throws IOException {
+    int status = connection.getResponseCode();
+    if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
+      throw new RequestRefusedException(
+          status,
+          address
+              + (password == null ? " needs the operator password" : " refused the password")
+              + "; set WEIR_OPERATOR_PASSWORD or pass --password-file");
+    }
+    boolean isError = status >= HttpURLConnection.HTTP_BAD_REQUEST;
+    try (InputStream body = isError ? connection.getErrorStream() : connection.getInputStream()) {
+      JsonNode reply = body == null ? JSON.missingNode() : JSON.readTree(body);
+      if (isError) {
+        throw new RequestRefusedException(
+            status, reply.path("message").asText(address + " replied with HTTP status " + status));
+      }
+      return reply;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "AdminClient[" + address + "]";
+  }
+}

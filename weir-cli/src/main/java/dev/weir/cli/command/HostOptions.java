@@ -1,0 +1,36 @@
+package dev.weir.cli.command;
+
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.NodeAddress;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options of a command that talks to the cluster through one node. */
+final class HostOptions extends CommonOptions {
+  /** Longer than a node's own waits for its peers, so that its partial result arrives. */
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Longer than the wait of `cluster init` for its nodes. */
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(75);
+
+  @Option(
+      names = "--host",
+      defaultValue = "127.0.0.1:7400",
+      paramLabel = "HOST:PORT",
+      description = "Any node's client address. Default: ${DEFAULT-VALUE}.")
+  NodeAddress host;
+
+  AdminClient createQueryClient() {
+    return createClient(QUERY_TIMEOUT);
+  }
+
+  /** For requests that wait for the metadata log. */
+  AdminClient createChangeClient() {
+    return createClient(CHANGE_TIMEOUT);
+  }
+
+  AdminClient createClient(Duration defaultTimeout) {
+    return new AdminClient(
+        host, getTimeout(defaultTimeout), readPassword(OPERATOR_PASSWORD_VARIABLE));
+  }
+}

@@ -1,0 +1,240 @@
+package dev.weir.cli.demo;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.bench.BenchConfig;
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.fault.SickHost;
+import dev.weir.cli.local.ClusterOptions;
+import dev.weir.cli.local.LocalCluster;
+import dev.weir.cli.local.Ports;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code weir demo}. */
+@Command(
+    name = "demo",
+    sortOptions = false,
+    description =
+        "Run fleet traffic through the triple fault on a temporary cluster, and test each promise."
+            + " Takes about 3 minutes.")
+public final class DemoCommand implements Callable<Integer> {
+  /** At least 64 hash trees per node, with the spare node joined too. */
+  private static final int PARTITION_COUNT = 256;
+
+  private static final int REPORT_INTERVAL_SECONDS = 10;
+  private static final int WRITES_PER_READ = 10;
+  private static final int LOCAL_READS_PER_WRITE = 8;
+  private static final int MIN_LOCAL_READ_RATE = 10_000;
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(120);
+
+  /** Three copies of a value with its metadata, if no garbage is collected. */
+  private static final long DISK_BYTES_PER_WRITE = 3 * 1_200;
+
+  private static final long DISK_BYTES_PER_NODE = 256L << 20;
+
+  /** An upper estimate for the phases that have no option. */
+  private static final int OTHER_PHASES_SECONDS = 60;
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--rate", description = "Writes per second. Default: by core count.")
+  @Nullable Integer rate;
+
+  @Option(names = "--read-rate", description = "Keys read per second. Default: a tenth of --rate.")
+  @Nullable Integer readRate;
+
+  @Option(names = "--workload", description = "latest, history or mixed (the default).")
+  BenchConfig.Workload workload = BenchConfig.Workload.MIXED;
+
+  @Option(names = "--distribution", description = "Of writes: uniform (the default) or zipf.")
+  BenchConfig.Distribution distribution = BenchConfig.Distribution.UNIFORM;
+
+  @Option(
+      names = "--fault",
+      description = "The sick host: slow (the default), stalled, intermittent or paused.")
+  SickHost.Variant variant = SickHost.Variant.SLOW;
+
+  @Option(names = "--warmup-seconds", description = "Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 20;
+
+  @Option(names = "--baseline-seconds", description = "Default: ${DEFAULT-VALUE}.")
+  int baselineSeconds = 20;
+
+  @Option(names = "--fault-seconds", description = "Default: ${DEFAULT-VALUE}.")
+  int faultSeconds = 60;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where the temporary directory is created. Default: $TMPDIR or /var/tmp.")
+  // /tmp is often in memory, where a sync does nothing.
+  Path parentDirectory = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
+  @Nullable Integer basePort;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
+  Map<String, String> settings = new TreeMap<>();
+
+  @Option(names = "--json", description = "Print the result as JSON, and progress to stderr.")
+  boolean json;
+
+  /** A failed demo leaves the nodes' logs; a passed or interrupted one leaves nothing. */
+  private volatile boolean keepsLogs;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter progress = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
+    DemoSizing sizing = DemoSizing.detect();
+    BenchConfig config = createBenchConfig(requireNonNullElse(rate, sizing.writeRate()));
+    var durations =
+        new DemoScenario.Durations(
+            toDuration("--warmup-seconds", warmUpSeconds),
+            toDuration("--baseline-seconds", baselineSeconds),
+            toDuration("--fault-seconds", faultSeconds));
+    ClusterOptions options = createClusterOptions(sizing);
+    Path directory = createDirectory(config, sizing);
+    LocalCluster cluster = new LocalCluster(directory, NODE_TIMEOUT, null, /* detached= */ false);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, directory)));
+
+    progress.println("Weir demo on " + sizing.describe());
+    progress.printf(
+        Locale.ROOT,
+        "%,.0f writes/s of 1 KB (%s) from %,d vehicles, %,.0f reads/s; data in %s%n",
+        config.writeRate,
+        workload.name().toLowerCase(Locale.ROOT),
+        config.vehicleCount,
+        config.readRate,
+        directory);
+    DemoResult result;
+    try {
+      sizing.pinLoadGenerator();
+      cluster.start(options);
+      progress.println("The cluster is up: weir status --host 127.0.0.1:" + options.basePort());
+      result = new DemoScenario(cluster, config, variant, durations, progress).run();
+    } catch (RuntimeException e) {
+      keepsLogs = true;
+      throw e;
+    }
+    keepsLogs = !result.isPassed();
+    if (json) {
+      printJson(result, sizing);
+    } else {
+      printText(result);
+    }
+    return result.isPassed() ? 0 : 1;
+  }
+
+  private BenchConfig createBenchConfig(int writeRate) {
+    if (writeRate < 1 || writeRate > 10_000_000) {
+      throw new IllegalArgumentException("--rate must be from 1 to 10000000, got " + writeRate);
+    }
+    BenchConfig config = new BenchConfig();
+    config.writeRate = writeRate;
+    config.readRate = requireNonNullElse(readRate, Math.max(1, writeRate / WRITES_PER_READ));
+    config.vehicleCount = writeRate * REPORT_INTERVAL_SECONDS;
+    config.workload = workload;
+    config.distribution = distribution;
+    config.convergenceRate = Math.max(MIN_LOCAL_READ_RATE, writeRate * LOCAL_READS_PER_WRITE);
+    config.validate();
+    return config;
+  }
+
+  private ClusterOptions createClusterOptions(DemoSizing sizing) {
+    Map<String, String> allSettings = new TreeMap<>(settings);
+    allSettings.put("fault_injection.enabled", "true");
+    allSettings.put("transfer.stall_timeout_ms", "off");
+    return new ClusterOptions(
+        sizing.nodeCount(),
+        basePort != null ? basePort : Ports.findBasePort(sizing.nodeCount() + 1),
+        PARTITION_COUNT,
+        allSettings,
+        sizing.firstPinnedCpu().isPresent() ? DemoSizing.CPUS_PER_NODE : 0,
+        sizing.firstPinnedCpu().orElse(0),
+        sizing.needsSmallNodes());
+  }
+
+  private Path createDirectory(BenchConfig config, DemoSizing sizing) {
+    long seconds = (long) warmUpSeconds + baselineSeconds + faultSeconds + OTHER_PHASES_SECONDS;
+    long requiredBytes =
+        (long) config.writeRate * seconds * DISK_BYTES_PER_WRITE
+            + (sizing.nodeCount() + 1) * DISK_BYTES_PER_NODE;
+    try {
+      long freeBytes = Files.getFileStore(parentDirectory).getUsableSpace();
+      if (freeBytes < requiredBytes) {
+        throw new CommandException(
+            "the demo needs %d MiB in %s, which has %d MiB; pass another --dir or a lower --rate"
+                .formatted(requiredBytes >> 20, parentDirectory, freeBytes >> 20));
+      }
+      return Files.createTempDirectory(parentDirectory, "weir-demo-");
+    } catch (IOException e) {
+      throw new CommandException("cannot use --dir " + parentDirectory + ": " + e, e);
+    }
+  }
+
+  /** Runs at every exit, Ctrl-C included. */
+  private void cleanUp(LocalCluster cluster, Path directory) {
+    // Read first: after Ctrl-C, killing the nodes makes the scenario fail too.
+    boolean keep = keepsLogs;
+    cluster.destroy();
+    if (keep) {
+      System.err.println("The nodes' logs are in " + directory.resolve("logs"));
+    } else {
+      LocalCluster.deleteRecursively(directory);
+    }
+  }
+
+  private void printText(DemoResult result) {
+    PrintWriter out = spec.commandLine().getOut();
+    out.println();
+    out.println(result.report().formatTable().stripTrailing());
+    out.println();
+    out.println("During the fault: " + result.describeFault());
+    out.println(
+        result.peakRssBytes().entrySet().stream()
+            .map(node -> node.getKey() + " " + (node.getValue() >> 20))
+            .collect(Collectors.joining(", ", "Peak RSS in MiB: ", "")));
+    if (!result.exitedNodes().isEmpty()) {
+      out.println("FAIL: these nodes exited by themselves: " + result.exitedNodes());
+    }
+    out.println();
+    result.listVerdicts().forEach(verdict -> out.println(verdict.format()));
+  }
+
+  private void printJson(DemoResult result, DemoSizing sizing) throws IOException {
+    ObjectMapper mapper =
+        new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+    ObjectNode root = mapper.valueToTree(result);
+    root.set("report", mapper.readTree(result.report().toJson()));
+    root.set("verdicts", mapper.valueToTree(result.listVerdicts()));
+    root.put("passed", result.isPassed())
+        .put("fault", variant.name().toLowerCase(Locale.ROOT))
+        .put("core_count", sizing.coreCount())
+        .put("node_count", sizing.nodeCount());
+    spec.commandLine().getOut().println(root.toPrettyString());
+  }
+
+  private static Duration toDuration(String optionName, int seconds) {
+    if (seconds < 1 || seconds > 3_000) {
+      throw new IllegalArgumentException(optionName + " must be from 1 to 3000, got " + seconds);
+    }
+    return Duration.ofSeconds(seconds);
+  }
+}

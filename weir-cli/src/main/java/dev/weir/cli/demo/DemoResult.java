@@ -1,0 +1,123 @@
+package dev.weir.cli.demo;
+
+import dev.weir.bench.Report;
+import dev.weir.bench.Verdict;
+import dev.weir.bench.Verdict.Status;
+import dev.weir.cli.fault.ContinuousRepair;
+import dev.weir.cli.fault.HungTransfers.RaceResult;
+import dev.weir.cli.fault.RingHistory;
+import dev.weir.cli.fault.WriteProbe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a demo measured, and the verdicts that follow from it.
+ *
+ * @param hungTransferCount transfers without progress for the whole fault phase
+ * @param healthCodes what {@code weir status} reported at the end of the fault phase
+ * @param isolatedWrites writes to the only live node: first with the others paused, then killed
+ * @param exitedNodes nodes that exited although the demo had not killed them
+ */
+record DemoResult(
+    Report report,
+    ContinuousRepair.Result repair,
+    int hungTransferCount,
+    List<String> healthCodes,
+    RaceResult race,
+    RingHistory.Result rings,
+    String destroyedNode,
+    List<WriteProbe.Result> isolatedWrites,
+    Map<String, Long> peakRssBytes,
+    List<String> exitedNodes) {
+  private static final long MAX_ERROR_MS = 2_000;
+  private static final long MAX_REPAIR_STALL_MS = 10_000;
+
+  List<Verdict> listVerdicts() {
+    return List.of(
+        extendVerdict(report.getVerdict(1), destroyedNode + " killed under load, its disk deleted"),
+        report.getVerdict(2),
+        report.getVerdict(3),
+        evaluateTripleFault(),
+        evaluateIsolatedWrites(),
+        evaluateOwnership());
+  }
+
+  boolean isPassed() {
+    return exitedNodes.isEmpty()
+        && listVerdicts().stream().allMatch(verdict -> verdict.status() == Status.PASS);
+  }
+
+  String describeFault() {
+    return ("full repair started %d times, rebuilt %d trees and repaired %d keys (longest time"
+            + " without progress: %d ms); %d transfers hung throughout; weir status reported %s")
+        .formatted(
+            repair.startCount(),
+            repair.treesRebuilt(),
+            repair.keysRepaired(),
+            repair.longestStallMs(),
+            hungTransferCount,
+            healthCodes);
+  }
+
+  /** Good latency counts only if the faults were really present. */
+  private Verdict evaluateTripleFault() {
+    Verdict measured = report.getVerdict(4);
+    List<String> gaps = new ArrayList<>();
+    if (repair.treesRebuilt() == 0 || repair.longestStallMs() > MAX_REPAIR_STALL_MS) {
+      gaps.add("repair did not progress throughout");
+    }
+    if (repair.keysRepaired() == 0) {
+      gaps.add("repair found no divergence");
+    }
+    if (hungTransferCount == 0) {
+      gaps.add("no transfer hung throughout");
+    }
+    if (gaps.isEmpty() || measured.status() != Status.PASS) {
+      return measured;
+    }
+    return new Verdict(4, Status.INCONCLUSIVE, String.join("; ", gaps) + "; " + measured.detail());
+  }
+
+  private Verdict evaluateIsolatedWrites() {
+    Verdict underLoad = report.getVerdict(5);
+    long slowestMs =
+        isolatedWrites.stream().mapToLong(WriteProbe.Result::slowestReplyMs).max().orElseThrow();
+    boolean kept =
+        slowestMs <= MAX_ERROR_MS
+            && isolatedWrites.stream().allMatch(WriteProbe.Result::hasOnlyExplicitErrors);
+    return new Verdict(
+        5,
+        kept ? underLoad.status() : Status.FAIL,
+        "with one live node, the replies were %s, %d missing, within %d ms; under load: %s"
+            .formatted(
+                isolatedWrites.stream().map(WriteProbe.Result::replyCounts).toList(),
+                isolatedWrites.stream().mapToInt(WriteProbe.Result::unansweredCount).sum(),
+                slowestMs,
+                underLoad.detail()));
+  }
+
+  private Verdict evaluateOwnership() {
+    if (!rings.conflicts().isEmpty()) {
+      return new Verdict(
+          6,
+          Status.FAIL,
+          "%d conflicts, such as: %s"
+              .formatted(rings.conflicts().size(), rings.conflicts().get(0)));
+    }
+    boolean tested =
+        race.abortCount() + race.forceCount() > 0
+            && rings.epochCount() > 1
+            && rings.comparisonCount() > 0;
+    return new Verdict(
+        6,
+        tested ? Status.PASS : Status.INCONCLUSIVE,
+        ("abort raced force on %d transfers (%d aborts and %d forces accepted); all nodes named the"
+                + " same owners in each of %d epochs")
+            .formatted(race.raceCount(), race.abortCount(), race.forceCount(), rings.epochCount()));
+  }
+
+  private static Verdict extendVerdict(Verdict verdict, String prefix) {
+    return new Verdict(verdict.promise(), verdict.status(), prefix + "; " + verdict.detail());
+  }
+}

@@ -1,0 +1,197 @@
+package dev.weir.cli.demo;
+
+import dev.weir.bench.BenchConfig;
+import dev.weir.bench.BenchRun;
+import dev.weir.bench.Progress;
+import dev.weir.bench.Store;
+import dev.weir.bench.WeirStore;
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.fault.ContinuousRepair;
+import dev.weir.cli.fault.HungTransfers;
+import dev.weir.cli.fault.HungTransfers.RaceResult;
+import dev.weir.cli.fault.RingHistory;
+import dev.weir.cli.fault.RingWatcher;
+import dev.weir.cli.fault.SickHost;
+import dev.weir.cli.fault.WriteProbe;
+import dev.weir.cli.local.LocalCluster;
+import dev.weir.cli.local.LocalNode;
+import dev.weir.cli.local.NodeProcesses;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The steps of the demo, on a started cluster of at least four nodes. Runs once. */
+final class DemoScenario {
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
+  private static final Duration HANG_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MAX_ABORT_DELAY = Duration.ofMillis(1_500);
+  private static final Duration LOAD_AFTER_DESTRUCTION = Duration.ofSeconds(3);
+  private static final int ISOLATED_WRITE_COUNT = 100;
+  private static final int PROGRESS_INTERVAL_SECONDS = 2;
+
+  record Durations(Duration warmUp, Duration baseline, Duration fault) {}
+
+  private final LocalCluster cluster;
+  private final BenchConfig config;
+  private final SickHost.Variant variant;
+  private final Durations durations;
+  private final PrintWriter out;
+
+  /** Never faulty; takes the operator's requests. */
+  private final LocalNode survivor;
+
+  /** Misses writes before the fault, and is destroyed after it. */
+  private final LocalNode divergent;
+
+  private final LocalNode sick;
+  private final LocalNode secondOperator;
+  private final AdminClient admin;
+  private final Map<String, Long> peakRssBytes = new TreeMap<>();
+
+  DemoScenario(
+      LocalCluster cluster,
+      BenchConfig config,
+      SickHost.Variant variant,
+      Durations durations,
+      PrintWriter out) {
+    this.cluster = cluster;
+    this.config = config;
+    this.variant = variant;
+    this.durations = durations;
+    this.out = out;
+    List<LocalNode> nodes = cluster.getNodes();
+    survivor = nodes.get(0);
+    divergent = nodes.get(1);
+    sick = nodes.get(2);
+    secondOperator = nodes.get(3);
+    admin = cluster.getAdminClient(survivor);
+    config.watchedNode = sick.name();
+  }
+
+  DemoResult run() {
+    LocalNode spare = cluster.startSpareNode();
+    announce("Warming up");
+    try (Store store = WeirStore.connect(survivor.getAddress().toString(), null);
+        BenchRun load = BenchRun.start(config, store, "warmup", this::printProgress)) {
+      Polling.sleep(durations.warmUp());
+      beginPhase(load, config.baselinePhase, "Measuring the healthy baseline");
+      Polling.sleep(durations.baseline());
+
+      beginPhase(load, "prepare", "Joining %s with transfers that hang halfway", spare.name());
+      HungTransfers transfers = new HungTransfers(cluster, spare, admin);
+      transfers.waitUntilHung(HANG_TIMEOUT);
+      createDivergence();
+
+      beginPhase(
+          load,
+          config.faultPhase,
+          "TRIPLE FAULT: full repair on every node, hung transfers, and on %s %s",
+          sick.name(),
+          variant.getDescription());
+      NodeProcesses.resumeNode(divergent);
+      ContinuousRepair repair = new ContinuousRepair(admin);
+      SickHost sickHost = new SickHost(cluster, sick, variant);
+      Polling.sleep(durations.fault());
+      List<Long> hungIds = transfers.listHungIds(durations.fault());
+      List<String> healthCodes =
+          admin.get("/v1/status").path("health").findValuesAsText("code").stream()
+              .distinct()
+              .toList();
+
+      beginPhase(load, "race", "Racing `transfer abort` against `transfer force`");
+      ContinuousRepair.Result repairResult = repair.stop();
+      RingWatcher watcher = new RingWatcher(cluster);
+      RaceResult race =
+          HungTransfers.raceAbortAndForce(
+              transfers.listHungIds(Duration.ZERO),
+              admin,
+              cluster.getAdminClient(secondOperator),
+              MAX_ABORT_DELAY);
+
+      beginPhase(load, "healed", "Healing; checking every replica's copies, with writes still on");
+      sickHost.heal();
+      var convergence = load.checkConvergence();
+      transfers.heal();
+      convergence.join();
+
+      destroyNodeAndVerify(load);
+      RingHistory.Result rings = watcher.stop();
+      List<String> exitedNodes = listExitedNodes();
+      return new DemoResult(
+          load.getReport(),
+          repairResult,
+          hungIds.size(),
+          healthCodes,
+          race,
+          rings,
+          divergent.name(),
+          probeIsolatedNode(),
+          peakRssBytes,
+          exitedNodes);
+    }
+  }
+
+  /** Leaves {@link #divergent} paused, so that nothing is repaired before the fault starts. */
+  private void createDivergence() {
+    announce(
+        "Pausing %s for %d s, so that it diverges", divergent.name(), OUTAGE_DURATION.toSeconds());
+    NodeProcesses.pauseNode(divergent);
+    Polling.sleep(OUTAGE_DURATION);
+  }
+
+  private void destroyNodeAndVerify(BenchRun load) {
+    recordPeakRss();
+    beginPhase(load, "destroyed", "Killing %s and deleting its disk", divergent.name());
+    cluster.destroyNode(divergent.name());
+    Polling.sleep(LOAD_AFTER_DESTRUCTION);
+    load.stop();
+    announce("Reading back every acknowledged write");
+    load.verify();
+    recordPeakRss();
+  }
+
+  private List<WriteProbe.Result> probeIsolatedNode() {
+    announce("Pausing, then killing, all nodes but %s; timing its errors", survivor.name());
+    List<LocalNode> others = cluster.getNodes().stream().filter(n -> !n.equals(survivor)).toList();
+    others.forEach(NodeProcesses::pauseNode);
+    WriteProbe.Result paused =
+        WriteProbe.sendWrites(survivor.getAddress(), "paused:", ISOLATED_WRITE_COUNT);
+    NodeProcesses.killNodes(others);
+    return List.of(
+        paused, WriteProbe.sendWrites(survivor.getAddress(), "killed:", ISOLATED_WRITE_COUNT));
+  }
+
+  private List<String> listExitedNodes() {
+    return cluster.getNodes().stream()
+        .filter(node -> !node.equals(divergent) && !node.isRunning())
+        .map(LocalNode::name)
+        .toList();
+  }
+
+  private void recordPeakRss() {
+    for (LocalNode node : cluster.getNodes()) {
+      NodeProcesses.readPeakRssBytes(node).ifPresent(bytes -> peakRssBytes.put(node.name(), bytes));
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
+  private void beginPhase(BenchRun load, String phase, String format, Object... arguments) {
+    announce(format, arguments);
+    load.beginPhase(phase);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private void announce(String format, Object... arguments) {
+    out.println("== " + format.formatted(arguments));
+  }
+
+  private void printProgress(Progress progress) {
+    boolean hasMisses = progress.writes().accepted() < progress.writes().offered();
+    if (hasMisses || progress.elapsedSeconds() % PROGRESS_INTERVAL_SECONDS == 0) {
+      out.println(progress.format());
+    }
+  }
+}

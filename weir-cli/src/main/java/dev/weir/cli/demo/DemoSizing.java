@@ -1,0 +1,98 @@
+package dev.weir.cli.demo;
+
+import dev.weir.cli.api.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.OptionalInt;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The cluster and the load that fit a machine.
+ *
+ * @param nodeCount without the spare node that the hung transfers go to
+ * @param firstPinnedCpu present if each node gets its own CPUs, from this one on
+ */
+record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt firstPinnedCpu) {
+  static final int CPUS_PER_NODE = 2;
+  static final int FULL_NODE_COUNT = 6;
+  static final int FULL_WRITE_RATE = 20_000;
+
+  /** The nodes, the spare node and the load generator. */
+  static final int FULL_CORE_COUNT = (FULL_NODE_COUNT + 2) * CPUS_PER_NODE;
+
+  /** Three replicas and a fallback. */
+  private static final int MIN_NODE_COUNT = 4;
+
+  private static final int MIN_CORE_COUNT_FOR_ALL_NODES = 8;
+  private static final int WRITE_RATE_PER_SHARED_CORE = 500;
+  private static final Pattern CPU_RANGE = Pattern.compile("Cpus_allowed_list:\\s*(\\d+)-(\\d+)\n");
+
+  static DemoSizing detect() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return forMachine(coreCount, findFirstCpu(coreCount));
+  }
+
+  static DemoSizing forMachine(int coreCount, OptionalInt firstCpu) {
+    if (coreCount >= FULL_CORE_COUNT) {
+      return new DemoSizing(coreCount, FULL_NODE_COUNT, FULL_WRITE_RATE, firstCpu);
+    }
+    int nodeCount = coreCount >= MIN_CORE_COUNT_FOR_ALL_NODES ? FULL_NODE_COUNT : MIN_NODE_COUNT;
+    return new DemoSizing(
+        coreCount, nodeCount, coreCount * WRITE_RATE_PER_SHARED_CORE, OptionalInt.empty());
+  }
+
+  /** With fewer cores than JVMs, optimizing compilers would take most of the CPU time. */
+  boolean needsSmallNodes() {
+    return coreCount < MIN_CORE_COUNT_FOR_ALL_NODES;
+  }
+
+  String describe() {
+    if (coreCount < FULL_CORE_COUNT) {
+      return "%d cores: scaled down to %d nodes that share them (the full size needs %d cores)"
+          .formatted(coreCount, nodeCount, FULL_CORE_COUNT);
+    }
+    return "%d cores: full size, %d nodes %s"
+        .formatted(
+            coreCount,
+            nodeCount,
+            firstPinnedCpu.isPresent()
+                ? "with " + CPUS_PER_NODE + " cores each"
+                : "that share them");
+  }
+
+  /** Moves this process, which generates the load, off the nodes' CPUs. */
+  void pinLoadGenerator() {
+    if (firstPinnedCpu.isEmpty()) {
+      return;
+    }
+    int firstCpu = firstPinnedCpu.getAsInt();
+    String cpus = (firstCpu + (nodeCount + 1) * CPUS_PER_NODE) + "-" + (firstCpu + coreCount - 1);
+    try {
+      new ProcessBuilder("taskset", "-a", "-c", "-p", cpus, "" + ProcessHandle.current().pid())
+          .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+          .redirectError(ProcessBuilder.Redirect.INHERIT)
+          .start()
+          .onExit()
+          .join();
+    } catch (IOException e) {
+      throw new CommandException("cannot run taskset: " + e.getMessage(), e);
+    }
+  }
+
+  /** Present only on Linux, if this process may use all of one range of {@code coreCount} CPUs. */
+  private static OptionalInt findFirstCpu(int coreCount) {
+    try {
+      Matcher range = CPU_RANGE.matcher(Files.readString(Path.of("/proc/self/status")));
+      if (!range.find()) {
+        return OptionalInt.empty();
+      }
+      int firstCpu = Integer.parseInt(range.group(1));
+      int lastCpu = Integer.parseInt(range.group(2));
+      return lastCpu - firstCpu + 1 == coreCount ? OptionalInt.of(firstCpu) : OptionalInt.empty();
+    } catch (IOException e) {
+      return OptionalInt.empty();
+    }
+  }
+}

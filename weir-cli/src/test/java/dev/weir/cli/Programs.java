@@ -1,0 +1,64 @@
+package dev.weir.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Runs programs as a user would. */
+final class Programs {
+  static final Path LAUNCHER = Path.of("../bin/weir").toAbsolutePath().normalize();
+  private static final long TIMEOUT_SECONDS = 150;
+
+  record Result(int exitStatus, String stdout, String stderr) {}
+
+  private Programs() {}
+
+  /** Reads both pipes to their end, so it times out if a detached child keeps one open. */
+  static Result runProgram(Map<String, String> environment, List<String> command) {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
+    builder.environment().put("WEIR_NO_BUILD", "1");
+    builder.environment().putAll(environment);
+    try {
+      Process process = builder.start();
+      try {
+        return readStream(process.getInputStream())
+            .thenCombine(
+                readStream(process.getErrorStream()),
+                (out, err) -> new Result(process.onExit().join().exitValue(), out, err))
+            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+      } finally {
+        process.destroyForcibly();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static boolean isInstalled(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+  }
+
+  private static CompletableFuture<String> readStream(InputStream stream) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return new String(stream.readAllBytes(), UTF_8);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> new Thread(task).start());
+  }
+}

@@ -1,0 +1,108 @@
+package dev.weir.cli.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.bench.BenchConfig;
+import dev.weir.bench.Report;
+import dev.weir.bench.Verdict;
+import dev.weir.bench.Verdict.Status;
+import dev.weir.cli.fault.ContinuousRepair;
+import dev.weir.cli.fault.HungTransfers.RaceResult;
+import dev.weir.cli.fault.RingHistory;
+import dev.weir.cli.fault.WriteProbe;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each test spoils one measurement of a passing run. */
+class DemoResultTest {
+  private ContinuousRepair.Result repair = new ContinuousRepair.Result(2, 768, 9_000, 500, 600);
+  private int hungTransferCount = 1;
+  private RaceResult race = new RaceResult(4, 2, 3);
+  private RingHistory.Result rings = new RingHistory.Result(9, 100, List.of());
+  private WriteProbe.Result probe = new WriteProbe.Result(Map.of("-UNAVAILABLE", 100), 0, 1_500);
+  private List<String> exitedNodes = List.of();
+
+  private DemoResult createResult() {
+    List<Verdict> verdicts =
+        IntStream.rangeClosed(1, 5).mapToObj(i -> new Verdict(i, Status.PASS, "")).toList();
+    Report report = new Report(new BenchConfig(), List.of(0), List.of(), verdicts);
+    return new DemoResult(
+        report,
+        repair,
+        hungTransferCount,
+        List.of(),
+        race,
+        rings,
+        "n1",
+        List.of(probe),
+        Map.of(),
+        exitedNodes);
+  }
+
+  private void assertVerdict(int promise, Status expected) {
+    DemoResult result = createResult();
+    assertThat(result.listVerdicts().get(promise - 1).status()).isEqualTo(expected);
+    assertThat(result.isPassed()).isFalse();
+  }
+
+  @Test
+  void passesWithAllEvidence() {
+    assertThat(createResult().isPassed()).isTrue();
+  }
+
+  @Test
+  void repairWithoutDivergenceIsInconclusive() {
+    repair = new ContinuousRepair.Result(2, 768, 9_000, 0, 600);
+    assertVerdict(4, Status.INCONCLUSIVE);
+  }
+
+  @Test
+  void starvedRepairIsInconclusive() {
+    repair = new ContinuousRepair.Result(2, 768, 9_000, 500, 30_000);
+    assertVerdict(4, Status.INCONCLUSIVE);
+  }
+
+  @Test
+  void faultWithoutHungTransferIsInconclusive() {
+    hungTransferCount = 0;
+    assertVerdict(4, Status.INCONCLUSIVE);
+  }
+
+  @Test
+  void lateErrorFails() {
+    probe = new WriteProbe.Result(Map.of("-UNAVAILABLE", 100), 0, 2_001);
+    assertVerdict(5, Status.FAIL);
+  }
+
+  @Test
+  void acknowledgementByOneNodeFails() {
+    probe = new WriteProbe.Result(Map.of("-UNAVAILABLE", 99, "+HINTED", 1), 0, 10);
+    assertVerdict(5, Status.FAIL);
+  }
+
+  @Test
+  void missingReplyFails() {
+    probe = new WriteProbe.Result(Map.of(), 100, 10);
+    assertVerdict(5, Status.FAIL);
+  }
+
+  @Test
+  void conflictingRingsFail() {
+    rings = new RingHistory.Result(9, 100, List.of("partition 3"));
+    assertVerdict(6, Status.FAIL);
+  }
+
+  @Test
+  void raceWithoutAcceptedRequestIsInconclusive() {
+    race = new RaceResult(4, 0, 0);
+    assertVerdict(6, Status.INCONCLUSIVE);
+  }
+
+  @Test
+  void crashedNodeFailsTheRun() {
+    exitedNodes = List.of("n3");
+    assertThat(createResult().isPassed()).isFalse();
+  }
+}

@@ -1,0 +1,138 @@
+package dev.weir.server.admin;
+
+import static dev.weir.server.admin.OperatorRouter.getNumber;
+import static dev.weir.server.admin.OperatorRouter.requireNumber;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.weir.core.Node;
+import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.Slots;
+import dev.weir.server.http.HttpCall;
+import dev.weir.server.http.HttpError;
+import dev.weir.server.http.Router;
+import dev.weir.storage.DiskFaults;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The operator API under {@code /v1}; docs/cli.md describes it. Handlers run on the event loop. */
+public final class AdminRoutes {
+  private static final String DRY_RUN = "dry_run";
+  private static final long DEFAULT_VERIFY_TIMEOUT_MS = 300_000;
+  private static final long MAX_VERIFY_TIMEOUT_MS = 86_400_000;
+
+  private final Node node;
+  private final ClusterAdmin admin;
+  private final ClusterOperations operations;
+  private final OperatorRouter router;
+
+  private AdminRoutes(Router router, Node node) {
+    this.node = node;
+    this.admin = node.getAdmin();
+    this.operations = node.getOperations();
+    this.router = new OperatorRouter(router);
+  }
+
+  public static void registerRoutes(
+      Router router, Node node, Settings settings, DiskFaults diskFaults) {
+    AdminRoutes routes = new AdminRoutes(router, node);
+    routes.addStatusRoutes();
+    routes.addRepairRoutes();
+    routes.addMembershipRoutes();
+    routes.addTransferRoutes();
+    new FaultRoutes(settings, node.getOperations(), diskFaults).addRoutes(routes.router);
+  }
+
+  private void addStatusRoutes() {
+    router.addQuery("/v1/status", call -> admin.getClusterStatus());
+    router.addQuery("/v1/node", call -> completedFuture(admin.getNodeReport()));
+    router.addQuery(
+        "/v1/ring",
+        call -> completedFuture(RingReplies.describeRing(node.getTopology().getView())));
+    router.addQuery(
+        "/v1/locate",
+        call -> completedFuture(RingReplies.locateKey(requireView(), call.requireBytes("key"))));
+  }
+
+  private void addRepairRoutes() {
+    router.addQuery("/v1/repair/status", call -> admin.getRepairStatus());
+    router.addAction(
+        "/v1/repair/start", Set.of("full"), call -> admin.startRepair(call.getFlag("full")));
+    router.addAction(
+        "/v1/repair/verify",
+        Set.of("timeout_ms"),
+        call ->
+            admin.verifyReplicas(
+                requireView(),
+                getNumber(
+                    call, "timeout_ms", DEFAULT_VERIFY_TIMEOUT_MS, 1, MAX_VERIFY_TIMEOUT_MS)));
+  }
+
+  private void addMembershipRoutes() {
+    router.addAction(
+        "/v1/cluster/init",
+        Set.of("expect_nodes", "partitions", DRY_RUN),
+        call ->
+            operations.initCluster(
+                (int) getNumber(call, "expect_nodes", 0, 0, Slots.SLOT_COUNT),
+                (int) getNumber(call, "partitions", 0, 0, Slots.SLOT_COUNT),
+                call.getFlag(DRY_RUN)));
+    router.addAction(
+        "/v1/nodes/{name}/add",
+        Set.of("name", DRY_RUN),
+        call -> {
+          List<NodeId> nodes =
+              Stream.of(call.requireParameter("name").split(",", -1)).map(NodeId::new).toList();
+          return operations.addNodes(nodes, call.getFlag(DRY_RUN));
+        });
+    router.addAction(
+        "/v1/nodes/{name}/remove",
+        Set.of("name", "force", DRY_RUN),
+        call -> operations.removeNode(getNode(call), call.getFlag("force"), call.getFlag(DRY_RUN)));
+    router.addAction(
+        "/v1/nodes/{name}/replace",
+        Set.of("name", "with", DRY_RUN),
+        call -> {
+          String replacement = call.getParameter("with");
+          return operations.replaceNode(
+              getNode(call),
+              replacement == null ? null : new NodeId(replacement),
+              call.getFlag(DRY_RUN));
+        });
+  }
+
+  private void addTransferRoutes() {
+    router.addQuery(
+        "/v1/transfers",
+        call -> operations.listTransfers().thenApply(list -> Map.of("transfers", list)));
+    router.addAction(
+        "/v1/transfers/{id}/abort",
+        Set.of("id", DRY_RUN),
+        call -> operations.abortTransfer(getTransferId(call), call.getFlag(DRY_RUN)));
+    router.addAction(
+        "/v1/transfers/{id}/force",
+        Set.of("id", DRY_RUN),
+        call -> operations.forceTransfer(getTransferId(call), call.getFlag(DRY_RUN)));
+  }
+
+  private ClusterView requireView() {
+    ClusterView view = node.getTopology().getView();
+    if (view == null) {
+      throw new HttpError(503, "NOT_JOINED", "this node has no ring yet; see `weir status`");
+    }
+    return view;
+  }
+
+  private static NodeId getNode(HttpCall call) {
+    return new NodeId(call.requireParameter("name"));
+  }
+
+  private static long getTransferId(HttpCall call) {
+    return requireNumber(call, "id", 0, Long.MAX_VALUE);
+  }
+}

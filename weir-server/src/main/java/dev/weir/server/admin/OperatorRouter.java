@@ -1,0 +1,138 @@
+package dev.weir.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.metadata.ClusterOperationException;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.server.http.Access;
+import dev.weir.server.http.HttpCall;
+import dev.weir.server.http.HttpError;
+import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.Router;
+import java.net.URLEncoder;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers operator routes with their shared rules: credentials, errors and the action log. */
+final class OperatorRouter {
+  private static final Logger LOG = LoggerFactory.getLogger("operator");
+
+  /** Runs on the event loop, and returns the JSON reply. */
+  interface Handler extends Function<HttpCall, CompletableFuture<?>> {}
+
+  private final Router router;
+
+  OperatorRouter(Router router) {
+    this.router = router;
+  }
+
+  void addQuery(String path, Handler handler) {
+    router.addRoute("GET", path, Access.OPERATOR, call -> callHandler(call, handler));
+  }
+
+  /**
+   * Adds a logged action. Any parameter outside {@code parameterNames} is refused, so that a
+   * misspelled {@code dry_run} cannot make a real change.
+   */
+  void addAction(String path, Set<String> parameterNames, Handler handler) {
+    Handler checkedHandler =
+        call -> {
+          checkParameterNames(call, parameterNames);
+          return handler.apply(call);
+        };
+    router.addRoute(
+        "POST",
+        path,
+        Access.OPERATOR,
+        call -> {
+          String action = describeAction(path, call);
+          LOG.info("{} requested by {}", action, call.remoteAddress());
+          return callHandler(call, checkedHandler)
+              .whenComplete(
+                  (reply, failure) ->
+                      LOG.info(
+                          "{} {}",
+                          action,
+                          failure == null ? "succeeded" : "failed: " + describeFailure(failure)));
+        });
+  }
+
+  static long getNumber(HttpCall call, String name, long defaultValue, long min, long max) {
+    return call.getParameter(name) == null ? defaultValue : requireNumber(call, name, min, max);
+  }
+
+  static long requireNumber(HttpCall call, String name, long min, long max) {
+    String text = call.requireParameter(name);
+    String expectation = "%s must be from %d to %d, but is '%s'".formatted(name, min, max, text);
+    try {
+      long value = Long.parseLong(text);
+      if (value < min || value > max) {
+        throw HttpError.createBadRequest(expectation);
+      }
+      return value;
+    } catch (NumberFormatException e) {
+      throw HttpError.createBadRequest(expectation);
+    }
+  }
+
+  private static void checkParameterNames(HttpCall call, Set<String> parameterNames) {
+    for (String name : call.parameters().keySet()) {
+      if (!parameterNames.contains(name)) {
+        throw HttpError.createBadRequest(
+            "unknown parameter '%s'; expected %s".formatted(name, new TreeSet<>(parameterNames)));
+      }
+    }
+    if (call.body().length > 0) {
+      throw HttpError.createBadRequest("parameters belong in the query string, not in the body");
+    }
+  }
+
+  private static CompletableFuture<HttpReply> callHandler(HttpCall call, Handler handler) {
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(
+            argument -> handler.apply(argument).thenApply(body -> HttpReply.ofJson(200, body)))
+        .exceptionally(
+            failure -> {
+              throw new CompletionException(toHttpError(OperationException.unwrap(failure)));
+            });
+  }
+
+  private static Throwable toHttpError(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    if (failure instanceof ClusterOperationException refusal) {
+      int status =
+          switch (refusal.getCode()) {
+            case INVALID -> 400;
+            case REFUSED -> 409;
+            case NO_QUORUM, NOT_JOINED -> 503;
+          };
+      return new HttpError(status, refusal.getCode().name(), message);
+    }
+    return failure instanceof OperationException
+        ? new HttpError(503, "UNAVAILABLE", message)
+        : failure;
+  }
+
+  /** Percent-encodes the parameters, so that a value cannot forge a log line. */
+  private static String describeAction(String path, HttpCall call) {
+    StringJoiner description = new StringJoiner(" ").add(path);
+    for (String name : call.parameters().keySet()) {
+      description.add(
+          URLEncoder.encode(name, UTF_8)
+              + "="
+              + URLEncoder.encode(call.requireParameter(name), UTF_8));
+    }
+    return description.toString();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return String.valueOf(OperationException.unwrap(failure).getMessage())
+        .replaceAll("\\p{Cc}", "?");
+  }
+}
