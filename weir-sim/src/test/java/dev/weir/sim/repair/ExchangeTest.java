@@ -70,7 +70,7 @@ class ExchangeTest {
           cluster.getSimulator().scheduleMillis(200, () -> fixture.storeState(key, write, third));
         });
     // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
-    fixture.runSeconds(35);
+    cluster.runUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
     long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
     long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);

@@ -1,7 +1,6 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.BucketDifference;
 import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
@@ -89,10 +88,7 @@ public final class PartitionSync {
                 .thenCompose(
                     differences ->
                         session.scanSource(
-                            ScanRange.coverBuckets(
-                                differences.stream().map(BucketDifference::remote).toList(),
-                                buckets,
-                                session.getLocalWatermarkMs()),
+                            ScanRange.coverBuckets(differences, session.getLocalWatermarkMs()),
                             page -> fetcher.fetchMissing(session.target, page, observer))));
   }
 

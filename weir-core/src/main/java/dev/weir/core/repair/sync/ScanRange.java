@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.repair.BucketDifference;
 import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.repair.HashTree;
 import dev.weir.core.store.ScanPage;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a partition to list, with inclusive bounds.
  *
- * @param expectedKeyCount an estimate, which sizes the pages
+ * @param expectedKeyCount an estimate, for progress reports
  */
 record ScanRange(Dimension dimension, long first, long last, long expectedKeyCount) {
   enum Dimension {
@@ -24,32 +25,30 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   /** About 1 ms of lookups. */
   static final int MAX_PAGE_KEY_COUNT = 256;
 
+  static final long PAGE_COST_BYTES = MAX_PAGE_KEY_COUNT * SyncProtocol.METADATA_COST_BYTES;
+
   /** Adjacent buckets and leaves are joined up to these sizes; ranges are listed in parallel. */
   private static final int MAX_JOINED_KEY_COUNT = 2048;
 
   private static final int MAX_JOINED_LEAF_COUNT = 64;
 
-  /**
-   * Returns ranges over the sorted {@code buckets}, cut off below {@code fromMs}. Two buckets are
-   * joined unless one of {@code allBuckets} lies between them.
-   */
-  static List<ScanRange> coverBuckets(
-      List<BucketDigest> buckets, List<BucketDigest> allBuckets, long fromMs) {
+  /** Each range costs the store a pass over its unflushed keys, so a short gap is listed too. */
+  private static final long MAX_JOINED_GAP_MS = 4 * HashTree.BUCKET_WIDTH_MS;
+
+  /** Returns ranges over the sorted {@code differences}, cut off below {@code fromMs}. */
+  static List<ScanRange> coverBuckets(List<BucketDifference> differences, long fromMs) {
     List<ScanRange> ranges = new ArrayList<>();
-    int nextIndex = 0;
-    for (BucketDigest bucket : buckets) {
-      boolean isAdjacent = allBuckets.get(nextIndex).equals(bucket);
-      nextIndex += allBuckets.subList(nextIndex, allBuckets.size()).indexOf(bucket) + 1;
+    for (BucketDifference difference : differences) {
+      BucketDigest bucket = difference.remote();
       if (bucket.endMs() <= fromMs) {
         continue;
       }
       long firstMs = Math.max(fromMs, bucket.startMs());
       long keyCount = bucket.versionCount();
       int last = ranges.size() - 1;
-      if (isAdjacent
-          && last >= 0
+      if (last >= 0
           && ranges.get(last).expectedKeyCount() + keyCount <= MAX_JOINED_KEY_COUNT
-          && firstMs - ranges.get(last).last() <= HashTree.BUCKET_WIDTH_MS + 1) {
+          && firstMs - ranges.get(last).last() <= MAX_JOINED_GAP_MS) {
         ScanRange previous = ranges.remove(last);
         firstMs = previous.first();
         keyCount += previous.expectedKeyCount();
@@ -83,13 +82,9 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     return ranges;
   }
 
-  int computePageLimit() {
-    return (int) Math.min(MAX_PAGE_KEY_COUNT, 2 * Math.max(0, expectedKeyCount) + 32);
-  }
-
   CompletableFuture<ScanPage> scanPage(Store store, int partitionIndex, byte @Nullable [] cursor) {
     return dimension == Dimension.KEY_HASH
-        ? store.scanByHash(partitionIndex, first, last, cursor, computePageLimit())
-        : store.scanByTime(partitionIndex, first, last + 1, cursor, computePageLimit());
+        ? store.scanByHash(partitionIndex, first, last, cursor, MAX_PAGE_KEY_COUNT)
+        : store.scanByTime(partitionIndex, first, last + 1, cursor, MAX_PAGE_KEY_COUNT);
   }
 }

@@ -56,8 +56,8 @@ final class SourceClient {
   }
 
   CompletableFuture<ScanPage> scanPage(ScanRequest request) {
-    long costBytes = request.range().computePageLimit() * METADATA_COST_BYTES;
-    return callInWindow(SyncProtocol.SCAN, request, costBytes, CompletableFuture::completedFuture);
+    return callInWindow(
+        SyncProtocol.SCAN, request, ScanRange.PAGE_COST_BYTES, CompletableFuture::completedFuture);
   }
 
   CompletableFuture<LookupResponse> lookUpKeys(

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.repair.BucketDifference;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
@@ -72,12 +71,7 @@ final class SyncRun {
         .thenCompose(
             differences ->
                 session
-                    .scanSource(
-                        ScanRange.coverBuckets(
-                            differences.stream().map(BucketDifference::remote).toList(),
-                            description.buckets(),
-                            fromMs),
-                        this::fetchMissing)
+                    .scanSource(ScanRange.coverBuckets(differences, fromMs), this::fetchMissing)
                     .thenCompose(
                         result ->
                             session.finishPass(differences.isEmpty() ? null : description.mark())))

@@ -128,7 +128,7 @@ final class SyncSession {
         ranges,
         (range, cursor) ->
             submitStep(
-                range.computePageLimit() * SyncProtocol.METADATA_COST_BYTES,
+                ScanRange.PAGE_COST_BYTES,
                 () -> range.scanPage(context.store(), partitionIndex, cursor)),
         handler);
   }

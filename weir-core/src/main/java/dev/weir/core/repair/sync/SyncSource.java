@@ -1,7 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
-
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.BucketDigest;
@@ -101,7 +99,7 @@ public final class SyncSource {
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return submitStep(
         request.workClass(),
-        request.range().computePageLimit() * METADATA_COST_BYTES,
+        ScanRange.PAGE_COST_BYTES,
         () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()));
   }
 
