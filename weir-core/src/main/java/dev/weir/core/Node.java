@@ -14,6 +14,7 @@ import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.transfer.TransferExecutor;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -41,6 +42,7 @@ public final class Node {
   private final Scheduler scheduler;
   private final PeerHealth health;
   private final Repair repair;
+  private final TransferExecutor transfers;
   private final HintReceiver hintReceiver;
   private final Handoff handoff;
   private final Replica replica;
@@ -54,6 +56,7 @@ public final class Node {
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
     repair = new Repair(context, topology, scheduler, health::isUsable);
+    transfers = new TransferExecutor(context, topology, repair, operations);
     hintReceiver =
         new HintReceiver(
             context,
@@ -74,6 +77,7 @@ public final class Node {
     scheduler.start();
     health.start();
     repair.start();
+    transfers.start();
     hintReceiver.start();
     handoff.start();
     replica.start();

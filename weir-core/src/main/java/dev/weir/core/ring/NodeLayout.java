@@ -20,6 +20,9 @@ final class NodeLayout {
   /** Replicas are at most this many ring positions apart, which bounds a node's peers to 16. */
   static final int DEFAULT_SPAN = 8;
 
+  /** With 3 zones, a third of the nodes within the span share the zone and are never peers. */
+  private static final int THREE_ZONE_SPAN = 11;
+
   /** Penalties, in rising order of importance. Each position beyond the span costs 1. */
   static final int ZONE_PENALTY = 1 << 16;
 
@@ -69,9 +72,11 @@ final class NodeLayout {
     }
     maxPerZone = zoneLimit;
     shares = computeShares(maxPerZone);
+    boolean hasThreeZones =
+        maxPerZone == 1 && Arrays.stream(zones).allMatch(zone -> zone < REPLICA_COUNT);
     span =
         Math.max(
-            DEFAULT_SPAN,
+            hasThreeZones ? THREE_ZONE_SPAN : DEFAULT_SPAN,
             Math.max(computeMinSpan(hosts, maxPerHost), computeMinSpan(zones, maxPerZone)));
   }
 

@@ -17,9 +17,9 @@ import java.util.function.Function;
  */
 public final class RingOrder {
   /** In units of the mean load: what an adjacent node of the same zone or host costs a gap. */
-  private static final double SAME_ZONE_COST = 0.02;
+  private static final double SAME_ZONE_COST = 0.6;
 
-  private static final double SAME_HOST_COST = 0.1;
+  private static final double SAME_HOST_COST = 0.6;
 
   private RingOrder() {}
 

@@ -14,7 +14,7 @@ import java.util.List;
 public record NodeReport(
     long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
   /** The target's account of one transfer. */
-  public record Progress(long transferId, long copiedBytes, long idleMs) {}
+  public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 
   static final int NO_PARTITION = -1;
 

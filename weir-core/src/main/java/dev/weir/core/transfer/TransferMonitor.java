@@ -27,7 +27,7 @@ public final class TransferMonitor {
   private static final class Observation {
     Transfer transfer;
     long lastProgressNanos;
-    long copiedBytes;
+    long copiedKeyCount;
 
     Observation(Transfer transfer, long nowNanos) {
       this.transfer = transfer;
@@ -92,7 +92,7 @@ public final class TransferMonitor {
   private void recordProgress(NodeReport.Progress progress) {
     Observation observation = observations.get(progress.transferId());
     if (observation != null) {
-      observation.copiedBytes = progress.copiedBytes();
+      observation.copiedKeyCount = progress.copiedKeyCount();
       observation.lastProgressNanos =
           context.loop().getNanos() - TimeUnit.MILLISECONDS.toNanos(progress.idleMs());
     }
@@ -130,7 +130,7 @@ public final class TransferMonitor {
         transfer.target().name(),
         transfer.state().name().toLowerCase(Locale.ROOT),
         getIdleMs(transfer),
-        Objects.requireNonNull(observations.get(transfer.id())).copiedBytes,
+        Objects.requireNonNull(observations.get(transfer.id())).copiedKeyCount,
         transfer.forced(),
         Objects.requireNonNull(topology.getView()).getControl().hangFault().isHung(transfer));
   }

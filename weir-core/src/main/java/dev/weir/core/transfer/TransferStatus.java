@@ -5,6 +5,7 @@ package dev.weir.core.transfer;
  *
  * @param state {@code copying} or {@code fenced}
  * @param idleMs the time since it last made progress
+ * @param copiedKeyCount the keys that the target has compared, and fetched where it lacked them
  * @param hung whether the injected fault holds it
  */
 public record TransferStatus(
@@ -14,6 +15,6 @@ public record TransferStatus(
     String target,
     String state,
     long idleMs,
-    long copiedBytes,
+    long copiedKeyCount,
     boolean forced,
     boolean hung) {}

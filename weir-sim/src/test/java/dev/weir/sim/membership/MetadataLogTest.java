@@ -1,0 +1,144 @@
+package dev.weir.sim.membership;
+
+import static dev.weir.core.metadata.ClusterOperationException.Code.NO_QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetadataLogTest {
+  @ParameterizedTest
+  @CsvSource({"3, 3", "4, 3", "5, 5", "9, 5"})
+  void choosesThreeOrFiveVoters(int nodeCount, int expectedVoterCount) {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
+
+    assertThat(driver.getVoters()).hasSize(expectedVoterCount).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void electsAnotherLeaderWhenTheLeadersDiskStalls() {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    SimulatedHost leader = driver.waitForLeader();
+    long epoch = driver.advanceEpoch();
+
+    leader.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+
+    assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
+    assertThat(driver.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void replacesADeadVoterAndThenSurvivesTwoMoreFailures() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(7));
+    List<SimulatedHost> original = driver.getVoters();
+    SimulatedHost leader = driver.waitForLeader();
+
+    leader.cutPower();
+    driver.cluster.runUntil(() -> !driver.getVoters().contains(leader), ClusterDriver.TIMEOUT);
+
+    assertThat(driver.getVoters()).hasSize(5);
+    original.stream()
+        .filter(SimulatedHost::isRunning)
+        .limit(2)
+        .toList()
+        .forEach(SimulatedHost::crash);
+    long epoch = driver.cluster.getView().getEpoch();
+    assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void recoversSnapshotAndLogAfterEveryNodeLosesPower() {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    for (int i = 0; i < 130; i++) {
+      driver.advanceEpoch();
+    }
+    long epoch = driver.cluster.getView().getEpoch();
+
+    driver.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    driver.cluster.getHosts().forEach(SimulatedHost::start);
+
+    assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void sendsASnapshotToAVoterThatWasCutOff() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    SimulatedHost leader = driver.waitForLeader();
+    SimulatedHost lagging = driver.cluster.getHost(leader == driver.cluster.getHost(2) ? 1 : 2);
+    driver.cluster.isolate(lagging);
+    for (int i = 0; i < 300; i++) {
+      driver.advanceEpoch();
+    }
+    long epoch = driver.cluster.getView().getEpoch();
+
+    driver.cluster.getNetwork().heal();
+    driver.cluster.runFor(Duration.ofSeconds(10));
+    driver.waitForLeader().crash();
+
+    assertThat(lagging.getView().getEpoch()).isEqualTo(epoch);
+    assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voterWithOldOrEmptyDiskFormsNoMajorityWithOneThatMissedTheLastEntry(boolean isEmpty) {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    SimulatedHost leader = driver.waitForLeader();
+    List<SimulatedHost> followers = driver.getVoters().stream().filter(it -> it != leader).toList();
+    SimulatedHost forgetful = followers.get(0);
+    DiskImage image = isEmpty ? new DiskImage() : forgetful.getDisk().getImage().copy();
+    driver.cluster.isolate(followers.get(1));
+    long epoch =
+        driver
+            .cluster
+            .callNode(leader, node -> node.getOperations().hangTransfers(null, 99))
+            .epoch();
+
+    leader.crash();
+    forgetful.replaceDisk(image);
+    forgetful.start();
+    driver.cluster.getNetwork().heal();
+    driver.cluster.runFor(Duration.ofSeconds(15));
+
+    driver.expectFailure(NO_QUORUM, it -> it.hangTransfers(null, 7));
+    leader.start();
+    driver.waitForLeader();
+    driver.cluster.runFor(Duration.ofSeconds(2));
+    assertThat(forgetful.getView().getEpoch()).isEqualTo(epoch);
+    assertThat(forgetful.getView().getControl().hangFault().remainingCount()).isEqualTo(99);
+    leader.crash();
+    assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void servesReadsAndWritesAfterARestartWithoutAQuorum() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(12).partitionCount(64));
+    List<SimulatedHost> dead = driver.getVoters().subList(0, 3);
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> "key" + i)
+            .filter(it -> Collections.disjoint(driver.cluster.getReplicas(it), dead))
+            .findFirst()
+            .orElseThrow();
+
+    driver.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    driver.cluster.getHosts().stream()
+        .filter(it -> !dead.contains(it))
+        .forEach(SimulatedHost::start);
+    driver.expectFailure(NO_QUORUM, ClusterOperations::healTransfers);
+
+    driver.cluster.writeValue(driver.getResponsiveHost(), key, "value");
+    assertThat(driver.cluster.readValues(driver.getResponsiveHost(), key)).containsExactly("value");
+  }
+}
