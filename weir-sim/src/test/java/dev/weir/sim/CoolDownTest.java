@@ -1,0 +1,101 @@
+package dev.weir.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.health.PeerState;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoolDownTest {
+  private final SimulatedCluster cluster = SimulatedCluster.builder().build();
+  private final SimulatedHost observer = cluster.getHost(0);
+  private final SimulatedHost sickHost = cluster.getHost(1);
+  private final List<Response<WriteOutcome>> writes = new ArrayList<>();
+
+  @Test
+  void slowDiskIsCooledWithin500MsAndReturnsGradually() {
+    runLoad(1_000);
+    sickHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+
+    runLoad(500);
+    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    runLoad(5_000);
+    assertThat(observer.getNode().getHealth().getStatus().coolDownCount()).isEqualTo(1);
+
+    sickHost.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
+    runLoad(700);
+    assertThat(getSickHostState()).isEqualTo(PeerState.PROBING);
+    runLoad(1_000);
+    assertThat(getSickHostState()).isEqualTo(PeerState.HEALTHY);
+    assertAllWritesAcknowledged();
+  }
+
+  @Test
+  void stalledDiskIsCooledWithin500Ms() {
+    runLoad(1_000);
+    sickHost.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+
+    runLoad(500);
+
+    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    assertAllWritesAcknowledged();
+  }
+
+  @Test
+  void pausedProcessIsCooledWithin500MsAndCoolsNoOneWhenItResumes() {
+    runLoad(1_000);
+    sickHost.getLoop().pause();
+
+    runLoad(500);
+    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    runLoad(3_000);
+    sickHost.getLoop().resume();
+    runLoad(1_000);
+
+    assertThat(sickHost.getNode().getHealth().getStatus().coolDownCount()).isZero();
+    assertAllWritesAcknowledged();
+  }
+
+  @Test
+  void clusterThatIsSlowEverywhereCoolsNoOne() {
+    runLoad(1_000);
+    cluster.getHosts().forEach(host -> host.getDisk().setSyncLatency(Duration.ofMillis(30)));
+
+    runLoad(5_000);
+
+    assertThat(observer.getNode().getHealth().getStatus().coolDownCount()).isZero();
+    assertAllWritesAcknowledged();
+  }
+
+  @Test
+  void cooledNodeIsUsedWhenItIsTheOnlyWayToTwoCopies() {
+    sickHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+    runLoad(1_000);
+    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+
+    cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
+    runLoad(500);
+
+    assertAllWritesAcknowledged();
+  }
+
+  private PeerState getSickHostState() {
+    return observer.getNode().getHealth().getState(sickHost.getId());
+  }
+
+  private void runLoad(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5) {
+      writes.add(cluster.submitWrite(observer, "key-" + writes.size(), "value"));
+      cluster.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  private void assertAllWritesAcknowledged() {
+    cluster.runFor(SimulatedCluster.REQUEST_TIMEOUT);
+    assertThat(writes).allMatch(Response::isSuccess);
+  }
+}
