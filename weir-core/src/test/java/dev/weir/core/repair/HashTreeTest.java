@@ -76,6 +76,9 @@ class HashTreeTest {
     var latest = new Write(KEY, createWrite("writer", 2, NOW_MS, VersionVector.EMPTY));
     List<BucketDigest> informed = buildTree(List.of(resolution, latest)).listBuckets(0, 0);
 
+    VersionVector olderContext = createWrite("other", 0, NOW_MS, VersionVector.EMPTY).vector();
+    var olderResolution = new Write(KEY, createWrite("writer", 0, NOW_MS, olderContext));
+    assertThat(buildTree(List.of(olderResolution, latest)).findDifferences(informed)).hasSize(1);
     assertThat(buildTree(List.of(latest)).findDifferences(informed)).hasSize(1);
     assertThat(buildTree(List.of(new Write(KEY, sibling), latest)).findDifferences(informed))
         .hasSize(1);

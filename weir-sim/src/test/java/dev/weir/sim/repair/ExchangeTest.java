@@ -70,7 +70,7 @@ class ExchangeTest {
           cluster.getSimulator().scheduleMillis(200, () -> fixture.storeState(key, write, third));
         });
     // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
-    cluster.runUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
     long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
     long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);
@@ -107,7 +107,7 @@ class ExchangeTest {
     fixture.storeKeys("key", 500, first, second);
     second.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
 
-    cluster.runUntil(() -> getStatus(third).keysRepaired() == 500, Duration.ofSeconds(6));
+    fixture.waitUntil(() -> getStatus(third).keysRepaired() == 500, Duration.ofSeconds(6));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.weir.sim.repair;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
@@ -15,6 +16,7 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -117,8 +119,17 @@ final class RepairFixture {
         .sum();
   }
 
+  /** Polls {@code condition}, which is too costly to evaluate after every event. */
+  void waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineMs = getNowMs() + timeout.toMillis();
+    while (!condition.getAsBoolean()) {
+      assertThat(getNowMs()).as("time, with timeout=" + timeout).isLessThan(deadlineMs);
+      runSeconds(0.02);
+    }
+  }
+
   void waitUntilCaughtUp() {
-    cluster.runUntil(
+    waitUntil(
         () ->
             cluster.getHosts().stream()
                     .allMatch(host -> !host.isRunning() || host.getView() != null)

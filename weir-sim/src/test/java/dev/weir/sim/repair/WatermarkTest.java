@@ -164,7 +164,7 @@ class WatermarkTest {
   private void deleteAndCollectKey() {
     fixture.deleteKey(survivor, KEY, 101);
     int partitionIndex = fixture.getPartitionIndex(KEY);
-    cluster.runUntil(
+    fixture.waitUntil(
         () ->
             replicas.stream()
                 .allMatch(host -> host.getStore().getState(partitionIndex, Key.of(KEY)).isEmpty()),
@@ -173,7 +173,7 @@ class WatermarkTest {
 
   private void waitUntilWatermarkPasses(long timeMs) {
     int partitionIndex = fixture.getPartitionIndex(KEY);
-    cluster.runUntil(
+    fixture.waitUntil(
         () ->
             replicas.stream()
                 .allMatch(host -> host.getStore().getWatermarkMs(partitionIndex) > timeMs),
