@@ -27,6 +27,10 @@ public final class DiskImage {
     return copy;
   }
 
+  public LogPosition getPosition() {
+    return position;
+  }
+
   public KeyState getState(int partitionIndex, Key key) {
     Map<Key, KeyState> states = partitions.get(partitionIndex);
     return states == null ? KeyState.EMPTY : states.getOrDefault(key, KeyState.EMPTY);

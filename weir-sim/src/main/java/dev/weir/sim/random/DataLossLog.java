@@ -9,6 +9,9 @@ import java.util.Map;
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
 
+  /** Whether a loss that no node can detect has occurred since the last convergence. */
+  boolean hasUndetectableLoss;
+
   void recordLoss(SimulatedHost host, long nowNanos) {
     lossNanos.put(host.getId(), nowNanos);
   }

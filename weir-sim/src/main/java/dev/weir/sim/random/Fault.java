@@ -28,7 +28,13 @@ public enum Fault {
   FORCE_TRANSFER,
   /** This and the following faults destroy data. A round has at most one of them. */
   EMPTY_DISK,
+  /** Restores a backup that is old enough for the peers to remember a later log position. */
   ROLLED_BACK_DISK,
+  /**
+   * Restores any backup. No peer may have seen the lost positions, and the node then cannot tell
+   * this from a crash: a quorum read may be stale until convergence, but no write may be lost.
+   */
+  RECENTLY_ROLLED_BACK_DISK,
   CORRUPT_KEY,
   /** Removes a node by force, which is either dead or merely cut off. */
   FORCE_REMOVE_NODE

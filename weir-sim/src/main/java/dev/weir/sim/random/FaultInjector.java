@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ import java.util.SplittableRandom;
 final class FaultInjector {
   private static final int MAX_HOST_COUNT = 8;
 
+  /** Peers learn a position within 1 s, and save it within 5 s more. */
+  private static final Duration POSITION_SAVE_DELAY = Duration.ofMillis(6_100);
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SimulatedNetwork network;
@@ -40,6 +44,7 @@ final class FaultInjector {
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
   private final Map<NodeId, DiskImage> backups = new HashMap<>();
+  private final Map<NodeId, DiskImage> witnessedBackups = new HashMap<>();
   private final Set<NodeId> destroyedNodes = new HashSet<>();
   private boolean isActive;
   private boolean hasDestroyedData;
@@ -61,6 +66,9 @@ final class FaultInjector {
 
   /** Runs one round of faults, at the end of which all are undone. */
   void runRound(Duration duration, long meanIntervalMs) {
+    if (enabledFaults.contains(Fault.ROLLED_BACK_DISK) && witnessedBackups.isEmpty()) {
+      takeWitnessedBackups();
+    }
     isActive = true;
     hasDestroyedData = false;
     hasRemovedNode = false;
@@ -79,6 +87,22 @@ final class FaultInjector {
     List.copyOf(pendingUndos).forEach(this::runUndo);
     network.heal();
     operator.finishOperations();
+  }
+
+  /**
+   * Keeps the backups of the disks that then advance, and waits until the peers have saved that.
+   */
+  private void takeWitnessedBackups() {
+    Map<SimulatedHost, DiskImage> images = new LinkedHashMap<>();
+    cluster.getHosts().forEach(host -> images.put(host, host.getDisk().getImage().copy()));
+    cluster.runFor(Duration.ofMillis(500));
+    images.forEach(
+        (host, image) -> {
+          if (!host.getDisk().getImage().getPosition().equals(image.getPosition())) {
+            witnessedBackups.put(host.getId(), image);
+          }
+        });
+    cluster.runFor(POSITION_SAVE_DELAY);
   }
 
   /** Stops the nodes that are no longer members, as an operator does after a removal. */
@@ -193,7 +217,11 @@ final class FaultInjector {
         }
         operator.endTransfer(pickRandom(transfers).id(), fault == Fault.FORCE_TRANSFER);
       }
-      case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_KEY, FORCE_REMOVE_NODE -> {
+      case EMPTY_DISK,
+          ROLLED_BACK_DISK,
+          RECENTLY_ROLLED_BACK_DISK,
+          CORRUPT_KEY,
+          FORCE_REMOVE_NODE -> {
         if (hasDestroyedData || !destroyData(fault, host)) {
           return false;
         }
@@ -221,8 +249,14 @@ final class FaultInjector {
       operator.removeNode(host.getId(), true);
       return true;
     }
-    DiskImage image = fault == Fault.EMPTY_DISK ? new DiskImage() : backups.remove(host.getId());
+    DiskImage image =
+        switch (fault) {
+          case ROLLED_BACK_DISK -> witnessedBackups.remove(host.getId());
+          case RECENTLY_ROLLED_BACK_DISK -> backups.remove(host.getId());
+          default -> new DiskImage();
+        };
     if (image != null) {
+      dataLosses.hasUndetectableLoss = fault == Fault.RECENTLY_ROLLED_BACK_DISK;
       stopTemporarily(host, () -> host.replaceDisk(image));
     }
     return image != null;

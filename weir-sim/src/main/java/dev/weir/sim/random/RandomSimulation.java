@@ -61,6 +61,7 @@ public final class RandomSimulation {
       injector.stopRemovedNodes();
       cluster.runFor(Duration.ofMillis(200));
       cluster.waitUntilConverged();
+      dataLosses.hasUndetectableLoss = false;
       workload.checkConvergedState();
       healingWorkload.checkConvergedState();
     }

@@ -214,7 +214,7 @@ final class Workload {
           reportViolation(
               tracked,
               result.source() + " read sent at " + sentNanos / 1_000_000 + " ms returned " + values,
-              result.source() == ReadSource.QUORUM
+              result.source() == ReadSource.QUORUM && !dataLosses.hasUndetectableLoss
                   ? tracked.oracle.checkQuorumRead(values, sentNanos, simulator.getNanos())
                   : tracked.oracle.checkRead(values, sentNanos));
           tracked.lastRead = result;
