@@ -1,7 +1,6 @@
 package dev.weir.core.metadata;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -12,14 +11,14 @@ import java.util.List;
 /** A request to the metadata leader. Every command is idempotent. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
-  @Type(Command.AddNodes.class),
-  @Type(Command.RemoveNode.class),
-  @Type(Command.ReplaceNode.class),
-  @Type(Command.UpdateNode.class),
-  @Type(Command.AbortTransfer.class),
-  @Type(Command.ForceTransfer.class),
-  @Type(Command.AdvanceTransfer.class),
-  @Type(Command.SetHangFault.class)
+  @JsonSubTypes.Type(Command.AddNodes.class),
+  @JsonSubTypes.Type(Command.RemoveNode.class),
+  @JsonSubTypes.Type(Command.ReplaceNode.class),
+  @JsonSubTypes.Type(Command.UpdateNode.class),
+  @JsonSubTypes.Type(Command.AbortTransfer.class),
+  @JsonSubTypes.Type(Command.ForceTransfer.class),
+  @JsonSubTypes.Type(Command.AdvanceTransfer.class),
+  @JsonSubTypes.Type(Command.SetHangFault.class)
 })
 sealed interface Command {
   record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements Command {}

@@ -1,7 +1,6 @@
 package dev.weir.core.metadata;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
@@ -34,24 +33,32 @@ final class RaftJson {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
   @JsonSubTypes({
-    @Type(name = "append", value = DefaultAppendEntriesRequestOrBuilder.class),
-    @Type(name = "appendSuccess", value = DefaultAppendEntriesSuccessResponseOrBuilder.class),
-    @Type(name = "appendFailure", value = DefaultAppendEntriesFailureResponseOrBuilder.class),
-    @Type(name = "snapshot", value = DefaultInstallSnapshotRequestOrBuilder.class),
-    @Type(name = "snapshotResponse", value = DefaultInstallSnapshotResponseOrBuilder.class),
-    @Type(name = "preVote", value = DefaultPreVoteRequestOrBuilder.class),
-    @Type(name = "preVoteResponse", value = DefaultPreVoteResponseOrBuilder.class),
-    @Type(name = "vote", value = DefaultVoteRequestOrBuilder.class),
-    @Type(name = "voteResponse", value = DefaultVoteResponseOrBuilder.class),
-    @Type(name = "triggerElection", value = DefaultTriggerLeaderElectionRequestOrBuilder.class)
+    @JsonSubTypes.Type(name = "append", value = DefaultAppendEntriesRequestOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "appendSuccess",
+        value = DefaultAppendEntriesSuccessResponseOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "appendFailure",
+        value = DefaultAppendEntriesFailureResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "snapshot", value = DefaultInstallSnapshotRequestOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "snapshotResponse",
+        value = DefaultInstallSnapshotResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "preVote", value = DefaultPreVoteRequestOrBuilder.class),
+    @JsonSubTypes.Type(name = "preVoteResponse", value = DefaultPreVoteResponseOrBuilder.class),
+    @JsonSubTypes.Type(name = "vote", value = DefaultVoteRequestOrBuilder.class),
+    @JsonSubTypes.Type(name = "voteResponse", value = DefaultVoteResponseOrBuilder.class),
+    @JsonSubTypes.Type(
+        name = "triggerElection",
+        value = DefaultTriggerLeaderElectionRequestOrBuilder.class)
   })
   interface MessageMixIn {}
 
   interface EntryMixIn {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
     @JsonSubTypes({
-      @Type(name = "view", value = ViewUpdate.class),
-      @Type(name = "members", value = DefaultUpdateRaftGroupMembersOpOrBuilder.class)
+      @JsonSubTypes.Type(name = "view", value = ViewUpdate.class),
+      @JsonSubTypes.Type(name = "members", value = DefaultUpdateRaftGroupMembersOpOrBuilder.class)
     })
     Object getOperation();
   }
