@@ -230,6 +230,12 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+              <!-- These match in the root project only. -->
+              <include>benchmarks/**/*.java</include>
+              <include>tools/**/*.java</include>
+            </includes>
             <googleJavaFormat>
               <!-- The last version that runs on JDK 17. -->
               <version>1.28.0</version>

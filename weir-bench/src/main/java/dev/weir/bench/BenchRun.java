@@ -216,6 +216,11 @@ public final class BenchRun implements AutoCloseable {
     return Report.from(collectResults());
   }
 
+  /** Creates {@code directory} for a later {@link #save}, and refuses one that holds a run. */
+  public static void createOutputDirectory(Path directory) throws IOException {
+    new RunDirectory(directory).create();
+  }
+
   /**
    * Stops the load and writes the report, histograms, timeline and history to {@code directory}.
    */

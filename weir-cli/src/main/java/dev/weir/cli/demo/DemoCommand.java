@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.bench.BenchConfig;
+import dev.weir.bench.BenchRun;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.fault.SickHost;
 import dev.weir.cli.local.ClusterOptions;
@@ -60,6 +61,9 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--read-rate", description = "Keys read per second. Default: a tenth of --rate.")
   @Nullable Integer readRate;
 
+  @Option(names = "--vehicles", description = "Default: 10 times --rate.")
+  @Nullable Integer vehicleCount;
+
   @Option(names = "--workload", description = "latest, history or mixed (the default).")
   BenchConfig.Workload workload = BenchConfig.Workload.MIXED;
 
@@ -93,6 +97,12 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
   Map<String, String> settings = new TreeMap<>();
 
+  @Option(
+      names = "--output-directory",
+      paramLabel = "DIR",
+      description = "Where to save the results and history, as `weir bench` does.")
+  @Nullable Path outputDirectory;
+
   @Option(names = "--json", description = "Print the result as JSON, and progress to stderr.")
   boolean json;
 
@@ -110,6 +120,9 @@ public final class DemoCommand implements Callable<Integer> {
             toDuration("--baseline-seconds", baselineSeconds),
             toDuration("--fault-seconds", faultSeconds));
     ClusterOptions options = createClusterOptions(sizing);
+    if (outputDirectory != null) {
+      BenchRun.createOutputDirectory(outputDirectory);
+    }
     Path directory = createDirectory(config, sizing);
     LocalCluster cluster = new LocalCluster(directory, NODE_TIMEOUT, null, /* detached= */ false);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, directory)));
@@ -128,7 +141,7 @@ public final class DemoCommand implements Callable<Integer> {
       sizing.pinLoadGenerator();
       cluster.start(options);
       progress.println("The cluster is up: weir status --host 127.0.0.1:" + options.basePort());
-      result = new DemoScenario(cluster, config, variant, durations, progress).run();
+      result = new DemoScenario(cluster, config, variant, durations, progress).run(outputDirectory);
     } catch (RuntimeException e) {
       keepsLogs = true;
       throw e;
@@ -149,7 +162,7 @@ public final class DemoCommand implements Callable<Integer> {
     BenchConfig config = new BenchConfig();
     config.writeRate = writeRate;
     config.readRate = requireNonNullElse(readRate, Math.max(1, writeRate / WRITES_PER_READ));
-    config.vehicleCount = writeRate * REPORT_INTERVAL_SECONDS;
+    config.vehicleCount = requireNonNullElse(vehicleCount, writeRate * REPORT_INTERVAL_SECONDS);
     config.workload = workload;
     config.distribution = distribution;
     config.convergenceRate = Math.max(MIN_LOCAL_READ_RATE, writeRate * LOCAL_READS_PER_WRITE);

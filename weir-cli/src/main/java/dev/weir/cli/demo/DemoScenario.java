@@ -17,11 +17,14 @@ import dev.weir.cli.fault.WriteProbe;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.LocalNode;
 import dev.weir.cli.local.NodeProcesses;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of the demo, on a started cluster of at least four nodes. Runs once. */
 final class DemoScenario {
@@ -71,7 +74,7 @@ final class DemoScenario {
     config.watchedNode = sick.name();
   }
 
-  DemoResult run() {
+  DemoResult run(@Nullable Path outputDirectory) throws IOException {
     LocalNode spare = cluster.startSpareNode();
     announce("Warming up");
     try (Store store = WeirStore.connect(survivor.getAddress().toString(), null);
@@ -120,6 +123,9 @@ final class DemoScenario {
       destroyNodeAndVerify(load);
       RingHistory.Result rings = watcher.stop();
       List<String> exitedNodes = listExitedNodes();
+      if (outputDirectory != null) {
+        load.save(outputDirectory);
+      }
       return new DemoResult(
           load.getReport(),
           repairResult,
