@@ -26,7 +26,7 @@ public final class ClusterCommand {
       "A power of two up to 16384, fixed for the cluster's life. Default: by node count.";
 
   static final class DirectoryOptions extends CommonOptions {
-    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
 
     @Option(
         names = "--dir",

@@ -43,7 +43,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int WRITES_PER_READ = 10;
   private static final int LOCAL_READS_PER_WRITE = 8;
   private static final int MIN_LOCAL_READ_RATE = 10_000;
-  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Three copies of a value with its metadata, if no garbage is collected. */
   private static final long DISK_BYTES_PER_WRITE = 3 * 1_200;
@@ -187,7 +187,7 @@ public final class DemoCommand implements Callable<Integer> {
   private Path createDirectory(BenchConfig config, DemoSizing sizing) {
     long seconds = (long) warmUpSeconds + baselineSeconds + faultSeconds + OTHER_PHASES_SECONDS;
     long requiredBytes =
-        (long) config.writeRate * seconds * DISK_BYTES_PER_WRITE
+        Math.round(config.writeRate) * seconds * DISK_BYTES_PER_WRITE
             + (sizing.nodeCount() + 1) * DISK_BYTES_PER_NODE;
     try {
       long freeBytes = Files.getFileStore(parentDirectory).getUsableSpace();

@@ -23,6 +23,8 @@ public final class RingHistory {
   private record Claim(String nodeName, Set<String> replicas) {}
 
   /**
+   * The findings so far.
+   *
    * @param comparisonCount how often a node's claim was compared with another node's
    */
   public record Result(int epochCount, long comparisonCount, List<String> conflicts) {}

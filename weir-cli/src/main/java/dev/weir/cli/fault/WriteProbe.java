@@ -23,6 +23,8 @@ public final class WriteProbe {
   private static final int READ_TIMEOUT_MS = 5_000;
 
   /**
+   * The replies to one batch of writes.
+   *
    * @param replyCounts by the first word of the reply, such as {@code +OK} or {@code -UNAVAILABLE}
    * @param slowestReplyMs from sending the first write to the last reply or the timeout
    */
