@@ -8,6 +8,7 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import dev.weir.sim.runtime.SimulatedNetwork.Conditions;
 import java.time.Duration;
@@ -70,6 +71,31 @@ class WriteQuorumTest {
     Response<WriteOutcome> write = cluster.submitWrite(coordinator, KEY, "speed=40");
 
     assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void coordinatorThatWasPausedPastTheDeadlineDoesNotAnswerOk() {
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    Response<WriteOutcome> write = cluster.submitWrite(fallback, KEY, "speed=40");
+    cluster.runUntil(
+        () -> fallback.getNode().getCoordinator().getStatus().writes().inFlightCount() == 1,
+        Duration.ofMillis(1));
+    fallback.getLoop().pause();
+    cluster.runFor(Duration.ofSeconds(3));
+    fallback.getLoop().resume();
+
+    assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void replicaThatLostItsDiskCountsAsACopyButNotForOk() {
+    replicas.get(2).crash();
+    replicas.get(1).replaceDisk(new DiskImage());
+    replicas.get(1).start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.writeValue(coordinator, KEY, "speed=40")).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("speed=40");
   }
 
   @Test

@@ -40,6 +40,8 @@ public final class Coordinator {
       long hedgeCount,
       long readRepairCount) {}
 
+  private static final long ADMISSION_INTERVAL_MS = 100;
+
   private final NodeContext context;
   private final Topology topology;
   private final Dispatcher dispatcher;
@@ -70,6 +72,7 @@ public final class Coordinator {
 
   public void start() {
     dispatcher.start();
+    context.loop().scheduleRepeating(ADMISSION_INTERVAL_MS, this::adaptAdmission);
     context
         .loop()
         .scheduleRepeating(
@@ -134,6 +137,13 @@ public final class Coordinator {
         readMetrics.getStatus(readAdmission.getActiveCount()),
         dispatcher.getHedgeCount(),
         readRepair.getRepairCount());
+  }
+
+  /** The median ignores a sick minority, which must not reduce what this node admits. */
+  private void adaptAdmission() {
+    boolean isCongested = dispatcher.health.getMedianLatencyNanos() > timeoutNanos / 5;
+    writeAdmission.adaptLimit(isCongested);
+    readAdmission.adaptLimit(isCongested);
   }
 
   private <T> Operation.Start<T> admitRequest(

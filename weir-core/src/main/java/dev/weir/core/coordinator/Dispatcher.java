@@ -86,7 +86,7 @@ final class Dispatcher {
 
   /** Returns how long a request to a usable peer may take before it is hedged. */
   long getHedgeDelayNanos() {
-    long delayNanos = Math.max(MIN_HEDGE_DELAY_NANOS, 4 * health.getMedianLatencyNanos());
+    long delayNanos = Math.max(MIN_HEDGE_DELAY_NANOS, 3 * health.getMedianLatencyNanos());
     return Math.min(MAX_HEDGE_DELAY_NANOS, delayNanos);
   }
 

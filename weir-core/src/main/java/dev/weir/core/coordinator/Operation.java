@@ -56,6 +56,10 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
     return callback != null;
   }
 
+  final boolean isOverdue(long nowNanos) {
+    return nowNanos - deadlineNanos >= 0;
+  }
+
   final void advanceIfActive(long nowNanos) {
     if (isActive()) {
       advance(nowNanos);
@@ -65,7 +69,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
   /** Returns whether the operation is still unfinished. */
   final boolean onTick(long nowNanos) {
     advanceIfActive(nowNanos);
-    if (isActive() && nowNanos - deadlineNanos >= 0) {
+    if (isActive() && isOverdue(nowNanos)) {
       expire();
     }
     return isActive();
@@ -116,6 +120,12 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
     }
     dispatcher.topology.onEpochMismatch(attempt.peer.getId());
     return false;
+  }
+
+  /** Returns whether {@code attempt} went to a replica or the transfer target, not a fallback. */
+  final boolean isOwner(Attempt attempt) {
+    NodeId node = attempt.peer.getId();
+    return placement.isReplica(node) || placement.isTransferTarget(node);
   }
 
   final @Nullable Transfer getFencedTransfer() {

@@ -61,7 +61,7 @@ final class ReadOperation extends Operation<ReadResult> {
       return;
     }
     NodeId node = attempt.peer.getId();
-    boolean isOwner = placement.isReplica(node) || placement.isTransferTarget(node);
+    boolean isOwner = isOwner(attempt);
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
       countedCopies.add(new ReadRepair.Copy(node, reply.state()));

@@ -71,7 +71,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     switch (reply.result().status()) {
       case DURABLE -> {
-        boolean isCurrent = checkEpoch(attempt, reply.epoch());
+        boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
       case SUPERSEDED ->
@@ -96,6 +96,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void advance(long nowNanos) {
+    // Catch-up waits one deadline for writes in flight, so a paused coordinator must not say OK.
+    if (isOverdue(nowNanos)) {
+      expire();
+      return;
+    }
     // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
     // rare, so a brief pause is not worth the weaker HINTED answer.
     long hedgeDelayNanos =

@@ -36,7 +36,10 @@ public final class Peer {
   /** The minimum, because a pause delays some writes of an interval and a slow disk delays all. */
   private long intervalMinLatencyNanos = NO_SAMPLE;
 
+  private long intervalSumNanos;
+  private int intervalSampleCount;
   private long latencyNanos;
+  private long meanLatencyNanos;
   long lastSampleNanos;
   long lastHeardNanos;
   long lastUsedNanos;
@@ -106,12 +109,17 @@ public final class Peer {
 
   private void recordSample(long sampleNanos, long nowNanos) {
     intervalMinLatencyNanos = Math.min(intervalMinLatencyNanos, sampleNanos);
+    intervalSumNanos += sampleNanos;
+    intervalSampleCount++;
     lastSampleNanos = nowNanos;
   }
 
   /** Ends a measurement interval. One without samples changes nothing. */
   void closeInterval(long slowLimitNanos) {
-    if (intervalMinLatencyNanos != NO_SAMPLE) {
+    if (intervalSampleCount > 0) {
+      meanLatencyNanos = intervalSumNanos / intervalSampleCount;
+      intervalSumNanos = 0;
+      intervalSampleCount = 0;
       latencyNanos = intervalMinLatencyNanos;
       intervalMinLatencyNanos = NO_SAMPLE;
       slowIntervalCount = latencyNanos > slowLimitNanos ? slowIntervalCount + 1 : 0;
@@ -121,6 +129,10 @@ public final class Peer {
   /** Returns the lowest durable-write latency of the last interval with samples, or 0. */
   long getLatencyNanos() {
     return latencyNanos;
+  }
+
+  long getMeanLatencyNanos() {
+    return meanLatencyNanos;
   }
 
   boolean isSuspect() {

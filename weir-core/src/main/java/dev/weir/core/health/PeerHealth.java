@@ -130,7 +130,7 @@ public final class PeerHealth {
     return !isUsable(context.selfId());
   }
 
-  /** Returns the typical latency of a durable write to a usable peer, or 0 before any sample. */
+  /** Returns the median of the peers' mean durable-write latencies, or 0 before any sample. */
   public long getMedianLatencyNanos() {
     return medianLatencyNanos;
   }
@@ -187,7 +187,7 @@ public final class PeerHealth {
     peers.values().removeIf(peer -> isObsolete(peer, nowNanos));
     medianLatencyNanos = computeMedianLatencyNanos();
     for (Peer peer : List.copyOf(peers.values())) {
-      peer.closeInterval(Math.max(minSlowNanos, 4 * medianLatencyNanos));
+      peer.closeInterval(Math.max(minSlowNanos, 3 * medianLatencyNanos));
       if (!wasPaused) {
         evaluatePeer(peer, nowNanos);
       }
@@ -284,7 +284,7 @@ public final class PeerHealth {
               long endNanos = context.loop().getNanos();
               if (failure == null) {
                 // Below the limit for cooling, so that a peer near that limit does not flap.
-                long fastLimitNanos = Math.max(minSlowNanos * 4 / 5, 3 * medianLatencyNanos);
+                long fastLimitNanos = Math.max(minSlowNanos * 4 / 5, 2 * medianLatencyNanos);
                 peer.recordProbe(endNanos - nowNanos, fastLimitNanos, endNanos);
               } else {
                 peer.recordFailedProbe();
@@ -296,7 +296,7 @@ public final class PeerHealth {
   private long computeMedianLatencyNanos() {
     long[] latencies =
         peers.values().stream()
-            .mapToLong(Peer::getLatencyNanos)
+            .mapToLong(Peer::getMeanLatencyNanos)
             .filter(latency -> latency > 0)
             .sorted()
             .toArray();

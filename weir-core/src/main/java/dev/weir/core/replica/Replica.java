@@ -98,7 +98,10 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    var reply = new WriteReply(requestId, getReplyEpoch(partitionIndex), result);
+    // A replica that lost its disk may also have lost a fence, so it cannot vouch for its epoch.
+    long epoch =
+        isCaughtUp.test(partitionIndex) ? getReplyEpoch(partitionIndex) : ReplicaProtocol.NO_EPOCH;
+    var reply = new WriteReply(requestId, epoch, result);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 
