@@ -16,12 +16,14 @@ import dev.weir.core.ring.PlacementSolver;
 import dev.weir.core.ring.RingOrder;
 import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.ViewCodec;
+import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -217,8 +219,7 @@ final class ClusterInitializer {
         .thenCompose(
             replies -> {
               List<NodeId> missing = new ArrayList<>(nodes);
-              missing.removeIf(
-                  node -> replies.containsKey(node) && replies.get(node).durableEpoch() > 0);
+              missing.removeIf(node -> hasJoined(node, replies.get(node)));
               long elapsedMs =
                   TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos);
               if (!missing.isEmpty() && elapsedMs < JOIN_TIMEOUT_MS) {
@@ -232,5 +233,13 @@ final class ClusterInitializer {
               return CompletableFuture.completedFuture(
                   OperationResult.of(true, "formed " + summary + note).withEpoch(1));
             });
+  }
+
+  /** The first start of the metadata log needs every voter, so init waits for that too. */
+  private boolean hasJoined(NodeId node, LocalVoter.@Nullable Status status) {
+    List<Voter> voters = Objects.requireNonNull(views.getView()).getControl().voters();
+    return status != null
+        && status.durableEpoch() > 0
+        && (status.role() != null || voters.stream().noneMatch(voter -> voter.node().equals(node)));
   }
 }

@@ -15,6 +15,7 @@ import dev.weir.core.transfer.TransferLog;
 import dev.weir.core.transfer.TransferMonitor;
 import dev.weir.core.transfer.TransferPlanner;
 import dev.weir.core.transfer.TransferStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -150,8 +151,10 @@ public final class ClusterOperations implements TransferLog {
   }
 
   @Override
-  public CompletableFuture<?> advanceTransfer(long transferId, TransferState finished) {
-    return client.sendCommand(new Command.AdvanceTransfer(transferId, finished));
+  public CompletableFuture<Boolean> advanceTransfer(long transferId, TransferState finished) {
+    return client
+        .sendCommand(new Command.AdvanceTransfer(transferId, finished))
+        .thenApply(OperationResult::changed);
   }
 
   /**
@@ -234,25 +237,37 @@ public final class ClusterOperations implements TransferLog {
             });
   }
 
+  /** Afterwards, this node's view is normally as new as the leader's answer. */
   public CompletableFuture<QuorumStatus> getQuorumStatus() {
     List<NodeId> voters = membership.listVoters();
-    return Futures.callAll(context, voters, LocalVoter.GET_STATUS, true, QUERY_TIMEOUT_MS)
-        .thenCombine(
-            Futures.callAll(
-                context, voters, CommandServer.COUNT_PENDING_MOVES, true, QUERY_TIMEOUT_MS),
-            (statuses, moveCounts) -> {
-              var leader = moveCounts.entrySet().stream().findFirst();
-              return new QuorumStatus(
-                  leader.isPresent(),
-                  leader.map(entry -> entry.getKey().name()).orElse(null),
-                  voters.stream()
-                      .map(
-                          voter ->
-                              new QuorumStatus.VoterStatus(
-                                  voter.name(), formatRole(statuses.get(voter))))
-                      .toList(),
-                  leader.map(Map.Entry::getValue).orElse(-1));
+    var statusCalls =
+        Futures.callAll(context, voters, LocalVoter.GET_STATUS, true, QUERY_TIMEOUT_MS);
+    return Futures.callAll(context, voters, CommandServer.GET_BACKLOG, true, QUERY_TIMEOUT_MS)
+        .thenCompose(
+            backlogs -> {
+              var leader =
+                  backlogs.entrySet().stream()
+                      .max(Comparator.comparingLong(it -> it.getValue().epoch()));
+              long epoch =
+                  membership.getView() == null
+                      ? 0
+                      : leader.map(it -> it.getValue().epoch()).orElse(0L);
+              return statusCalls.thenCombine(
+                  client.awaitEpoch(epoch),
+                  (statuses, unused) ->
+                      new QuorumStatus(
+                          leader.isPresent(),
+                          leader.map(it -> it.getKey().name()).orElse(null),
+                          describeVoters(voters, statuses),
+                          leader.map(it -> it.getValue().pendingMoveCount()).orElse(-1)));
             });
+  }
+
+  private static List<QuorumStatus.VoterStatus> describeVoters(
+      List<NodeId> voters, Map<NodeId, LocalVoter.Status> statuses) {
+    return voters.stream()
+        .map(voter -> new QuorumStatus.VoterStatus(voter.name(), formatRole(statuses.get(voter))))
+        .toList();
   }
 
   private static String formatRole(LocalVoter.@Nullable Status status) {

@@ -22,7 +22,7 @@ final class CommandClient {
 
   private static final long RETRY_DELAY_MS = 200;
   private static final long VIEW_POLL_INTERVAL_MS = 5;
-  private static final int MAX_VIEW_POLL_COUNT = 200;
+  private static final int MAX_VIEW_POLL_COUNT = 100;
 
   private final NodeContext context;
   private final Membership membership;
@@ -45,7 +45,7 @@ final class CommandClient {
     return reply.thenCompose(
         body ->
             body.refusal() == null
-                ? awaitView(body.result(), MAX_VIEW_POLL_COUNT)
+                ? awaitEpoch(body.result().epoch()).thenApply(unused -> body.result())
                 : ClusterOperationException.createFailedFuture(
                     body.refusal(), body.result().message()));
   }
@@ -93,15 +93,19 @@ final class CommandClient {
                 .formatted(membership.listVoters(), elapsedMs)));
   }
 
-  private CompletableFuture<OperationResult> awaitView(
-      OperationResult result, int remainingPollCount) {
+  /** Waits up to 500 ms for this node's view, so that a query after a command sees its effect. */
+  CompletableFuture<Void> awaitEpoch(long epoch) {
+    return awaitEpoch(epoch, MAX_VIEW_POLL_COUNT);
+  }
+
+  private CompletableFuture<Void> awaitEpoch(long epoch, int remainingPollCount) {
     ClusterView view = membership.getView();
-    if (remainingPollCount == 0 || (view != null && view.getEpoch() >= result.epoch())) {
-      return CompletableFuture.completedFuture(result);
+    if (remainingPollCount == 0 || (view != null && view.getEpoch() >= epoch)) {
+      return CompletableFuture.completedFuture(null);
     }
     return context
         .loop()
         .delayMillis(VIEW_POLL_INTERVAL_MS)
-        .thenCompose(unused -> awaitView(result, remainingPollCount - 1));
+        .thenCompose(unused -> awaitEpoch(epoch, remainingPollCount - 1));
   }
 }

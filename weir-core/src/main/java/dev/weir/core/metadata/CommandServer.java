@@ -20,10 +20,11 @@ final class CommandServer {
   static final RpcMethod<Command, Reply> RUN_COMMAND =
       RpcMethod.ofJson(28, "change ring", TrafficClass.CONTROL, Command.class, Reply.class);
 
+  record Backlog(long epoch, int pendingMoveCount) {}
+
   /** Only a working leader answers. */
-  static final RpcMethod<Boolean, Integer> COUNT_PENDING_MOVES =
-      RpcMethod.ofJson(
-          30, "count pending moves", TrafficClass.CONTROL, Boolean.class, Integer.class);
+  static final RpcMethod<Boolean, Backlog> GET_BACKLOG =
+      RpcMethod.ofJson(30, "get pending moves", TrafficClass.CONTROL, Boolean.class, Backlog.class);
 
   private final NodeContext context;
   private final ViewStore views;
@@ -40,11 +41,13 @@ final class CommandServer {
     context
         .rpc()
         .register(
-            COUNT_PENDING_MOVES,
+            GET_BACKLOG,
             (sender, unused) -> {
               MetadataLeader current = requireLeader();
               return CompletableFuture.completedFuture(
-                  current.getPlanner().countPendingMoves(current.getView()));
+                  new Backlog(
+                      current.getView().getEpoch(),
+                      current.getPlanner().countPendingMoves(current.getView())));
             });
   }
 

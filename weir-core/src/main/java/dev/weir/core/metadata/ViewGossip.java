@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +54,8 @@ final class ViewGossip {
   private final Map<NodeId, Long> announcedEpochs = new LinkedHashMap<>();
 
   private final Set<NodeId> recentMismatchPeers = new HashSet<>();
-  private @Nullable CompletableFuture<?> exclusivePull;
+  private long pullCount;
+  private boolean newestPullIsExclusive;
   private long lastAnnouncedEpoch;
   private int announceRound;
   private boolean heardFromCluster;
@@ -150,18 +150,19 @@ final class ViewGossip {
 
   private void pullIfBehind() {
     announcedEpochs.values().removeIf(epoch -> epoch <= views.getEpoch());
-    if (exclusivePull != null || announcedEpochs.isEmpty()) {
+    if (newestPullIsExclusive || announcedEpochs.isEmpty()) {
       return;
     }
     NodeId source =
         Collections.max(announcedEpochs.entrySet(), Map.Entry.comparingByValue()).getKey();
     announcedEpochs.remove(source);
     var pull = context.rpc().call(source, PULL, views.getEpoch(), PULL_TIMEOUT_MS);
-    exclusivePull = pull;
+    long pullNumber = ++pullCount;
+    newestPullIsExclusive = true;
     Runnable release =
         () -> {
-          if (pull.equals(exclusivePull)) {
-            exclusivePull = null;
+          if (pullNumber == pullCount) {
+            newestPullIsExclusive = false;
             pullIfBehind();
           }
         };

@@ -12,6 +12,7 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,7 +20,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -30,13 +33,11 @@ import org.slf4j.LoggerFactory;
  * The target's work in one state of a transfer. It retries until it is cancelled, which happens
  * when the view shows another state.
  *
- * <p>COPYING: one bulk sync, then the request to fence. FENCED: a sync from each old replica that
- * has persisted the fence, then the request to commit. Every write acknowledged before the fence is
- * on 2 old replicas, so syncs from 2 that are caught up find it, as do syncs from all that remain.
+ * <p>COPYING: one bulk sync, then the request to fence. FENCED: syncs from the old replicas until a
+ * {@link FinalSyncQuorum} is reached, then the request to commit.
  */
 final class TransferAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransferAttempt.class);
-  private static final int REQUIRED_SOURCE_COUNT = 2;
   private static final long MIN_RETRY_DELAY_MS = 10;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
 
@@ -65,32 +66,48 @@ final class TransferAttempt {
     }
   }
 
+  /**
+   * What this process has done for one transfer, since its store last lost data of the partition.
+   */
+  static final class History {
+    private long copiedKeyCount;
+
+    /** Whether a request of this process fenced the transfer; pending while one is unanswered. */
+    private CompletableFuture<Boolean> ownsFence = CompletableFuture.completedFuture(false);
+  }
+
+  private final NodeContext context;
   private final EventLoop loop;
   private final Topology topology;
   private final Repair repair;
   private final TransferLog log;
   private final Task task;
-  private final Set<NodeId> syncedSources = new HashSet<>();
-  private final Set<NodeId> caughtUpSources = new HashSet<>();
+  private final History history;
+  private final FinalSyncQuorum quorum;
+
+  /** Sources with a final sync that is running or waiting for its retry. */
+  private final Set<NodeId> busySources = new HashSet<>();
+
   private final Map<NodeId, Long> scannedKeyCounts = new HashMap<>();
-  private long copiedKeyCount;
   private long lastProgressNanos;
   private boolean syncing = true;
   private boolean cancelled;
 
   TransferAttempt(
-      EventLoop loop,
+      NodeContext context,
       Topology topology,
       Repair repair,
       TransferLog log,
       Task task,
-      long copiedKeyCount) {
-    this.loop = loop;
+      History history) {
+    this.context = context;
+    this.loop = context.loop();
     this.topology = topology;
     this.repair = repair;
     this.log = log;
     this.task = task;
-    this.copiedKeyCount = copiedKeyCount;
+    this.history = history;
+    this.quorum = new FinalSyncQuorum(task.sources());
     this.lastProgressNanos = loop.getNanos();
   }
 
@@ -98,8 +115,13 @@ final class TransferAttempt {
     if (task.transfer().state() == TransferState.COPYING) {
       copyPartition(0);
     } else {
-      task.sources().forEach(source -> takeFinalDifference(source, 0));
+      long viewEpoch = Objects.requireNonNull(topology.getView()).getEpoch();
+      task.sources().forEach(source -> awaitFence(source, viewEpoch, 0));
     }
+  }
+
+  History getHistory() {
+    return history;
   }
 
   void cancel() {
@@ -114,7 +136,7 @@ final class TransferAttempt {
   NodeReport.Progress getProgress() {
     return new NodeReport.Progress(
         task.transfer().id(),
-        copiedKeyCount,
+        history.copiedKeyCount,
         TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - lastProgressNanos));
   }
 
@@ -132,25 +154,70 @@ final class TransferAttempt {
         () -> retryLater(failureCount, this::copyPartition));
   }
 
+  /** Polls {@code source} until it has persisted {@code viewEpoch}, which includes the fence. */
+  private void awaitFence(NodeId source, long viewEpoch, int failureCount) {
+    if (!syncing) {
+      return;
+    }
+    Runnable retry =
+        () -> {
+          topology.onEpochMismatch(source);
+          retryLater(failureCount, count -> awaitFence(source, viewEpoch, count));
+        };
+    Futures.handleOutcome(
+        loop,
+        context
+            .rpc()
+            .call(source, NodeReport.GET_REPORT, NodeReport.NO_PARTITION, MAX_RETRY_DELAY_MS),
+        report -> {
+          if (report.durableEpoch() < viewEpoch) {
+            retry.run();
+          } else {
+            quorum.recordFenced(source);
+            task.sources().forEach(fenced -> takeFinalDifference(fenced, 0));
+          }
+        },
+        failure -> retry.run());
+  }
+
   private void takeFinalDifference(NodeId source, int failureCount) {
-    Runnable retry = () -> retryLater(failureCount, count -> takeFinalDifference(source, count));
+    if (!quorum.needsSync(source) || !busySources.add(source)) {
+      return;
+    }
+    Runnable retry =
+        () ->
+            retryLater(
+                failureCount,
+                count -> {
+                  busySources.remove(source);
+                  takeFinalDifference(source, count);
+                });
+    Set<NodeId> fencedAtStart = quorum.getFencedSources();
     syncFrom(
         source,
         result -> {
-          syncedSources.add(source);
-          if (result.wasSourceCaughtUp()) {
-            caughtUpSources.add(source);
-          }
-          if (caughtUpSources.size() >= REQUIRED_SOURCE_COUNT
-              || syncedSources.containsAll(task.sources())) {
+          quorum.recordSync(source, fencedAtStart, result.wasSourceCaughtUp());
+          if (quorum.isReached()) {
             syncing = false;
-            repair.getCatchUp().markCaughtUp(task.partitionIndex());
-            requestNextState(0);
-          } else if (!result.wasSourceCaughtUp()) {
+            Futures.handleOutcome(loop, history.ownsFence, this::requestCommit, loop::fail);
+          } else {
             retry.run();
           }
         },
         retry);
+  }
+
+  /**
+   * A fence that this process did not request may be old: an earlier process may have committed,
+   * acknowledged writes as a replica and lost them. Such a target catches up as a replica instead.
+   */
+  private void requestCommit(boolean ownsFence) {
+    if (!cancelled) {
+      if (ownsFence) {
+        repair.getCatchUp().markCaughtUp(task.partitionIndex());
+      }
+      requestNextState(0);
+    }
   }
 
   /** Runs neither callback once the syncs of this attempt are no longer needed. */
@@ -184,8 +251,8 @@ final class TransferAttempt {
   private void recordProgress(NodeId source, SyncProgress progress) {
     long newKeyCount = progress.scannedKeyCount() - scannedKeyCounts.getOrDefault(source, 0L);
     scannedKeyCounts.put(source, progress.scannedKeyCount());
-    if (!syncedSources.contains(source)) {
-      copiedKeyCount += newKeyCount;
+    if (!quorum.hasSynced(source)) {
+      history.copiedKeyCount += newKeyCount;
       lastProgressNanos = loop.getNanos();
     }
     if (task.hung() && 2 * progress.scannedKeyCount() >= progress.expectedKeyCount()) {
@@ -198,12 +265,14 @@ final class TransferAttempt {
     if (failureCount == 0) {
       lastProgressNanos = loop.getNanos();
     }
-    Runnable retry = () -> retryLater(failureCount, this::requestNextState);
+    CompletableFuture<Boolean> advanced =
+        Futures.toOptional(loop, log.advanceTransfer(task.transfer().id(), task.transfer().state()))
+            .thenApply(outcome -> outcome.orElse(false));
+    if (task.transfer().state() == TransferState.COPYING) {
+      history.ownsFence = history.ownsFence.thenCombine(advanced, Boolean::logicalOr);
+    }
     Futures.handleOutcome(
-        loop,
-        log.advanceTransfer(task.transfer().id(), task.transfer().state()),
-        unused -> retry.run(),
-        failure -> retry.run());
+        loop, advanced, unused -> retryLater(failureCount, this::requestNextState), loop::fail);
   }
 
   private void retryLater(int failureCount, IntConsumer step) {

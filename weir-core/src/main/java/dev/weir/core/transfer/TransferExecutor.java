@@ -64,8 +64,8 @@ public final class TransferExecutor {
     if (attempt != null && attempt.getTask().equals(task)) {
       previous.remove(transferId);
     } else {
-      long copiedKeyCount = attempt == null ? 0 : attempt.getProgress().copiedKeyCount();
-      attempt = new TransferAttempt(context.loop(), topology, repair, log, task, copiedKeyCount);
+      var history = attempt == null ? new TransferAttempt.History() : attempt.getHistory();
+      attempt = new TransferAttempt(context, topology, repair, log, task, history);
       context.loop().execute(attempt::start);
     }
     attempts.put(transferId, attempt);

@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface TransferLog {
   /**
-   * Fences or commits the transfer if it is still in {@code finished}. The view shows the result.
+   * Fences or commits the transfer if it is still in {@code finished}.
+   *
+   * @return whether this very request changed the state
    */
-  CompletableFuture<?> advanceTransfer(long transferId, TransferState finished);
+  CompletableFuture<Boolean> advanceTransfer(long transferId, TransferState finished);
 }

@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,8 +104,11 @@ public final class TransferPlanner {
     if (current == null || !current.isValidFor(view.getRoster())) {
       return -1;
     }
-    return pendingPartitions
-        .intStream()
+    // The pending set already reflects an update that may not have been committed yet.
+    return IntStream.concat(
+            pendingPartitions.intStream(),
+            view.getTransferringPlacements().stream().mapToInt(Placement::partitionIndex))
+        .distinct()
         .map(
             index ->
                 (int)
