@@ -1,2 +1,8 @@
+# Bugs found
+
 - Model check: a replica that lost its disk forgot a fence, so a stale coordinator could count it for `OK`. A write reply now carries an epoch only from a caught-up replica (`WriteQuorumTest`).
 - Review: a paused coordinator could answer `OK` after its deadline, which catch-up relies on (`WriteQuorumTest`).
+- Random simulation, 2 of the first 600 seeds: a node with fewer than two replication peers, or one that had just started, trusted a wrong host clock. Reads hid live values, and writes were acknowledged already expired or stamped in the future. Fix: sample ring neighbours too, by round trip. Requests wait for a confirmed clock (`ClockSkewTest`).
+- Reading the code for the bug above: peer times came in one-way heartbeats, so after a pause the queued ones set the clock back. Fix: a sample with a round trip over 1 s is dropped (`ClockSkewTest.ignoresPeerTimesThatWaitedDuringPause`).
+- Random simulation, 1 of 800 seeds: a node removed by force handed off a hint older than one replica's watermark. Two replicas took it, and the third never did. Fix: offers from banned nodes are refused (`HandoffTest.refusesHintsOfNodeRemovedByForce`).
+- `HandoffTest`: while one replica was down, each retry offered a page of hints to the live replicas again. Fix: retry with an empty offer (`HandoffTest.offersEachHintOnceToLiveReplicasDuringOutage`).

@@ -2,6 +2,7 @@ package dev.weir.core;
 
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.health.ClockSampler;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
@@ -76,6 +77,7 @@ public final class Node {
     operations.start();
     scheduler.start();
     health.start();
+    new ClockSampler(context, topology).start();
     repair.start();
     transfers.start();
     hintReceiver.start();

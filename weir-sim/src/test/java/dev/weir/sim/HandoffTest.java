@@ -104,6 +104,27 @@ class HandoffTest {
     assertThat(replicas.get(2).getStore().getStatus().keyCount()).isEqualTo(2_000);
   }
 
+  @Test
+  void refusesHintsOfNodeRemovedByForce() {
+    crashReplicas(0, 1, 2);
+    cluster.isolate(fallback);
+    cluster.waitForResponse(cluster.submitWrite(fallback, KEY, "unacknowledged"));
+    assertThat(cluster.getDurableValues(fallback, KEY)).containsExactly("unacknowledged");
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.callNode(
+        replicas.get(0), node -> node.getOperations().removeNode(fallback.getId(), true, false));
+    cluster.waitUntilConverged();
+
+    // The removed node never learns of its removal, and keeps offering the hint.
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id < 20 || id > 49 || !to.equals(fallback.getId()));
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.readValues(replicas.get(0), KEY)).isEmpty();
+  }
+
   private boolean isReplica(NodeId node) {
     return cluster.getPlacement(KEY).isReplica(node);
   }

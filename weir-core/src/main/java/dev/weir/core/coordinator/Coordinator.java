@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.ClusterClock;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.version.Key;
@@ -41,6 +42,7 @@ public final class Coordinator {
       long readRepairCount) {}
 
   private static final long ADMISSION_INTERVAL_MS = 100;
+  private static final long CLOCK_RETRY_MS = 5;
 
   private final NodeContext context;
   private final Topology topology;
@@ -85,12 +87,18 @@ public final class Coordinator {
 
   public void write(
       WriteRequest request, long receivedNanos, ResultCallback<WriteOutcome> callback) {
+    if (mustWaitForClock(writeAdmission, receivedNanos)) {
+      int sizeBytes = request.value() == null ? 0 : request.value().length;
+      retrySoon(writeAdmission, sizeBytes, () -> write(request, receivedNanos, callback));
+      return;
+    }
     ResultCallback<WriteOutcome> metered =
         writeMetrics.wrapCallback(callback, receivedNanos, outcome -> outcome);
     WriteOperation operation;
     try {
       Operation.Start<WriteOutcome> start =
           admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      checkClock();
       KeyState delta = deltaFactory.createDelta(start.view().getClusterId(), request);
       operation = new WriteOperation(dispatcher, start, writeAdmission, delta);
     } catch (RefusedException e) {
@@ -104,6 +112,10 @@ public final class Coordinator {
   /** A caller with many keys keeps about a thousand reads in flight, to stay within admission. */
   public void read(
       Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
+    if (mustWaitForClock(readAdmission, receivedNanos)) {
+      retrySoon(readAdmission, 0, () -> read(key, allowsStale, receivedNanos, callback));
+      return;
+    }
     ResultCallback<ReadResult> metered =
         readMetrics.wrapCallback(callback, receivedNanos, ReadResult::source);
     ReadOperation operation;
@@ -144,6 +156,38 @@ public final class Coordinator {
     boolean isCongested = dispatcher.health.getMedianLatencyNanos() > timeoutNanos / 5;
     writeAdmission.adaptLimit(isCongested);
     readAdmission.adaptLimit(isCongested);
+  }
+
+  /** A process that has just started needs one round trip to a peer to confirm its clock. */
+  private boolean mustWaitForClock(Admission admission, long receivedNanos) {
+    return !context.clock().isConfirmed()
+        && topology.getView() != null
+        && !admission.isFull()
+        && context.loop().getNanos() - receivedNanos < timeoutNanos / 4;
+  }
+
+  private void retrySoon(Admission admission, int sizeBytes, Runnable request) {
+    admission.acquire(sizeBytes);
+    context
+        .loop()
+        .scheduleMillis(
+            CLOCK_RETRY_MS,
+            () -> {
+              admission.release(sizeBytes);
+              request.run();
+            });
+  }
+
+  /** A wrong timestamp can expire an acknowledged value at once, or let it outlive its delete. */
+  private void checkClock() {
+    if (!context.clock().isConfirmed()) {
+      throw new RefusedException(ErrorCode.UNAVAILABLE, describeUnconfirmedClock(context));
+    }
+  }
+
+  static String describeUnconfirmedClock(NodeContext context) {
+    return "node %s has reached no peer whose clock is within %d ms of its own"
+        .formatted(context.selfId(), ClusterClock.MAX_SKEW_MS);
   }
 
   private <T> Operation.Start<T> admitRequest(

@@ -10,6 +10,7 @@ import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
@@ -85,7 +86,13 @@ final class ReadOperation extends Operation<ReadResult> {
         merged = merged.merge(copy.state());
       }
       readRepair.repairCopies(key, merged, countedCopies);
-      succeedWith(merged, ReadSource.QUORUM);
+      if (dispatcher.context.clock().isConfirmed() || !hasExpiringVersion(merged)) {
+        succeedWith(merged, ReadSource.QUORUM);
+      } else if (allowsStale) {
+        succeedWith(merged, ReadSource.STALE);
+      } else {
+        fail(ErrorCode.UNAVAILABLE, Coordinator.describeUnconfirmedClock(dispatcher.context));
+      }
       return;
     }
     while (!expectsQuorum(roundStartNanos)) {
@@ -156,6 +163,10 @@ final class ReadOperation extends Operation<ReadResult> {
     admission.release(0);
     countedCopies = List.of();
     staleState = null;
+  }
+
+  private static boolean hasExpiringVersion(KeyState state) {
+    return state.versions().stream().anyMatch(it -> it.expiresAtMs() != Version.NEVER_EXPIRES);
   }
 
   private void succeedWith(KeyState state, ReadSource source) {

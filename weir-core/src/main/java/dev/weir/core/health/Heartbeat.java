@@ -5,7 +5,7 @@ import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
 
 /** A node's report on itself, sent to its replication peers. */
-record Heartbeat(long wallClockMs, long oldestPendingSyncMs, boolean hasDiskError) {
+record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
   static final MessageType<Heartbeat> TYPE =
       new MessageType<>(
           6,
@@ -13,8 +13,7 @@ record Heartbeat(long wallClockMs, long oldestPendingSyncMs, boolean hasDiskErro
           Codec.of(
               (heartbeat, output) ->
                   output
-                      .writeLong(heartbeat.wallClockMs)
                       .writeLong(heartbeat.oldestPendingSyncMs)
                       .writeBoolean(heartbeat.hasDiskError),
-              input -> new Heartbeat(input.readLong(), input.readLong(), input.readBoolean())));
+              input -> new Heartbeat(input.readLong(), input.readBoolean())));
 }

@@ -164,7 +164,6 @@ public final class PeerHealth {
     if (peer != null) {
       peer.lastHeartbeat = heartbeat;
       peer.lastHeardNanos = context.loop().getNanos();
-      context.clock().recordPeerTime(sender, heartbeat.wallClockMs());
     }
   }
 
@@ -183,7 +182,6 @@ public final class PeerHealth {
     boolean wasPaused = nowNanos - lastTickNanos > MILLISECONDS.toNanos(INTERVAL_MS * 3 / 2);
     lastTickNanos = nowNanos;
     sendHeartbeats();
-    context.clock().updateMedian(replicationPeers);
     peers.values().removeIf(peer -> isObsolete(peer, nowNanos));
     medianLatencyNanos = computeMedianLatencyNanos();
     for (Peer peer : List.copyOf(peers.values())) {
@@ -204,11 +202,7 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat =
-        new Heartbeat(
-            context.loop().getWallClockMillis(),
-            store.oldestPendingSyncMs(),
-            store.error() != null);
+    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
     for (NodeId node : replicationPeers) {
       context.messenger().send(node, Heartbeat.TYPE, heartbeat);
     }

@@ -134,7 +134,7 @@ public final class Handoff {
   private @Nullable Placement findForeignPlacement(int partitionIndex) {
     ClusterView view = topology.getView();
     ClusterView durableView = topology.getDurableView();
-    if (view == null || durableView == null) {
+    if (view == null || durableView == null || view.isBanned(context.selfId())) {
       return null;
     }
     Placement placement = view.getPlacement(partitionIndex);

@@ -42,13 +42,26 @@ public final class ClusterClock {
     return sortedOffsetsMs.length >= 2;
   }
 
-  public void recordPeerTime(NodeId peer, long peerWallClockMs) {
-    peerOffsetsMs.put(peer, peerWallClockMs - getMonotonicMillis());
+  /** Returns whether {@link #getMillis} is right unless two hosts' clocks are wrong. */
+  public boolean isConfirmed() {
+    return isVerified()
+        || (sortedOffsetsMs.length == 1
+            && Math.abs(sortedOffsetsMs[0] + getMonotonicMillis() - loop.getWallClockMillis())
+                <= MAX_SKEW_MS);
   }
 
-  /** Drops the samples of nodes outside {@code peers}, and puts the others into effect. */
-  public void updateMedian(Set<NodeId> peers) {
+  public void recordPeerTime(NodeId peer, long peerWallClockMs) {
+    peerOffsetsMs.put(peer, peerWallClockMs - getMonotonicMillis());
+    sortOffsets();
+  }
+
+  /** Drops the samples of nodes outside {@code peers}. */
+  public void retainPeers(Set<NodeId> peers) {
     peerOffsetsMs.keySet().retainAll(peers);
+    sortOffsets();
+  }
+
+  private void sortOffsets() {
     sortedOffsetsMs = peerOffsetsMs.values().stream().mapToLong(Long::longValue).toArray();
     Arrays.sort(sortedOffsetsMs);
   }

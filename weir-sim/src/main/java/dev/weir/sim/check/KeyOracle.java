@@ -27,14 +27,11 @@ public final class KeyOracle {
   }
 
   /** Any read returns only values that were written, and one sequence per writer. */
-  public Optional<String> checkRead(Set<String> values, long startNanos) {
+  public Optional<String> checkRead(Set<String> values) {
     for (String value : values) {
       WriteRecord write = writes.get(value);
       if (write == null || write.isDelete) {
         return Optional.of("value " + value + " was never written");
-      }
-      if (hasExpired(write, write.lastSentNanos, startNanos - EXPIRY_TOLERANCE_NANOS)) {
-        return Optional.of("expired value is visible: " + write);
       }
       for (String sibling : values) {
         WriteRecord other = writes.get(sibling);
@@ -48,13 +45,15 @@ public final class KeyOracle {
 
   /** A quorum read also reflects every write that was answered {@code OK} before it started. */
   public Optional<String> checkQuorumRead(Set<String> values, long startNanos, long nowNanos) {
-    return checkRead(values, startNanos)
+    return checkRead(values)
+        .or(() -> checkExpiry(values, startNanos))
         .or(() -> checkReflects(values, write -> write.okNanos < startNanos, nowNanos));
   }
 
   /** After convergence, a replica reflects every acknowledged write. */
   public Optional<String> checkConverged(Set<String> values, long nowNanos) {
-    return checkRead(values, nowNanos)
+    return checkRead(values)
+        .or(() -> checkExpiry(values, nowNanos))
         .or(
             () ->
                 checkReflects(
@@ -85,6 +84,14 @@ public final class KeyOracle {
       }
     }
     return false;
+  }
+
+  private Optional<String> checkExpiry(Set<String> values, long nowNanos) {
+    return values.stream()
+        .map(writes::get)
+        .filter(write -> hasExpired(write, write.lastSentNanos, nowNanos - EXPIRY_TOLERANCE_NANOS))
+        .map(write -> "expired value is visible: " + write)
+        .findFirst();
   }
 
   private Optional<String> checkReflects(

@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.Voter;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -32,6 +33,8 @@ final class FaultInjector {
 
   /** Peers learn a position within 1 s, and save it within 5 s more. */
   private static final Duration POSITION_SAVE_DELAY = Duration.ofMillis(6_100);
+
+  private static final Duration VOTER_REPLACEMENT_DELAY = Duration.ofSeconds(15);
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
@@ -86,7 +89,24 @@ final class FaultInjector {
     simulator.trace(() -> "heal all");
     List.copyOf(pendingUndos).forEach(this::runUndo);
     network.heal();
+    simulator.schedule(VOTER_REPLACEMENT_DELAY.toNanos(), this::restartDestroyedVoters);
     operator.finishOperations();
+  }
+
+  /**
+   * With 3 voters, one that restarted waits for both others. If one of those is destroyed, the
+   * operator has to start an empty node under its name.
+   */
+  private void restartDestroyedVoters() {
+    for (Voter voter : cluster.getView().getControl().voters()) {
+      SimulatedHost host = cluster.getHost(voter.node());
+      if (!isActive && destroyedNodes.contains(voter.node()) && !host.isRunning()) {
+        simulator.trace(() -> "start " + host + " with an empty disk");
+        counters.increment("restarted destroyed voter");
+        host.replaceDisk(new DiskImage());
+        host.start();
+      }
+    }
   }
 
   /**

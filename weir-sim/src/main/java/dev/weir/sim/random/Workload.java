@@ -216,7 +216,7 @@ final class Workload {
               result.source() + " read sent at " + sentNanos / 1_000_000 + " ms returned " + values,
               result.source() == ReadSource.QUORUM && !dataLosses.hasUndetectableLoss
                   ? tracked.oracle.checkQuorumRead(values, sentNanos, simulator.getNanos())
-                  : tracked.oracle.checkRead(values, sentNanos));
+                  : tracked.oracle.checkRead(values));
           tracked.lastRead = result;
         });
   }

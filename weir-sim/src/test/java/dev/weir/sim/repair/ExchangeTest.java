@@ -71,6 +71,8 @@ class ExchangeTest {
         });
     // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
     fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    // That sync can skip versions in flight, and their buckets are pulled up to 8 rounds later.
+    fixture.runSeconds(10);
     long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
     long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);

@@ -1,0 +1,72 @@
+package dev.weir.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ClockSkewTest {
+  private static final String KEY = "vehicle";
+  private static final long HOUR_MS = 3_600_000;
+
+  @Test
+  void keepsExpiringValueWrittenRightAfterStartWithSlowClock() {
+    SimulatedCluster cluster = SimulatedCluster.builder().build();
+    restartWithSkew(cluster.getHost(0), -HOUR_MS);
+    assertThat(writeExpiringValue(cluster, cluster.getHost(0)).isSuccess()).isTrue();
+    assertThat(cluster.readValues(cluster.getHost(1), KEY)).containsExactly("a");
+  }
+
+  @Test
+  void correctsClockOfNodeWithoutPartitions() {
+    SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    writeExpiringValue(cluster, fallback);
+    fallback.setClockSkewMs(HOUR_MS);
+    assertThat(cluster.readValues(fallback, KEY)).containsExactly("a");
+  }
+
+  @Test
+  void refusesTimeDependentAnswersWhenOnlyPeerDisagrees() {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+    SimulatedHost skewed = cluster.getHost(0);
+    writeExpiringValue(cluster, skewed);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != 19 || !to.name().equals("n2"));
+    restartWithSkew(skewed, HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.waitForResponse(cluster.submitRead(skewed, KEY, false)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(writeExpiringValue(cluster, skewed).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void ignoresPeerTimesThatWaitedDuringPause() {
+    SimulatedCluster cluster = SimulatedCluster.builder().build();
+    SimulatedHost paused = cluster.getHost(0);
+    long requestCount = cluster.getNetwork().getFrameCount(19);
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(19) >= requestCount + 20, Duration.ofSeconds(5));
+    paused.getLoop().pause();
+    cluster.runFor(Duration.ofSeconds(30));
+    paused.getLoop().resume();
+    cluster.runFor(Duration.ZERO);
+    assertThat(paused.getNode().getContext().clock().isSkewed()).isFalse();
+  }
+
+  private static void restartWithSkew(SimulatedHost host, long skewMs) {
+    host.crash();
+    host.setClockSkewMs(skewMs);
+    host.start();
+  }
+
+  private static Response<WriteOutcome> writeExpiringValue(
+      SimulatedCluster cluster, SimulatedHost coordinator) {
+    var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, 60);
+    return cluster.waitForResponse(cluster.submitWrite(coordinator, request));
+  }
+}
