@@ -3,8 +3,11 @@ package dev.weir.cli.fault;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.AdminClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Keeps a full repair running on every reachable node, and measures its progress. */
 public final class ContinuousRepair {
@@ -36,6 +39,10 @@ public final class ContinuousRepair {
 
   // Owned by the poller until it is closed.
   private final Map<String, Counters> lastCounters = new HashMap<>();
+
+  /** Excludes a node without partitions, whose repair never runs. */
+  private Set<String> startedNodes = Set.of();
+
   private long startCount;
   private long treesRebuilt;
   private long keysScanned;
@@ -57,7 +64,9 @@ public final class ContinuousRepair {
   }
 
   private void startRepair() {
-    recordProgress(client.post("/v1/repair/start", Map.of("full", true)));
+    JsonNode status = client.post("/v1/repair/start", Map.of("full", true));
+    recordProgress(status);
+    startedNodes = listNodes(status, true);
     startCount++;
   }
 
@@ -65,12 +74,19 @@ public final class ContinuousRepair {
     JsonNode status = client.get("/v1/repair/status");
     recordProgress(status);
     // The cluster's flag stays set while a sick node is still busy, so each node is checked.
+    if (!Collections.disjoint(startedNodes, listNodes(status, false))) {
+      startRepair();
+    }
+  }
+
+  private static Set<String> listNodes(JsonNode status, boolean isRunning) {
+    Set<String> names = new HashSet<>();
     for (JsonNode node : status.path("nodes")) {
-      if (!node.at("/repair/running").asBoolean()) {
-        startRepair();
-        return;
+      if (node.at("/repair/running").asBoolean() == isRunning) {
+        names.add(node.path("name").asText());
       }
     }
+    return names;
   }
 
   /** Per node, because a sum drops whenever a node does not answer. */

@@ -134,13 +134,18 @@ public final class LocalCluster {
               State state = file.read();
               return launchNode(state.nodes().size(), state);
             });
-    waitForNodes(List.of(launch.node()), List.of(launch), "learn the ring", LocalCluster::hasRing);
+    waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     return launch.node();
   }
 
   /** Adds a spare node to the ring. Returns the API's reply once the transfers are scheduled. */
   public JsonNode joinNode(LocalNode node) {
-    return getAdminClient(node).post("/v1/nodes/" + node.name() + "/add");
+    LocalNode member =
+        getNodes().stream()
+            .filter(each -> each.isRunning() && testNode(each, LocalCluster::hasRing))
+            .findFirst()
+            .orElseThrow(() -> new CommandException("no member in " + directory + " answers"));
+    return getAdminClient(member).post("/v1/nodes/" + node.name() + "/add");
   }
 
   /** Stops every node, paused ones too. Returns how many were running. */
