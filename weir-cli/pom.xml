@@ -13,6 +13,10 @@
   <artifactId>weir-cli</artifactId>
   <description>The weir command.</description>
 
+  <properties>
+    <faults.excluded_tags>long</faults.excluded_tags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.weir</groupId>
@@ -88,6 +92,47 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <excludedGroups>${faults.excluded_tags}</excludedGroups>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- The long set of docs/fault-tests.md. -->
+      <id>fault-tests</id>
+      <properties>
+        <faults.excluded_tags>soak</faults.excluded_tags>
+        <faults.parallel>1</faults.parallel>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <includes>
+                <include>dev/weir/cli/faults/*IT.java</include>
+              </includes>
+              <systemPropertyVariables>
+                <faults.long>true</faults.long>
+              </systemPropertyVariables>
+              <properties>
+                <configurationParameters>
+                  junit.jupiter.execution.parallel.enabled = true
+                  junit.jupiter.execution.parallel.mode.default = concurrent
+                  junit.jupiter.execution.parallel.config.strategy = fixed
+                  junit.jupiter.execution.parallel.config.fixed.parallelism = ${faults.parallel}
+                  junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${faults.parallel}
+                </configurationParameters>
+              </properties>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

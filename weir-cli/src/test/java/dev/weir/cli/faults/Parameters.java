@@ -1,0 +1,37 @@
+package dev.weir.cli.faults;
+
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The {@code faults.*} system properties; docs/fault-tests.md describes them. */
+final class Parameters {
+  private static final boolean IS_LONG_SET = Boolean.getBoolean("faults.long");
+
+  /** Multiplies the documented durations and key counts. */
+  static final double SCALE = getNumber("faults.scale", IS_LONG_SET ? 1 : 0.1);
+
+  static final boolean CHECKS_TIMING =
+      Boolean.parseBoolean(System.getProperty("faults.timing", String.valueOf(IS_LONG_SET)));
+  static final double WRITE_RATE = getNumber("faults.rate", IS_LONG_SET ? 2_000 : 300);
+  static final int NODE_COUNT = IS_LONG_SET ? 6 : 4;
+  static final int BASE_PORT = Integer.getInteger("faults.base_port", 30_000);
+  static final Duration SOAK_DURATION =
+      Duration.ofMinutes(Integer.getInteger("faults.soak_minutes", 30));
+  static final Path OUTPUT_DIRECTORY =
+      Path.of(System.getProperty("faults.output_directory", "target/fault-tests")).toAbsolutePath();
+  static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
+
+  private Parameters() {}
+
+  static Duration scaleSeconds(int seconds) {
+    return Duration.ofMillis((long) (seconds * SCALE * 1000));
+  }
+
+  static int scaleCount(int count) {
+    return (int) Math.ceil(count * SCALE);
+  }
+
+  private static double getNumber(String name, double defaultValue) {
+    return Double.parseDouble(System.getProperty(name, String.valueOf(defaultValue)));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.weir.cli.faults;
+
+import static dev.weir.cli.faults.Waits.waitForAssertion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.bench.BenchConfig;
+import dev.weir.cli.fault.RingWatcher;
+import dev.weir.cli.local.ClusterOptions;
+import dev.weir.cli.local.LocalCluster;
+import dev.weir.storage.StorageSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
+
+/**
+ * The base class of the fault tests. A test adjusts the fields below, calls {@link #startCluster}
+ * and {@link #startLoad}, injects and ends its faults, and calls {@link #verifyRecovery}. Each test
+ * has its own processes, ports and directory, so tests can run in parallel.
+ */
+abstract class Scenario {
+  static final int TMPFS_MIB = 768;
+  private static final int MAX_NODE_COUNT = 12;
+  private static final BitSet USED_PORT_BLOCKS = new BitSet();
+
+  final Map<String, String> settings = new TreeMap<>(StorageSettings.SMALL_FOOTPRINT);
+  final BenchConfig loadConfig = Load.createConfig();
+  int nodeCount = Parameters.NODE_COUNT;
+  int partitionCount = 16;
+
+  Path directory;
+  Nodes nodes;
+  Disks disks;
+  NetworkProxy network;
+  Keys keys;
+  Load load;
+
+  private final Map<String, Object> environment = new TreeMap<>();
+  private int portBlockIndex;
+  private PrintWriter log;
+  private RingWatcher ringWatcher;
+
+  @BeforeEach
+  final void createDirectory(TestInfo test) throws IOException {
+    String name = getClass().getSimpleName() + "." + test.getTestMethod().orElseThrow().getName();
+    LocalCluster.deleteRecursively(Parameters.OUTPUT_DIRECTORY.resolve(name));
+    directory = Files.createDirectories(Parameters.OUTPUT_DIRECTORY.resolve(name)).toRealPath();
+    log = new PrintWriter(Files.newBufferedWriter(directory.resolve("load.log")), true);
+    nodes = new Nodes(directory);
+    synchronized (USED_PORT_BLOCKS) {
+      portBlockIndex = USED_PORT_BLOCKS.nextClearBit(0);
+      USED_PORT_BLOCKS.set(portBlockIndex);
+    }
+    Path project = Parameters.PROJECT_DIRECTORY;
+    System.setProperty(
+        "weir.launcher", project.resolve("weir-cli/src/test/scripts/start-faulty-node").toString());
+    environment.put("WEIR_LAUNCHER", project.resolve("bin/weir"));
+    settings.put("fault_injection.enabled", "true");
+    disks = new Disks(directory, nodes);
+  }
+
+  /** Preloads {@code tools/disk-delay} into the nodes. */
+  final void enableDiskFaults() throws IOException {
+    environment.put("LD_PRELOAD", disks.buildLibrary());
+    environment.put("DISK_DELAY_ROOT", directory);
+    for (int index = 0; index < nodeCount; index++) {
+      disks.separateLog("n" + index);
+    }
+  }
+
+  /** Gives each node a file system of its own, whose content ends with the process. */
+  final void enableSmallDisks() throws IOException {
+    Disks.assumeMountNamespaces();
+    environment.put("TMPFS_MIB", TMPFS_MIB);
+    settings.put("storage.reserved_disk_mib", "16");
+  }
+
+  /** Routes all client and peer traffic through {@link #network}. */
+  final void enableNetworkFaults() throws IOException {
+    environment.put("PROXY_HOST", NetworkProxy.HOST);
+    network = new NetworkProxy();
+    for (int index = 0; index < MAX_NODE_COUNT; index++) {
+      network.addNode("n" + index, getClientPort(index));
+    }
+  }
+
+  final void startCluster() throws IOException {
+    Files.write(
+        directory.resolve("node.env"),
+        environment.entrySet().stream().map(e -> e.getKey() + "='" + e.getValue() + "'").toList());
+    boolean isSmall = !Parameters.CHECKS_TIMING;
+    nodes.startAll(
+        new ClusterOptions(nodeCount, getClientPort(0), partitionCount, settings, 0, 0, isSmall));
+    nodes.waitUntilHealthy();
+    ringWatcher = new RingWatcher(nodes.cluster);
+    keys = new Keys(getSeeds(), nodes);
+  }
+
+  final void startLoad() {
+    load = new Load(getSeeds(), loadConfig, log);
+  }
+
+  /** Starts the cluster and then the load. */
+  final void startClusterWithLoad() throws IOException {
+    startCluster();
+    startLoad();
+  }
+
+  /** Call this as soon as the faults have ended. It runs every check and ends the load. */
+  final void verifyRecovery() {
+    load.checkConvergence();
+    nodes.waitUntilHealthy();
+    load.verifyHistory();
+    waitForAssertion(
+        () -> assertThat(nodes.getRepairStatus().path("hint_key_count").asLong(-1)).isZero());
+    JsonNode comparison = nodes.getApi().post("/v1/repair/verify");
+    assertThat(comparison.path("consistent").asBoolean()).as("%s", comparison).isTrue();
+    assertThat(ringWatcher.stop().conflicts()).as("partitions with two owners").isEmpty();
+  }
+
+  static String[] toArray(List<String> names) {
+    return names.toArray(String[]::new);
+  }
+
+  private int getClientPort(int nodeIndex) {
+    int index = portBlockIndex * MAX_NODE_COUNT + nodeIndex;
+    return Parameters.BASE_PORT + index * ClusterOptions.PORT_STRIDE;
+  }
+
+  private String getSeeds() {
+    String host = network == null ? "127.0.0.1" : NetworkProxy.HOST;
+    return nodes.listNames().stream()
+        .map(name -> host + ":" + nodes.cluster.getNode(name).clientPort())
+        .collect(Collectors.joining(","));
+  }
+
+  @AfterEach
+  @SuppressWarnings("try") // The resources exist to be closed in order, whichever of them fails.
+  final void destroyCluster() throws Exception {
+    try (AutoCloseable ports = this::releasePorts;
+        AutoCloseable output = log;
+        AutoCloseable proxy = network;
+        AutoCloseable processes = nodes::destroyAll;
+        AutoCloseable watcher = ringWatcher == null ? null : ringWatcher::stop;
+        AutoCloseable client = keys;
+        AutoCloseable generator = load) {
+      for (String name : nodes.listNames()) {
+        nodes
+            .getApi(name)
+            .withTimeout(Duration.ofSeconds(2))
+            .getIfAvailable("/v1/node")
+            .ifPresent(log::println);
+      }
+      nodes.assertNoUnexpectedExit();
+    }
+  }
+
+  private void releasePorts() {
+    synchronized (USED_PORT_BLOCKS) {
+      USED_PORT_BLOCKS.clear(portBlockIndex);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.weir.cli.faults;
+
+import static dev.weir.cli.faults.Keys.createKeys;
+import static dev.weir.cli.faults.Keys.encode;
+import static dev.weir.cli.faults.Keys.getValue;
+import static dev.weir.cli.faults.Keys.getValues;
+import static dev.weir.cli.faults.Parameters.scaleCount;
+import static dev.weir.cli.faults.Waits.waitForAssertion;
+import static dev.weir.cli.faults.Waits.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.api.RequestRefusedException;
+import dev.weir.cli.fault.ContinuousRepair;
+import dev.weir.cli.fault.HungTransfers;
+import dev.weir.cli.faults.Disks.Counter;
+import dev.weir.cli.faults.Disks.Location;
+import dev.weir.cli.faults.Keys.Outcome;
+import dev.weir.cli.local.NodeProcesses;
+import dev.weir.client.ConflictException;
+import dev.weir.client.ReadResult;
+import dev.weir.client.WriteOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** One slow or stalled host must not affect the writes of the cluster. */
+class SlowHostIT extends Scenario {
+  private static final String SICK_NODE = "n2";
+
+  @LongTest
+  void nodeWithOneMegabitNetworkDoesNotSlowWrites() throws IOException {
+    enableNetworkFaults();
+    startClusterWithLoad();
+
+    load.beginCheckedPhase("slow-network");
+    network.limitBandwidth(SICK_NODE, 1_000_000);
+    runWithFullRepair(300);
+    network.heal();
+
+    verifyRecovery();
+    nodes.assertMemoryBounded();
+  }
+
+  @LongTest
+  void repairToNodeWithSlowDiskDoesNotSlowWrites() throws IOException {
+    enableDiskFaults();
+    startCluster();
+    nodes.kill(SICK_NODE);
+    List<String> missed = keys.writeAll("missed", scaleCount(100_000));
+    disks.setFault(SICK_NODE, Disks.SLOW);
+    startLoad();
+
+    load.beginCheckedPhase("slow-disk");
+    nodes.start(SICK_NODE);
+    runWithFullRepair(300);
+    assertThat(nodes.getReport(SICK_NODE).at("/repair/keys_repaired").asLong()).isPositive();
+    assertThat(nodes.listHealthCodes()).contains("DISK_SLOW");
+    disks.heal(SICK_NODE);
+
+    verifyRecovery();
+    nodes.assertMemoryBounded();
+    keys.assertNodeHolds(SICK_NODE, missed);
+  }
+
+  @Test
+  void nodeWithStalledDiskAnswersAndRecovers() throws IOException {
+    enableDiskFaults();
+    startClusterWithLoad();
+
+    load.beginCheckedPhase("stalled-disk");
+    disks.setFault(SICK_NODE, Disks.STALLED);
+    load.runForSeconds(30);
+    List<String> probes = createKeys("through-stalled-node", 100);
+    assertThat(keys.putAllThrough(SICK_NODE, probes)).anyMatch(Outcome::isAcknowledged);
+    assertThat(nodes.getApi(SICK_NODE).get("/v1/status").path("health").findValuesAsText("code"))
+        .contains("DISK_SLOW");
+    assertThat(disks.getCount(SICK_NODE, Counter.WAITING_CALLS)).isPositive();
+    load.runForSeconds(30);
+    disks.heal(SICK_NODE);
+
+    verifyRecovery();
+  }
+
+  @LongTest
+  void intermittentStallsDoNotSlowWrites() throws IOException {
+    enableDiskFaults();
+    startClusterWithLoad();
+
+    load.beginCheckedPhase("intermittent");
+    Random random = new Random(1);
+    for (int i = 0; i < scaleCount(20); i++) {
+      disks.setFault(SICK_NODE, Disks.STALLED);
+      Polling.sleep(Duration.ofMillis(200 + random.nextInt(2_000)));
+      disks.heal(SICK_NODE);
+      Polling.sleep(Duration.ofMillis(200 + random.nextInt(4_000)));
+    }
+
+    verifyRecovery();
+  }
+
+  @LongTest
+  void tripleFaultWithExternalDiskDelayDoesNotSlowWrites() throws IOException {
+    partitionCount = 128;
+    settings.put("transfer.stall_timeout_ms", "off");
+    enableDiskFaults();
+    startCluster();
+    String spare = nodes.startSpare();
+    keys.writeAll("stored", scaleCount(100_000));
+    startLoad();
+
+    load.beginCheckedPhase("triple-fault");
+    var transfers = new HungTransfers(nodes.cluster, nodes.cluster.getNode(spare), nodes.getApi());
+    disks.setFault(SICK_NODE, Disks.SLOW);
+    transfers.waitUntilHung(Waits.TIMEOUT);
+    runWithFullRepair(60);
+    disks.heal(SICK_NODE);
+    transfers.heal();
+
+    nodes.waitForTransfers();
+    verifyRecovery();
+  }
+
+  private void runWithFullRepair(int seconds) {
+    ContinuousRepair repair = new ContinuousRepair(nodes.getApi());
+    load.runForSeconds(seconds);
+    assertThat(repair.stop().treesRebuilt()).isPositive();
+  }
+}
