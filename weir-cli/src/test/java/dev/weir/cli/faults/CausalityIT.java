@@ -8,37 +8,17 @@ import static dev.weir.cli.faults.Parameters.scaleCount;
 import static dev.weir.cli.faults.Waits.waitForAssertion;
 import static dev.weir.cli.faults.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.Polling;
-import dev.weir.cli.api.RequestRefusedException;
-import dev.weir.cli.fault.ContinuousRepair;
-import dev.weir.cli.fault.HungTransfers;
-import dev.weir.cli.faults.Disks.Counter;
-import dev.weir.cli.faults.Disks.Location;
 import dev.weir.cli.faults.Keys.Outcome;
-import dev.weir.cli.local.NodeProcesses;
 import dev.weir.client.ConflictException;
-import dev.weir.client.ReadResult;
 import dev.weir.client.WriteOptions;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Siblings, deletes and expiry across faults. */
@@ -163,7 +143,8 @@ class CausalityIT extends Scenario {
 
     load.beginCheckedPhase("old-disk");
     // The context of a key with no state at all shows that its tombstone has been collected.
-    String emptyContext = keys.readLocal(nodes.listNonReplicas(key).get(0), List.of(key)).get(0).context();
+    String emptyContext =
+        keys.readLocal(nodes.listNonReplicas(key).get(0), List.of(key)).get(0).context();
     for (String name : nodes.listReplicas(key)) {
       waitForAssertion(
           Duration.ofMinutes(3),

@@ -153,7 +153,8 @@ final class Keys implements AutoCloseable {
   /** Sends one write to the node {@code name}, with no hedge, retry or client deadline. */
   CompletableFuture<Outcome> putThrough(String name, String key, String value, String query) {
     LocalNode node = nodes.cluster.getNode(name);
-    String path = "/v1/kv/" + AdminClient.encodeComponent(key) + (query.isEmpty() ? "" : "?") + query;
+    String path =
+        "/v1/kv/" + AdminClient.encodeComponent(key) + (query.isEmpty() ? "" : "?") + query;
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + node.httpPort() + path))
             .timeout(Duration.ofSeconds(20))

@@ -1,43 +1,18 @@
 package dev.weir.cli.faults;
 
 import static dev.weir.cli.faults.Keys.createKeys;
-import static dev.weir.cli.faults.Keys.encode;
-import static dev.weir.cli.faults.Keys.getValue;
-import static dev.weir.cli.faults.Keys.getValues;
 import static dev.weir.cli.faults.Parameters.scaleCount;
 import static dev.weir.cli.faults.Waits.waitForAssertion;
 import static dev.weir.cli.faults.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.Polling;
-import dev.weir.cli.api.RequestRefusedException;
-import dev.weir.cli.fault.ContinuousRepair;
-import dev.weir.cli.fault.HungTransfers;
-import dev.weir.cli.faults.Disks.Counter;
-import dev.weir.cli.faults.Disks.Location;
 import dev.weir.cli.faults.Keys.Outcome;
-import dev.weir.cli.local.NodeProcesses;
-import dev.weir.client.ConflictException;
-import dev.weir.client.ReadResult;
-import dev.weir.client.WriteOptions;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.assertj.core.api.SoftAssertions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Partitions between the nodes, while clients reach all of them. */
