@@ -120,11 +120,22 @@ class HashTreeTest {
       log.recordOverwrite(KEY);
     }
 
-    assertThat(log.listKeysSince(startSequence)).containsExactly(KEY);
     long laterSequence = log.startRecording();
+    assertThat(log.finishRecording(startSequence)).containsExactly(KEY);
     log.recordOverwrite(Key.of("later"));
-    assertThat(log.listKeysSince(startSequence)).isNull();
-    assertThat(log.listKeysSince(laterSequence)).containsExactly(Key.of("later"));
+    assertThat(log.finishRecording(startSequence)).isNull();
+    assertThat(log.finishRecording(laterSequence)).containsExactly(Key.of("later"));
+  }
+
+  @Test
+  void overwriteLogNeverReportsAcrossGapInRecording() {
+    var log = new OverwriteLog();
+    long startSequence = log.startRecording();
+    assertThat(log.finishRecording(startSequence)).isEmpty();
+    log.recordOverwrite(KEY);
+    log.startRecording();
+
+    assertThat(log.finishRecording(startSequence)).isNull();
   }
 
   /** Returns overwrites and siblings over enough distinct times that buckets are merged. */

@@ -144,6 +144,19 @@ class PartitionSyncTest {
   }
 
   @Test
+  void concurrentSyncsFetchMostKeysOnce() {
+    fixture.storeKeys("key", 3_000, source, fixture.third);
+    fixture.cluster.submitCall(
+        puller,
+        node -> node.getRepair().getPartitionSync().syncFrom(0, fixture.third.getId(), OPTIONS));
+
+    runSync(OPTIONS);
+    fixture.runSeconds(2);
+
+    assertThat(getStatus(puller).keysRepaired()).isBetween(3_000L, 3_300L);
+  }
+
+  @Test
   void copiesMoreSiblingsThanClientsMayCreate() {
     for (int i = 0; i < 100; i++) {
       fixture.storeState(

@@ -8,8 +8,13 @@ import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncResult;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.scheduler.WorkClass;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +30,7 @@ import java.util.concurrent.TimeUnit;
  * ever acknowledged.
  *
  * <p>A sync from all other unbanned replicas proves that, since each such write has a second copy.
+ * A fenced transfer may have committed without this node knowing, so its target is a source too.
  * Where the sync fails or takes long, a partition that the previous process had caught up counts as
  * soon as the peers confirm that the disk is intact. The sync is preferred because the peers'
  * memory of the log position is up to a few seconds old.
@@ -152,8 +158,21 @@ public final class CatchUp {
   }
 
   private void updatePartition(int partitionIndex) {
+    Placement placement = context.getPlacement(partitionIndex);
+    ClusterView durableView = context.topology().getDurableView();
+    // A saved flag must never outlive the view that it was earned in.
+    if (durableView == null
+        || durableView.getPlacement(partitionIndex).epoch() != placement.epoch()) {
+      return;
+    }
     Attempt attempt = getAttempt(partitionIndex);
-    List<NodeId> sources = context.getOtherReplicas(partitionIndex);
+    List<NodeId> sources = new ArrayList<>(context.getOtherReplicas(partitionIndex));
+    Transfer transfer = placement.transfer();
+    if (transfer != null
+        && transfer.state() == TransferState.FENCED
+        && !durableView.isBanned(transfer.target())) {
+      sources.add(transfer.target());
+    }
     if (attempt.syncedSources.containsAll(sources)) {
       markCaughtUp(partitionIndex);
       return;

@@ -44,6 +44,7 @@ public final class PartitionStates {
   /** Partitions of which this node is known to be neither a replica nor the transfer target. */
   private final BitSet foreignPartitions = new BitSet();
 
+  private final BitSet resetPartitions = new BitSet();
   private boolean hasCheckedWatermarks;
 
   public PartitionStates(NodeContext context, Topology topology) {
@@ -89,6 +90,11 @@ public final class PartitionStates {
     return identity.id();
   }
 
+  /** Returns whether this process has ever reset the partition. */
+  public boolean mayHaveDroppedKeys(int partitionIndex) {
+    return resetPartitions.get(partitionIndex);
+  }
+
   public long getCompleteTimeMs(int partitionIndex) {
     return completeTimesMs.getOrDefault(partitionIndex, 0L);
   }
@@ -132,6 +138,7 @@ public final class PartitionStates {
 
   private void resetPartition(int partitionIndex) {
     clearTimes(partitionIndex);
+    resetPartitions.set(partitionIndex);
     generations.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);
     resetListeners.forEach(listener -> listener.accept(partitionIndex));

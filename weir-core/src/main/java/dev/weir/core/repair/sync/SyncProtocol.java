@@ -62,6 +62,7 @@ final class SyncProtocol {
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
+  private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
   private static final Codec<SourceState> STATE = Codec.json(SourceState.class);
   private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
@@ -94,19 +95,13 @@ final class SyncProtocol {
       createMethod(
           51,
           "repair.scan",
-          Codec.json(ScanRequest.class),
+          Codec.of(SyncProtocol::writeScanRequest, SyncProtocol::readScanRequest),
           Codec.of(
               (page, output) -> {
                 ENTRIES.encode(page.entries(), output);
-                byte[] cursor = page.nextCursor();
-                output.writeBoolean(cursor != null);
-                if (cursor != null) {
-                  Wire.writeBytes(output, cursor);
-                }
+                writeCursor(page.nextCursor(), output);
               },
-              input ->
-                  new ScanPage(
-                      ENTRIES.decode(input), input.readBoolean() ? Wire.readBytes(input) : null)));
+              input -> new ScanPage(ENTRIES.decode(input), readCursor(input))));
 
   static final RpcMethod<FinishRequest, FinishResponse> FINISH =
       createMethod(
@@ -152,6 +147,33 @@ final class SyncProtocol {
   private static <Q, R> RpcMethod<Q, R> createMethod(
       int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
     return new RpcMethod<>(id, name, TrafficClass.BACKGROUND, requestCodec, responseCodec);
+  }
+
+  private static void writeScanRequest(ScanRequest request, ByteBuf output) {
+    Wire.writeVarLong(output, request.partitionIndex());
+    Wire.writeVarLong(output, request.workClass().ordinal());
+    Wire.writeVarLong(output, request.range().dimension().ordinal());
+    output.writeLong(request.range().first()).writeLong(request.range().last());
+    writeCursor(request.cursor(), output);
+  }
+
+  private static ScanRequest readScanRequest(ByteBuf input) {
+    return new ScanRequest(
+        Wire.readVarInt(input),
+        Wire.readEnum(input, WORK_CLASSES),
+        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0),
+        readCursor(input));
+  }
+
+  private static void writeCursor(byte @Nullable [] cursor, ByteBuf output) {
+    output.writeBoolean(cursor != null);
+    if (cursor != null) {
+      Wire.writeBytes(output, cursor);
+    }
+  }
+
+  private static byte @Nullable [] readCursor(ByteBuf input) {
+    return input.readBoolean() ? Wire.readBytes(input) : null;
   }
 
   private static void writeDescription(Description description, ByteBuf output) {

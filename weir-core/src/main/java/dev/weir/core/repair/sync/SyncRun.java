@@ -1,7 +1,9 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.repair.BucketDifference;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -37,7 +39,8 @@ final class SyncRun {
 
   CompletableFuture<SyncResult> runSync() {
     return session
-        .describeSource(Dimension.WRITE_TIME)
+        .describeSource(
+            session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               SourceState source = description.state();
@@ -53,7 +56,7 @@ final class SyncRun {
 
   private CompletableFuture<Void> runPasses(Description description) {
     if (session.options.comparesLeaves() && !isBehindWatermark(description.state())) {
-      return runHashPass();
+      return runHashPass(description);
     }
     return runTimePass(description, 1);
   }
@@ -68,13 +71,17 @@ final class SyncRun {
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
     return session
         .readLocalTree(tree -> tree.findDifferences(description.buckets()))
+        .thenApply(this::dropOverwriteDifferences)
         .thenCompose(
             differences ->
                 session
                     .scanSource(ScanRange.coverBuckets(differences, fromMs), this::fetchMissing)
-                    .thenCompose(
-                        result ->
-                            session.finishPass(differences.isEmpty() ? null : description.mark())))
+                    .thenCompose(result -> session.finishPass(description.mark()))
+                    .thenApply(
+                        response ->
+                            differences.isEmpty()
+                                ? new FinishResponse(response.state(), List.of())
+                                : response))
         .thenCompose(
             response -> {
               List<Key> overwrittenKeys = response.overwrittenKeys();
@@ -87,6 +94,16 @@ final class SyncRun {
                       .describeSource(Dimension.WRITE_TIME)
                       .thenCompose(next -> runTimePass(next, passNumber + 1));
             });
+  }
+
+  /**
+   * Equal additions prove that this node once held each state of the source's bucket. It still
+   * holds it or a successor, unless it has lost or handed off data of the partition.
+   */
+  private List<BucketDifference> dropOverwriteDifferences(List<BucketDifference> differences) {
+    return context.partitions().mayHaveDroppedKeys(partitionIndex)
+        ? differences
+        : differences.stream().filter(difference -> !difference.hasEqualAdditions()).toList();
   }
 
   private CompletableFuture<Void> fetchOverwrittenKeys(List<Key> keys) {
@@ -116,9 +133,12 @@ final class SyncRun {
   }
 
   private CompletableFuture<Void> runHashPass() {
+    return session.describeSource(Dimension.KEY_HASH).thenCompose(this::runHashPass);
+  }
+
+  private CompletableFuture<Void> runHashPass(Description description) {
     return session
-        .describeSource(Dimension.KEY_HASH)
-        .thenCompose(description -> session.scanSourceByLeaves(description, this::fetchMissing))
+        .scanSourceByLeaves(description, this::fetchMissing)
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }

@@ -14,6 +14,7 @@ import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
@@ -87,13 +88,12 @@ public final class SyncSource {
 
   private static TreeSnapshot takeSnapshot(
       HashTree tree, DescribeRequest request, long watermarkMs) {
-    return request.dimension() == ScanRange.Dimension.KEY_HASH
-        ? new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves())
-        : new TreeSnapshot(
-            tree,
-            tree.getOverwriteLog().startRecording(),
-            tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0),
-            new long[0]);
+    if (request.dimension() == ScanRange.Dimension.KEY_HASH) {
+      return new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves());
+    }
+    List<BucketDigest> buckets = tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0);
+    long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
+    return new TreeSnapshot(tree, overwriteSequence, buckets, new long[0]);
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
@@ -114,7 +114,7 @@ public final class SyncSource {
     return store
         .readTree(
             partitionIndex,
-            tree -> new Overwrites(tree, tree.getOverwriteLog().listKeysSince(mark.sequence())))
+            tree -> new Overwrites(tree, tree.getOverwriteLog().finishRecording(mark.sequence())))
         .thenApply(
             overwrites -> {
               long treeId = context.partitions().getTreeId(partitionIndex, overwrites.liveTree());
@@ -154,12 +154,15 @@ public final class SyncSource {
             });
   }
 
-  /** Throws unless this node is a replica: any other node may be deleting its copy. */
+  /**
+   * Throws unless this node is a replica or the target: any other node may be deleting its copy.
+   */
   private SourceState getState(int partitionIndex) {
-    if (!context.getPlacement(partitionIndex).isReplica(context.node().selfId())) {
+    Placement placement = context.getPlacement(partitionIndex);
+    NodeId self = context.node().selfId();
+    if (!placement.isReplica(self) && !placement.isTransferTarget(self)) {
       throw new OperationException(
-          "node %s is not a replica of partitionIndex=%d"
-              .formatted(context.node().selfId(), partitionIndex));
+          "node %s does not own partitionIndex=%d".formatted(self, partitionIndex));
     }
     return new SourceState(
         context.partitions().getGeneration(partitionIndex),
