@@ -212,7 +212,12 @@ final class TransferAttempt {
    * acknowledged writes as a replica and lost them. Such a target catches up as a replica instead.
    */
   private void requestCommit(boolean ownsFence) {
-    if (!cancelled) {
+    ClusterView durableView = topology.getDurableView();
+    if (durableView == null
+        || durableView.getPlacement(task.partitionIndex()).epoch() < task.placementEpoch()) {
+      // After a crash, the caught-up flag must not be found beside a view from before the fence.
+      retryLater(0, unused -> requestCommit(ownsFence));
+    } else if (!cancelled) {
       if (ownsFence) {
         repair.getCatchUp().markCaughtUp(task.partitionIndex());
       }
