@@ -39,6 +39,7 @@ final class ClientWrites {
     final ReplayPosition position;
     final long startNanos;
     final Consumer<ApplyResult> callback;
+    long deltaAddress;
     boolean isAnswered;
     @Nullable Write nextOfKey;
     Write lastOfKey = this;
@@ -105,6 +106,7 @@ final class ClientWrites {
     KeyState located = writer.appendDelta(key, delta);
     var write =
         new Write(key, located, origin, log.getPosition(), resources.loop.getNanos(), callback);
+    write.deltaAddress = resources.records.getLastDeltaAddress();
     unmergedWrites.addOperation(write);
     unmergedBytes += write.getHeapBytes();
     if (firstWrite != null) {
@@ -189,6 +191,9 @@ final class ClientWrites {
         index.replaceState(write.key, current, decision.state(), false);
       } else {
         index.cacheLoadedState(write.key, current);
+        if (!current.merge(write.delta).equals(current)) { // A replay must not store it either.
+          resources.records.appendRefusal(log, write.deltaAddress);
+        }
         sequence = resources.logWriter.getLastSequence();
       }
       writer.answerWhenDurable(sequence, decision.result(), write.callback);

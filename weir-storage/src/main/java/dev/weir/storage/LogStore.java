@@ -40,8 +40,8 @@ public final class LogStore implements Store, AutoCloseable {
   private static final int MAX_PENDING_READ_COUNT = 32_768;
   private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
 
-  private final StoreResources resources;
-  private final KeyIndex index;
+  final StoreResources resources;
+  final KeyIndex index;
   private final DataLoss dataLoss;
   private final CommitLog log;
   private final DiskSpace diskSpace;
@@ -51,7 +51,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final KeyRemover remover;
   private final ValueReader reader;
   private final KeyScanner scanner;
-  private final Checkpointer checkpointer;
+  final Checkpointer checkpointer;
   private final Maintenance maintenance;
   private final LogPosition recoveredPosition;
   private final long incarnation;

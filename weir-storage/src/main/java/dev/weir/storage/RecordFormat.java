@@ -23,6 +23,7 @@ import java.util.Objects;
  * DELTA          body = a key state whose locations are the value frames just before it
  * WATERMARK      no key; body = watermarkMs:i64
  * SYNC           no key, no body
+ * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
  * </pre>
  */
 final class RecordFormat {
@@ -31,6 +32,7 @@ final class RecordFormat {
   static final byte DELTA = 3;
   static final byte WATERMARK = 4;
   static final byte SYNC = 5;
+  static final byte REFUSAL = 6;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -46,6 +48,7 @@ final class RecordFormat {
   }
 
   private final ByteBuf head = Unpooled.buffer();
+  private long lastDeltaAddress;
 
   static int getValueFrameBytes(Key key, Version version) {
     return FrameFormat.FRAME_HEADER_BYTES
@@ -86,8 +89,16 @@ final class RecordFormat {
               return version.withLocation(address).withValue(value);
             });
     KeyStateCodec.WITH_LOCATIONS.encode(located, encodeHead(DELTA, partitionIndex, key.getBytes()));
-    log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
+    lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
     return located;
+  }
+
+  long getLastDeltaAddress() {
+    return lastDeltaAddress;
+  }
+
+  void appendRefusal(CommitLog log, long deltaAddress) {
+    appendRecord(log, encodeHead(REFUSAL, 0, NO_BYTES).writeLong(deltaAddress));
   }
 
   void appendWatermark(CommitLog log, int partitionIndex, long watermarkMs) {

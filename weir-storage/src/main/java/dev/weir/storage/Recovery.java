@@ -1,7 +1,10 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.storage.RecordFormat.Frame;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionKey;
@@ -16,6 +19,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,17 +38,22 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-  private static final int BATCH_SIZE = 256;
+
   private static final long MAX_UNWRITTEN_VALUE_BYTES = 8 << 20;
+
+  private record LoggedDelta(PartitionKey key, KeyState delta, long address) {}
 
   final Manifest manifest;
   final KeyIndex index;
   final DataLoss dataLoss;
   private final StoreResources resources;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
-  private final List<PartitionKey> batchKeys = new ArrayList<>();
-  private final List<KeyState> batchDeltas = new ArrayList<>();
-  private long batchBytes;
+
+  /** Deltas that a client write would be refused for. They wait for a possible REFUSAL record. */
+  private final List<LoggedDelta> deferredDeltas = new ArrayList<>();
+
+  private final LongSet refusedAddresses = new LongOpenHashSet();
+
   private long nextSequence;
   private int lastLogSegmentId;
   private long replayedBytes;
@@ -77,7 +87,12 @@ final class Recovery {
         replayCommit(reader, segmentId);
       }
     }
-    mergeBatch();
+    for (LoggedDelta deferred : deferredDeltas) {
+      if (!refusedAddresses.contains(deferred.address())) {
+        index.mergeDelta(deferred.key(), loadState(deferred.key()), deferred.delta());
+      }
+    }
+    deferredDeltas.clear();
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
@@ -113,7 +128,7 @@ final class Recovery {
         if (!isKnown) {
           resources.segments.addSegment(new Segment(segmentId, 0, 0, 0));
         }
-        resources.segments.setFileBytes(segmentId, resources.files.getFileBytes(segmentId));
+
       } else if (!isKnown) {
         resources.files.removeSegment(segmentId, false);
       }
@@ -135,6 +150,10 @@ final class Recovery {
       replayFrame(RecordFormat.decodeFrame(payload), reader.getFrameAddress());
     }
     stagedValues.clear();
+    awaitValueWriter();
+    if (reader.isCommitComplete()) {
+      resources.segments.setFileBytes(segmentId, Addresses.alignUp(reader.getOffset()));
+    }
     replayedBytes += reader.getOffset() - startOffset;
     nextSequence = reader.getCommitSequence() + (reader.isCommitComplete() ? 1 : 0);
   }
@@ -142,25 +161,13 @@ final class Recovery {
   private void replayFrame(Frame frame, long address) throws IOException {
     switch (frame.type()) {
       case RecordFormat.VALUE, RecordFormat.SYNC -> {}
-      case RecordFormat.STAGED_VALUE -> {
-        stagedValues.put(address, frame.copyBody());
-        batchBytes += frame.body().remaining();
-      }
+      case RecordFormat.STAGED_VALUE -> stagedValues.put(address, frame.copyBody());
       case RecordFormat.DELTA -> {
         KeyState delta = Rows.decodeState(frame.copyBody());
-        batchKeys.add(frame.owner());
-        batchDeltas.add(
-            stagedValues.isEmpty()
-                ? delta
-                : delta.mapVersions(
-                    version -> {
-                      byte[] value = stagedValues.remove(version.location());
-                      return value == null ? version : version.withValue(value);
-                    }));
-        if (batchKeys.size() >= BATCH_SIZE || batchBytes >= MAX_UNWRITTEN_VALUE_BYTES) {
-          mergeBatch();
-        }
+        replayDelta(
+            new LoggedDelta(frame.owner(), delta.mapVersions(this::attachStagedValue), address));
       }
+      case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
         summary.setWatermarkMs(frame.body().getLong());
@@ -173,22 +180,33 @@ final class Recovery {
     }
   }
 
-  private void mergeBatch() throws IOException {
-    List<PartitionKey> missingKeys =
-        batchKeys.stream().filter(key -> index.getCachedState(key) == null).toList();
-    List<KeyState> storedStates = resources.database.readStates(missingKeys);
-    int missingIndex = 0;
-    for (int i = 0; i < batchKeys.size(); i++) {
-      // Nothing is evicted during recovery, because no chunk is clean before the first checkpoint.
-      PartitionKey key = batchKeys.get(i);
-      boolean isMissing =
-          missingIndex < missingKeys.size() && missingKeys.get(missingIndex).equals(key);
-      KeyState stored = isMissing ? storedStates.get(missingIndex++) : KeyState.EMPTY;
-      index.mergeDelta(key, index.getCurrentState(key, stored), batchDeltas.get(i));
+  private Version attachStagedValue(Version version) {
+    byte[] value = stagedValues.remove(version.location());
+    return value == null ? version : version.withValue(value);
+  }
+
+  private KeyState loadState(PartitionKey key) throws IOException {
+    KeyState cached = index.getCachedState(key);
+    return cached != null ? cached : resources.database.readStates(List.of(key)).get(0);
+  }
+
+  private void replayDelta(LoggedDelta logged) throws IOException {
+    KeyState current = loadState(logged.key());
+    KeyState delta = logged.delta();
+    if (delta.versions().size() != 1) { // Not a client write.
+      index.mergeDelta(logged.key(), current, delta);
+      return;
     }
-    batchKeys.clear();
-    batchDeltas.clear();
-    batchBytes = 0;
+    WriteRule.Decision decision = WriteRule.decide(current, delta, Origin.CLIENT, 0);
+    if (decision.loggedDelta() != null) {
+      index.replaceState(logged.key(), current, decision.state(), false);
+    } else if (!current.merge(delta).equals(current)) {
+      deferredDeltas.add(logged);
+    }
+  }
+
+  /** Bounds the memory of values that wait for their value segment. */
+  private void awaitValueWriter() throws IOException {
     resources.mailbox.drain();
     while (resources.valueWriter.getSubmittedBytes() > MAX_UNWRITTEN_VALUE_BYTES) {
       if (resources.valueWriter.getError() != null) {

@@ -118,10 +118,10 @@ final class Scrubber {
     return scan.readSlice(sliceBytes, false)
         .thenApply(
             slice -> {
-              if (slice.isDamaged() && resources.segments.getLiveBytes(segmentId) > 0) {
-                dataLoss.damagedSegmentIds.add(segmentId);
-              }
-              if (slice.isLast() || slice.isDamaged()) {
+              if (slice.isLast()) {
+                if (slice.verifiedBytes() < resources.segments.getFileBytes(segmentId)) {
+                  dataLoss.damagedSegmentIds.add(segmentId);
+                }
                 scan.selectSegment(0);
               }
               return slice.byteCount();

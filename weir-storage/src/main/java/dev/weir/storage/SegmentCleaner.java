@@ -66,23 +66,32 @@ final class SegmentCleaner {
       List<Segment> candidates =
           segments.stream().filter(each -> Addresses.isLogSegment(each.id()) == isLog).toList();
       long liveBytes = candidates.stream().mapToLong(Segment::liveBytes).sum();
-      long garbageBytes = candidates.stream().mapToLong(Segment::fileBytes).sum() - liveBytes;
+      long garbageBytes = candidates.stream().mapToLong(this::getDiskBytes).sum() - liveBytes;
       double allowedBytes =
           diskSpace.isLow()
               ? resources.segments.getSegmentBytes() / 2.0
               : Math.max(allowedGarbageBytes, isLog ? liveBytes : liveBytes / 2);
       Segment emptiest =
-          candidates.stream()
-              .min(Comparator.comparingDouble(Segment::getLiveFraction))
-              .orElse(null);
+          candidates.stream().min(Comparator.comparingDouble(this::getLiveFraction)).orElse(null);
       if (emptiest != null
-          && emptiest.getLiveFraction() < MAX_LIVE_FRACTION
+          && getLiveFraction(emptiest) < MAX_LIVE_FRACTION
           && garbageBytes / allowedBytes > Math.max(1, pressure)) {
         pressure = garbageBytes / allowedBytes;
         victimId = emptiest.id();
       }
     }
     return victimId;
+  }
+
+  /** A log segment that a restart closed early may still occupy a whole recycled file. */
+  private long getDiskBytes(Segment segment) {
+    return Math.max(
+        segment.fileBytes(),
+        Addresses.isLogSegment(segment.id()) ? resources.segments.getSegmentBytes() : 1);
+  }
+
+  private double getLiveFraction(Segment segment) {
+    return (double) segment.liveBytes() / getDiskBytes(segment);
   }
 
   /** Returns the bytes read, or 0 if no segment needs cleaning. */

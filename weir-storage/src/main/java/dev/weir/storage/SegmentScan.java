@@ -22,14 +22,16 @@ final class SegmentScan {
   /**
    * A part of a segment.
    *
-   * @param isDamaged invalid bytes precede a valid commit, or the file is gone
+   * @param verifiedBytes the length of the segment's prefix that consists of complete commits
    */
-  record Slice(List<StoredValue> values, long byteCount, boolean isLast, boolean isDamaged) {}
+  record Slice(List<StoredValue> values, long byteCount, boolean isLast, int verifiedBytes) {}
 
   private final StoreResources resources;
   private @Nullable SegmentReader reader;
   private int segmentId;
   private boolean isPositioned;
+  private int verifiedBytes;
+  private boolean hasGap;
 
   SegmentScan(StoreResources resources) {
     this.resources = resources;
@@ -52,7 +54,7 @@ final class SegmentScan {
           try {
             return readFrames(maxBytes, needsValues);
           } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
-            return new Slice(List.of(), 1, true, true);
+            return new Slice(List.of(), 1, true, 0);
           } catch (IOException e) {
             isPositioned = false;
             throw e;
@@ -67,24 +69,27 @@ final class SegmentScan {
     if (!isPositioned) {
       reader.seek(Addresses.of(segmentId, 0));
       isPositioned = true;
+      verifiedBytes = 0;
+      hasGap = false;
     }
     var values = new ArrayList<StoredValue>();
     int startOffset = reader.getOffset();
     boolean isLast = false;
-    boolean isDamaged = false;
+
     while (!isLast && reader.getOffset() - startOffset < maxBytes) {
       ByteBuffer payload = reader.nextFrame();
       if (payload == null) {
-        boolean isComplete = reader.isCommitComplete();
-        int expectedBlock = Addresses.alignUp(reader.getOffset());
+        hasGap |= !reader.isCommitComplete();
+        if (!hasGap) {
+          verifiedBytes = Addresses.alignUp(reader.getOffset());
+        }
         isLast = !reader.nextCommit();
-        isDamaged |=
-            !isLast && (!isComplete || Addresses.alignDown(reader.getOffset()) != expectedBlock);
+        hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
       } else if (needsValues && payload.get(0) == RecordFormat.VALUE) {
         Frame frame = RecordFormat.decodeFrame(payload);
         values.add(new StoredValue(frame.owner(), reader.getFrameAddress(), frame.copyBody()));
       }
     }
-    return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, isDamaged);
+    return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, verifiedBytes);
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import dev.weir.core.repair.HashTree;
 import dev.weir.core.runtime.Settings;
@@ -103,8 +104,8 @@ final class StoreFixture implements AutoCloseable {
   static void verifyValues(KeyState state) {
     for (Version version : state.versions()) {
       if (version.kind() == Version.Kind.VALUE) {
-        assertThat(version.value())
-            .isEqualTo(Writes.createValue(version.dot(), version.valueLength()));
+        assertArrayEquals(
+            Writes.createValue(version.dot(), version.valueLength()), version.value());
       }
     }
   }

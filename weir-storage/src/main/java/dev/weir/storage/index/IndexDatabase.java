@@ -172,6 +172,7 @@ public final class IndexDatabase implements AutoCloseable {
   /** Returns the stored state of each key, which is empty for an absent one. */
   public List<KeyState> readStates(List<PartitionKey> keys) throws IOException {
     var states = new ArrayList<KeyState>(keys.size());
+    // Not multiGetAsList: it is faster, but reports a key in a corrupt block as absent.
     for (PartitionKey key : keys) {
       byte[] value = readValue(Rows.encodeStateKey(key.partitionIndex(), key.key()));
       states.add(value == null ? KeyState.EMPTY : Rows.decodeState(value));

@@ -97,7 +97,8 @@ public final class CommitLog {
       return;
     }
     long delayNanos = isPaced ? earliestFlushNanos - loop.getNanos() : 0;
-    if (delayNanos <= 0 || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
+    // An event loop that runs once per interval would turn a short timer into a whole interval.
+    if (delayNanos <= intervalNanos / 4 || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
       flush();
     } else if (timer == null) {
       timer = loop.schedule(delayNanos, this::flush);

@@ -14,13 +14,10 @@ public final class SegmentTable {
   /**
    * A snapshot of one segment.
    *
+   * @param fileBytes the length of its complete commits; a recycled file can be longer
    * @param lastExpiryMs the latest expiry time of any value that was ever live in it
    */
-  public record Segment(int id, long fileBytes, long liveBytes, long lastExpiryMs) {
-    public double getLiveFraction() {
-      return (double) liveBytes / Math.max(1, fileBytes);
-    }
-  }
+  public record Segment(int id, long fileBytes, long liveBytes, long lastExpiryMs) {}
 
   private static final class Usage {
     long fileBytes;
@@ -92,6 +89,12 @@ public final class SegmentTable {
   public long getLiveBytes(int segmentId) {
     Usage usage = usages.get(segmentId);
     return usage == null ? 0 : usage.liveBytes;
+  }
+
+  /** Returns 0 for a removed segment. */
+  public long getFileBytes(int segmentId) {
+    Usage usage = usages.get(segmentId);
+    return usage == null ? 0 : usage.fileBytes;
   }
 
   public long getTotalFileBytes() {

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
  * writes: until a checkpoint has synced them, the value's previous copy is kept. Event loop only.
  */
 public final class ValueLog {
-  /** A sync per MiB keeps the disk's queue short for the commit log. */
+  /** A sync per MiB keeps the disk's queue short for the log. Commits grow under a backlog. */
   private static final int COMMIT_BYTES = 1 << 20;
 
   /** Lifetimes below this share a segment. */
@@ -56,7 +56,8 @@ public final class ValueLog {
     if (appender.getSegmentBytes() >= segments.getSegmentBytes()) {
       closeSegment(appender);
       segmentsByLifetime.remove(lifetimeClass);
-    } else if (appender.getCommitBytes() >= COMMIT_BYTES) {
+    } else if (appender.getCommitBytes()
+        >= Math.max(COMMIT_BYTES, writer.getSubmittedBytes() / 2)) {
       submitCommit(appender);
     }
     return address;

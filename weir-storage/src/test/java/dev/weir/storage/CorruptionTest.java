@@ -1,0 +1,153 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.getKey;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.KeyState;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class CorruptionTest extends StoreTestBase {
+  /** Flips one bit in the stored value of a key that {@link #createFirstPut} wrote. */
+  private void corruptValue(int keyNumber) throws IOException {
+    String value = new String(createFirstPut(keyNumber).versions().get(0).value(), ISO_8859_1);
+    for (Path file : fixture.listSegments(".log")) {
+      int offset = Files.readString(file, ISO_8859_1).indexOf(value);
+      if (offset >= 0) {
+        flipBit(file, offset + 10);
+        return;
+      }
+    }
+    throw new AssertionError("no segment holds the value: keyNumber=" + keyNumber);
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 4;
+    Files.write(file, bytes);
+  }
+
+  private void writeSeparateCommits(int keyCount) {
+    for (int number = 0; number < keyCount; number++) {
+      fixture.writeKeys(number, number + 1, StoreTestBase::createFirstPut);
+    }
+  }
+
+  private List<Integer> listenForDataLoss() {
+    var partitions = new CopyOnWriteArrayList<Integer>();
+    fixture.loop.execute(() -> fixture.store.addDataLossListener(partitions::add));
+    return partitions;
+  }
+
+  @Test
+  void cutsTornTailWithoutReportingLoss() throws IOException {
+    writeSeparateCommits(5);
+    corruptValue(4);
+    for (int start = 0; start < 2; start++) {
+      fixture.restart();
+      assertThat(fixture.store.getRecoveredPosition().offset()).isEqualTo(4 + start);
+      fixture.writeKeys(5, 6, StoreTestBase::createFirstPut);
+      fixture.verifyKeys(0, 6, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
+    }
+  }
+
+  @Test
+  void reportsCorruptCommitInReplayAndKeepsLaterOnes() throws IOException {
+    writeSeparateCommits(5);
+    fixture.setWatermarkMs(7);
+    corruptValue(2);
+    for (int start = 0; start < 2; start++) {
+      fixture.restart();
+      assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+      assertThat(fixture.loop.get(() -> fixture.store.getWatermarkMs(0))).isZero();
+      fixture.verifyKeys(0, 5, number -> number == 2 ? KeyState.EMPTY : createFirstPut(number));
+      fixture.writeCheckpoint(); // The next start replays nothing, and must still report the loss.
+    }
+  }
+
+  @Test
+  void reportsDeletedLogSegment() throws IOException {
+    writeSeparateCommits(100);
+    Files.delete(fixture.listSegments(".log").get(1));
+    fixture.restart();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    fixture.verifyKeys(99, 100, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void dropsCorruptValueOnReadAndAcceptsItsRepair() throws IOException {
+    fixture.writeKeys(0, 5, StoreTestBase::createFirstPut);
+    fixture.setWatermarkMs(Writes.START_MS + 100);
+    emptyCaches();
+    corruptValue(3);
+    List<Integer> lossPartitions = listenForDataLoss();
+    fixture.verifyKeys(0, 5, number -> number == 3 ? KeyState.EMPTY : createFirstPut(number));
+    assertThat(lossPartitions).containsExactly(0);
+    assertThat(fixture.getStatus().corruptionCount()).isEqualTo(1);
+    fixture.verifySummary(0);
+    fixture.loop.await(fixture.startApply(0, getKey(3), createFirstPut(3), Origin.REPAIR));
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void scrubFindsCorruptValueThatNobodyReads() throws IOException {
+    // The last value of the last segment, which no later commit shows to be complete.
+    writeSeparateCommits(5);
+    emptyCaches();
+    fixture.writeKeys(5, 6, StoreTestBase::createFirstPut);
+    emptyCaches();
+    corruptValue(4);
+    List<Integer> lossPartitions = listenForDataLoss();
+    StoreFixture.waitUntil(() -> fixture.runMaintenance() >= 0 && !lossPartitions.isEmpty());
+    assertThat(fixture.scanPartition(0)).hasSize(5).doesNotContainKey(getKey(4));
+  }
+
+  @Test
+  void dropsKeysOfMissingSegmentWithoutReads() throws IOException {
+    writeSeparateCommits(100);
+    fixture.writeCheckpoint();
+    Files.delete(fixture.listSegments(".log").get(0));
+    fixture.restart();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    fixture.runMaintenance();
+    // A segment holds 32 commits of one block.
+    assertThat(fixture.scanPartition(0)).hasSize(68).doesNotContainKey(KEY);
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void stopsNodeWhenIndexBlockIsCorrupt() throws IOException {
+    fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
+    fixture.writeCheckpoint();
+    fixture.close();
+    for (Path file : DurableFiles.listFiles(fixture.directory.resolve("index"))) {
+      if (file.toString().endsWith(".sst")) {
+        flipBit(file, 10_000);
+      }
+    }
+    fixture.restart();
+    assertThatThrownBy(() -> fixture.verifyKeys(0, 500, StoreTestBase::createFirstPut))
+        .hasMessageContaining("event loop failed")
+        .cause()
+        .hasMessageContaining("is corrupt");
+  }
+
+  @Test
+  void refusesToStartWithoutValidIdentity() throws IOException {
+    writeSeparateCommits(1);
+    Path identity = fixture.directory.resolve("identity");
+    flipBit(identity, 8);
+    assertThatThrownBy(fixture::restart).hasMessageContaining("identity is corrupt");
+    Files.delete(identity);
+    assertThatThrownBy(fixture::restart).hasMessageContaining("identity is missing");
+  }
+}

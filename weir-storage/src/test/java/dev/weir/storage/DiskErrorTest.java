@@ -1,0 +1,89 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.getKey;
+import static dev.weir.storage.StoreFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.version.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class DiskErrorTest extends StoreTestBase {
+  @Test
+  void recoversFromFullDiskWithoutRestart() throws IOException {
+    verifyRecovery(isFailing -> fixture.disk.isFull = isFailing, "No space left on device");
+  }
+
+  @Test
+  void rewritesCommitAfterFailedSync() throws IOException {
+    verifyRecovery(isFailing -> fixture.disk.isSyncFailing = isFailing, "Input/output error");
+  }
+
+  private void verifyRecovery(Consumer<Boolean> setFault, String expectedError) throws IOException {
+    fixture.writeKeys(0, 10, StoreTestBase::createFirstPut);
+    setFault.accept(true);
+    assertThat(fixture.apply(getKey(10), createFirstPut(10))).isEqualTo(ApplyResult.FAILED);
+    assertThat(fixture.apply(getKey(10), createFirstPut(10))).isEqualTo(ApplyResult.FAILED);
+    assertThat(fixture.getStatus().error()).contains(expectedError);
+    assertThatThrownBy(() -> fixture.loop.call(fixture.store::sync))
+        .hasCauseInstanceOf(StoreException.class);
+    fixture.verifyKeys(0, 10, StoreTestBase::createFirstPut);
+
+    setFault.accept(false);
+    waitUntil(() -> fixture.getStatus().error() == null);
+    // Key 10 is a duplicate now, so its acknowledgement rests on the rewritten commit.
+    fixture.writeKeys(10, 20, StoreTestBase::createFirstPut);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 20, StoreTestBase::createFirstPut);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @Test
+  void failsReadWithoutDroppingKeyOnReadError() throws IOException {
+    fixture.writeKeys(0, 1, StoreTestBase::createFirstPut);
+    emptyCaches();
+    fixture.disk.isReadFailing = true;
+    assertThat(fixture.read(0, KEY)).isNull();
+    fixture.disk.isReadFailing = false;
+    fixture.verifyKeys(0, 1, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void boundsMemoryWhileDiskIsStalled() {
+    fixture.faults.stall();
+    var results = new ArrayList<CompletableFuture<ApplyResult>>();
+    for (int number = 0; number < 40; number++) {
+      var delta =
+          Writes.createPut(
+              Writes.createDot("writer", 1), Writes.START_MS, Version.NEVER_EXPIRES, 1 << 20);
+      results.add(fixture.startApply(0, getKey(number), delta, Origin.CLIENT));
+    }
+    assertThat(fixture.loop.await(results.get(39))).isEqualTo(ApplyResult.FAILED);
+    assertThat(results.get(0)).isNotDone();
+    fixture.faults.clear();
+    assertThat(fixture.loop.await(results.get(0))).isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
+  void acceptsWritesWhileCheckpointFailsAndRetriesIt() throws IOException {
+    Path obstacle = Files.createDirectories(fixture.directory.resolve("checkpoint.sst/obstacle"));
+    fixture.writeKeys(0, 200, StoreTestBase::createFirstPut);
+    var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    waitUntil(() -> fixture.loop.get(fixture.store.checkpointer::getError) != null);
+    fixture.writeKeys(200, 400, StoreTestBase::createFirstPut);
+    Files.delete(obstacle);
+    fixture.loop.await(checkpoint);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 400, StoreTestBase::createFirstPut);
+    fixture.verifySummary(0);
+  }
+}

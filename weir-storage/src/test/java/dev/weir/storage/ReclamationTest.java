@@ -1,0 +1,174 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.getKey;
+import static dev.weir.storage.Writes.START_MS;
+import static dev.weir.storage.Writes.createDot;
+import static dev.weir.storage.Writes.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.storage.index.Rows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ReclamationTest extends StoreTestBase {
+  private static final long MINUTE_MS = 60_000;
+  private static final long DAY_MS = 86_400_000;
+
+  private static KeyState createPutAt(long minute, long expiresAtMs) {
+    return createPut(createDot("writer", minute), START_MS + minute * MINUTE_MS, expiresAtMs, 1000);
+  }
+
+  private long countListedKeys(byte rowType) throws IOException {
+    long[] count = {0};
+    fixture.store.resources.database.scanRows(
+        Rows.encodePrefix(rowType, 0),
+        Rows.encodePrefix(rowType, 1),
+        row -> {
+          count[0] += Rows.decodeKeyList(row.value()).size();
+          return true;
+        });
+    return count[0];
+  }
+
+  @Test
+  void boundsDiskUseWhenEverySegmentKeepsOneLiveValue() throws IOException {
+    restartWithSetting("storage.checkpoint_kib", "128");
+    for (int round = 0; round < 80; round++) {
+      long sequence = round;
+      fixture.writeKeys(0, 100, number -> createPut("writer", sequence));
+      fixture.writeKeys(100 + round, 101 + round, StoreTestBase::createFirstPut);
+      fixture.runMaintenance();
+    }
+    fixture.writeCheckpoint();
+    fixture.runMaintenance();
+    fixture.writeCheckpoint();
+    assertThat(fixture.listSegments(".log")).hasSizeLessThan(12);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(
+        0, 180, number -> number < 100 ? createPut("writer", 79) : createFirstPut(number));
+  }
+
+  @Test
+  void neverReplaysStaleRecordsOfRecycledSegment() throws IOException {
+    fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
+    List<KeyEntry> entries =
+        fixture.scanPartition(0).entrySet().stream()
+            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
+            .toList();
+    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
+    fixture.writeCheckpoint();
+    fixture.close();
+    for (Path spare : fixture.listSegments(".spare")) {
+      if (Files.readAllBytes(spare)[7] == 0) { // Prewritten, not recycled.
+        Files.delete(spare);
+      }
+    }
+    fixture.restart();
+    fixture.writeKeys(500, 501, StoreTestBase::createFirstPut);
+    List<Path> logs = fixture.listSegments(".log");
+    assertThat(Files.size(logs.get(logs.size() - 1))).as("recycled").isGreaterThan(64 << 10);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.scanPartition(0)).isEqualTo(Map.of(getKey(500), createFirstPut(500)));
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @Test
+  void expiryFreesWholeSegmentsAndWatermarkDropsTheKeys() throws IOException {
+    long expiresAtMs = START_MS + 10 * MINUTE_MS;
+    fixture.writeKeys(
+        0, 600, number -> createPutAt(0, number % 2 == 0 ? expiresAtMs : Version.NEVER_EXPIRES));
+    fixture.advanceExpiryTime(expiresAtMs - 1);
+    fixture.writeCheckpoint();
+    assertThat(fixture.listSegments(".values")).hasSize(3);
+    fixture.advanceExpiryTime(expiresAtMs);
+    fixture.writeCheckpoint();
+    assertThat(fixture.listSegments(".values")).isEmpty();
+
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY).versions().get(0).kind()).isEqualTo(Version.Kind.EXPIRED);
+    assertThat(fixture.read(0, getKey(1)).versions().get(0).kind()).isEqualTo(Version.Kind.VALUE);
+    fixture.setWatermarkMs(expiresAtMs);
+    fixture.runMaintenance();
+    assertThat(fixture.getStatus().keyCount()).isEqualTo(600);
+    fixture.setWatermarkMs(expiresAtMs + MINUTE_MS);
+    fixture.runMaintenance();
+    emptyCaches();
+    assertThat(fixture.scanPartition(0)).hasSize(300).doesNotContainKey(KEY);
+    assertThat(countListedKeys(Rows.COLLECTION_TIME)).isZero();
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void collectsTombstonesAtCostOfWhatIsCollected() throws IOException {
+    fixture.writeKeys(0, 2000, number -> createPutAt(0, START_MS + DAY_MS));
+    fixture.writeKeys(
+        0,
+        10,
+        number ->
+            Writes.createDelete(createDot("writer", 1), START_MS + MINUTE_MS, VersionVector.EMPTY));
+    emptyCaches();
+    fixture.setWatermarkMs(START_MS + 2 * MINUTE_MS);
+    var collector = new TombstoneCollector(fixture.store.resources, fixture.store.index);
+    assertThat(fixture.loop.call(() -> collector.runStep(1 << 20)))
+        .isEqualTo(11L * TombstoneCollector.BYTES_PER_KEY);
+    assertThat(fixture.loop.call(() -> collector.runStep(1 << 20))).isZero();
+    assertThat(fixture.scanPartition(0)).hasSize(1990);
+  }
+
+  @Test
+  void listsOverwrittenExpiringKeyOnceAndStillCollectsIt() throws IOException {
+    for (long minute = 0; minute < 5; minute++) {
+      KeyState delta = createPutAt(minute, START_MS + DAY_MS + minute * MINUTE_MS);
+      fixture.writeKeys(0, 100, number -> delta);
+      fixture.writeCheckpoint();
+    }
+    assertThat(countListedKeys(Rows.COLLECTION_TIME)).isEqualTo(100);
+    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(100);
+    for (long minute : new long[] {1, 5}) {
+      assertThat(fixture.getStatus().keyCount()).isEqualTo(100);
+      fixture.setWatermarkMs(START_MS + DAY_MS + minute * MINUTE_MS);
+      fixture.runMaintenance();
+      fixture.writeCheckpoint();
+    }
+    assertThat(fixture.getStatus().keyCount()).isZero();
+  }
+
+  @Test
+  void rewritesMostlyStaleWriteTimeRows() throws IOException {
+    // One key stops reporting in each round, and keeps that round's rows alive.
+    for (int minute = 0; minute < 5; minute++) {
+      KeyState delta = createPutAt(minute, Version.NEVER_EXPIRES);
+      fixture.writeKeys(minute, 100, number -> delta);
+      fixture.writeCheckpoint();
+    }
+    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(490);
+    fixture.advanceExpiryTime(START_MS + DAY_MS);
+    fixture.setWatermarkMs(1);
+    fixture.writeCheckpoint();
+    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(100);
+    assertThat(fixture.scanByTime(0, START_MS, START_MS + 3 * MINUTE_MS))
+        .containsOnlyKeys(getKey(0), getKey(1), getKey(2));
+  }
+
+  @Test
+  void scansByTimeBelowFormerWatermarkAfterItIsLowered() throws IOException {
+    fixture.writeKeys(0, 200, number -> createPutAt(number, Version.NEVER_EXPIRES));
+    fixture.writeCheckpoint();
+    assertThat(fixture.scanByTime(0, 0, Long.MAX_VALUE)).hasSize(200);
+    fixture.setWatermarkMs(START_MS + 150 * MINUTE_MS);
+    emptyCaches();
+    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(50);
+    fixture.setWatermarkMs(0);
+    assertThat(fixture.scanByTime(0, START_MS + 10 * MINUTE_MS, START_MS + 160 * MINUTE_MS))
+        .hasSize(150);
+  }
+}

@@ -1,0 +1,263 @@
+package dev.weir.storage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures one store on Linux. Arguments are {@code name=value}: the fields below, and any {@code
+ * storage.*} setting. docs/storage.md has the command. CPU time includes the load generator.
+ */
+public final class StoreBenchmark {
+  private static final int PARTITION_COUNT = 64;
+  private static final long TICK_NANOS = 500_000;
+  private static final long WATERMARK_LAG_MS = 10_000;
+
+  private final long hotKeyCount;
+  private final int historyPercent;
+  private final long ttlMs;
+  private final int valueBytes;
+
+  /** Writes per second; 0 keeps {@code window} writes in flight. */
+  private final long rate;
+
+  private final int window;
+  private final long readRate;
+  private final ThreadLoop loop = new ThreadLoop();
+  private final LogStore store;
+  private final SplittableRandom random = new SplittableRandom();
+  private final byte[] randomBytes = new byte[1 << 16];
+  private final Histogram writeLatencies = new Histogram(2);
+  private final Histogram readLatencies = new Histogram(2);
+  private long sequence = System.currentTimeMillis() << 20;
+  private long nextWriteNanos;
+  private long nextReadNanos;
+  private long failureCount;
+
+  private StoreBenchmark(Map<String, String> options) throws IOException {
+    hotKeyCount = getOption(options, "hot_keys", 100_000);
+    historyPercent = (int) getOption(options, "history_percent", 0);
+    ttlMs = 1000 * getOption(options, "ttl_s", 86_400);
+    valueBytes = (int) getOption(options, "value_bytes", 1024);
+    rate = getOption(options, "rate", 0);
+    window = (int) getOption(options, "window", 1024);
+    readRate = getOption(options, "read_rate", 0);
+    random.nextBytes(randomBytes);
+    store =
+        LogStore.open(
+            Path.of(options.get("directory")), new Settings(options), loop, new DiskFaults());
+  }
+
+  private static long getOption(Map<String, String> options, String name, long defaultValue) {
+    return Long.parseLong(options.getOrDefault(name, Long.toString(defaultValue)));
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    var options = new HashMap<String, String>();
+    for (String argument : arguments) {
+      options.put(
+          argument.substring(0, argument.indexOf('=')),
+          argument.substring(argument.indexOf('=') + 1));
+    }
+    var benchmark = new StoreBenchmark(options);
+    benchmark.loop.call(benchmark.store::sync);
+    System.out.printf(
+        "first sync after %d ms with %d keys%n",
+        ManagementFactory.getRuntimeMXBean().getUptime(),
+        benchmark.loop.get(benchmark.store::getStatus).keyCount());
+    benchmark.loop.execute(benchmark::startLoad);
+    Thread.sleep(1000 * getOption(options, "warmup_s", 10));
+    for (long i = getOption(options, "intervals", 1); i > 0; i--) {
+      benchmark.measureInterval(getOption(options, "duration_s", 10));
+    }
+    benchmark.loop.close();
+    benchmark.store.close();
+  }
+
+  private void startLoad() {
+    nextWriteNanos = System.nanoTime();
+    nextReadNanos = nextWriteNanos;
+    for (int i = 0; rate == 0 && i < window; i++) {
+      startWrite(nextWriteNanos);
+    }
+    runTick();
+    runMaintenance();
+    loop.scheduleRepeating(
+        1000,
+        () -> {
+          long nowMs = System.currentTimeMillis();
+          store.advanceExpiryTime(nowMs);
+          for (int i = 0; i < PARTITION_COUNT; i++) {
+            store.setWatermarkMs(i, nowMs - WATERMARK_LAG_MS);
+          }
+        });
+  }
+
+  private void runMaintenance() {
+    store
+        .runMaintenance(1 << 20)
+        .thenCompose(
+            byteCount ->
+                byteCount > 0 && rate == 0
+                    ? CompletableFuture.completedFuture(null)
+                    : loop.delayMillis(byteCount == 0 ? 100 : 5))
+        .thenRun(this::runMaintenance);
+  }
+
+  /** Starts what is due. Latency counts from the due time, so it includes up to one tick. */
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    for (; rate > 0 && nextWriteNanos <= nowNanos; nextWriteNanos += 1_000_000_000 / rate) {
+      startWrite(nextWriteNanos);
+    }
+    for (; readRate > 0 && nextReadNanos <= nowNanos; nextReadNanos += 1_000_000_000 / readRate) {
+      startRead(nextReadNanos);
+    }
+    if (rate > 0 || readRate > 0) {
+      loop.schedule(TICK_NANOS, this::runTick);
+    }
+  }
+
+  private static Key createKey(String prefix, long number) {
+    return new Key(ByteBuffer.allocate(16).put(prefix.getBytes(US_ASCII)).putLong(number).array());
+  }
+
+  private static int getPartitionIndex(Key key) {
+    return (int) (key.getHash() >>> 40) % PARTITION_COUNT;
+  }
+
+  private void startWrite(long dueNanos) {
+    sequence++;
+    boolean isHistory = random.nextInt(100) < historyPercent;
+    long vehicle = random.nextLong(hotKeyCount);
+    Key key = isHistory ? createKey("history:", sequence) : createKey("vehicle:", vehicle);
+    var writer = new Actor(true, ByteBuffer.allocate(12).putLong(vehicle).array());
+    byte[] value = getExpectedValue(sequence);
+    long nowMs = System.currentTimeMillis();
+    Version version =
+        Version.ofValue(
+            new Dot(writer, sequence, random.nextLong()),
+            nowMs,
+            isHistory ? nowMs + ttlMs : Version.NEVER_EXPIRES,
+            value);
+    store.apply(
+        getPartitionIndex(key),
+        key,
+        KeyState.ofWrite(version, VersionVector.EMPTY),
+        Origin.CLIENT,
+        result -> {
+          long nowNanos = System.nanoTime();
+          if (result.status() == ApplyResult.Status.DURABLE) {
+            writeLatencies.recordValue(nowNanos - dueNanos);
+          } else {
+            failureCount++;
+          }
+          if (rate == 0) {
+            startWrite(nowNanos);
+          }
+        });
+  }
+
+  private byte[] getExpectedValue(long writeSequence) {
+    int offset = (int) (writeSequence * 61 % (randomBytes.length - valueBytes));
+    return Arrays.copyOfRange(randomBytes, offset, offset + valueBytes);
+  }
+
+  private void startRead(long dueNanos) {
+    Key key = createKey("vehicle:", random.nextLong(hotKeyCount));
+    store.read(
+        getPartitionIndex(key),
+        key,
+        state -> {
+          readLatencies.recordValue(System.nanoTime() - dueNanos);
+          if (state == null
+              || !state.versions().stream()
+                  .allMatch(
+                      each ->
+                          Arrays.equals(each.value(), getExpectedValue(each.dot().sequence())))) {
+            failureCount++;
+          }
+        });
+  }
+
+  /** Returns the CPU time, kernel included, of the threads with each name. */
+  private static Map<String, Long> readThreadNanos() throws IOException {
+    var nanosByName = new TreeMap<String, Long>();
+    for (Path task : DurableFiles.listFiles(Path.of("/proc/self/task"))) {
+      String name = Files.readString(task.resolve("comm")).strip().replaceAll("#\\d+", "");
+      String schedstat = Files.readString(task.resolve("schedstat"));
+      nanosByName.merge(
+          name, Long.parseLong(schedstat.substring(0, schedstat.indexOf(' '))), Long::sum);
+    }
+    return nanosByName;
+  }
+
+  private void measureInterval(long durationSeconds) throws IOException, InterruptedException {
+    long firstSyncCount =
+        loop.get(
+            () -> {
+              writeLatencies.reset();
+              readLatencies.reset();
+              return store.getStatus().syncCount();
+            });
+    Map<String, Long> firstNanos = readThreadNanos();
+    Thread.sleep(1000 * durationSeconds);
+    Map<String, Long> threadNanos = readThreadNanos();
+    threadNanos.replaceAll((name, nanos) -> nanos - firstNanos.getOrDefault(name, 0L));
+    Histogram writes = loop.get(writeLatencies::copy);
+    var status = loop.get(store::getStatus);
+    double writeCount = (double) writes.getTotalCount();
+    System.out.printf(
+        "%.0f writes/s, %.2f us CPU/write, %d syncs/s, write %s, read %s, %d failures, %d keys, %d MiB on disk, %s%n ",
+        writeCount / durationSeconds,
+        threadNanos.values().stream().mapToLong(Long::longValue).sum() / writeCount / 1000,
+        (status.syncCount() - firstSyncCount) / durationSeconds,
+        formatLatencies(writes),
+        formatLatencies(loop.get(readLatencies::copy)),
+        loop.get(() -> failureCount),
+        status.keyCount(),
+        status.diskBytes() >> 20,
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith("VmRSS"))
+            .findAny()
+            .orElseThrow()
+            .replaceAll("\\s+", " "));
+    threadNanos.forEach(
+        (name, nanos) -> {
+          if (nanos / writeCount >= 10) {
+            System.out.printf(" %s=%.2f", name, nanos / writeCount / 1000);
+          }
+        });
+    System.out.println();
+  }
+
+  private static String formatLatencies(Histogram nanos) {
+    return "p50/p99/p99.9/max %.1f/%.1f/%.1f/%.1f ms"
+        .formatted(
+            nanos.getValueAtPercentile(50) / 1e6,
+            nanos.getValueAtPercentile(99) / 1e6,
+            nanos.getValueAtPercentile(99.9) / 1e6,
+            nanos.getMaxValue() / 1e6);
+  }
+}

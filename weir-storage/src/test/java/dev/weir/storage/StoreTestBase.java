@@ -1,0 +1,43 @@
+package dev.weir.storage;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test an open, empty store. */
+abstract class StoreTestBase {
+  static final Key KEY = StoreFixture.getKey(0);
+
+  StoreFixture fixture;
+
+  @BeforeEach
+  void openStore(@TempDir Path directory) throws IOException {
+    fixture = new StoreFixture(directory, 1);
+    fixture.restart();
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    fixture.close();
+  }
+
+  /** Returns a write whose value is unique to the key's number. */
+  static KeyState createFirstPut(int keyNumber) {
+    return Writes.createPut("writer-" + keyNumber, 1);
+  }
+
+  void restartWithSetting(String name, String value) throws IOException {
+    fixture.settings.put(name, value);
+    fixture.restart();
+  }
+
+  /** Leaves every key in the database alone. */
+  void emptyCaches() throws IOException {
+    fixture.writeCheckpoint();
+    fixture.restart();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.waitUntil;
+import static dev.weir.storage.Writes.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
+import dev.weir.storage.io.IoExecutor;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WritePathTest extends StoreTestBase {
+  /** Occupies every thread of {@code executor} until the result is completed. */
+  private static CompletableFuture<Void> blockThreads(IoExecutor executor) {
+    var release = new CompletableFuture<Void>();
+    for (int i = 0; i < 8; i++) {
+      executor.execute(release::join);
+    }
+    return release;
+  }
+
+  @Test
+  void reportsSupersededAndSiblingLimitForUncachedKeys() throws IOException {
+    for (int i = 0; i < Limits.MAX_SIBLING_COUNT; i++) {
+      assertThat(fixture.apply(KEY, createPut("writer-" + i, 5))).isEqualTo(ApplyResult.DURABLE);
+    }
+    emptyCaches();
+    assertThat(fixture.apply(KEY, createPut("writer-0", 4)))
+        .isEqualTo(new ApplyResult(ApplyResult.Status.SUPERSEDED, 5));
+    emptyCaches();
+    assertThat(fixture.apply(KEY, createPut("extra", 1))).isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
+    assertThat(fixture.loop.await(fixture.startApply(0, KEY, createPut("extra", 1), Origin.REPAIR)))
+        .isEqualTo(ApplyResult.DURABLE);
+    assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT + 1);
+  }
+
+  @Test
+  void appliesWritesToAnUncachedKeyInCallOrder() {
+    fixture.writeKeys(0, 1, number -> createPut("other", 1));
+    var key = StoreFixture.getKey(1);
+    List<CompletableFuture<ApplyResult>> results =
+        List.of(2, 3, 1).stream()
+            .map(
+                sequence ->
+                    fixture.startApply(0, key, createPut("writer", sequence), Origin.CLIENT))
+            .toList();
+    assertThat(results.stream().map(fixture.loop::await))
+        .containsExactly(
+            ApplyResult.DURABLE,
+            ApplyResult.DURABLE,
+            new ApplyResult(ApplyResult.Status.SUPERSEDED, 3));
+  }
+
+  @Test
+  void answersDuplicateOnlyAfterOriginalIsSynced() {
+    fixture.apply(KEY, createPut("writer", 1));
+    fixture.faults.stall();
+    var original = fixture.startApply(0, KEY, createPut("writer", 2), Origin.CLIENT);
+    var duplicate = fixture.startApply(0, KEY, createPut("writer", 2), Origin.CLIENT);
+    var repaired = fixture.startApply(0, KEY, createPut("writer", 2), Origin.REPAIR);
+    waitUntil(() -> fixture.getStatus().oldestPendingSyncMs() >= 50);
+    assertThat(List.of(original, duplicate, repaired)).noneMatch(CompletableFuture::isDone);
+    fixture.faults.clear();
+    assertThat(List.of(original, duplicate, repaired))
+        .allMatch(result -> fixture.loop.await(result).equals(ApplyResult.DURABLE));
+  }
+
+  @Test
+  void acknowledgesWhileIndexIsStalledAndKeepsWriteAcrossCheckpoint() throws IOException {
+    restartWithSetting("storage.lookup_timeout_ms", "5");
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    CompletableFuture<Void> checkpoint =
+        fixture.loop.get(
+            () -> {
+              fixture.store.apply(0, KEY, createFirstPut(0), Origin.HINT, result -> {});
+              return fixture.store.writeCheckpoint();
+            });
+    fixture.loop.await(checkpoint);
+    fixture.writeKeys(1, 300, StoreTestBase::createFirstPut);
+    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).containsExactly(0);
+    assertThat(fixture.loop.get(() -> fixture.store.getKeyCount(0))).isPositive();
+
+    fixture.loop.close();
+    release.complete(null);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 300, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void readsWaitForAcknowledgedWritesThatAreNotMergedYet() throws IOException {
+    restartWithSetting("storage.lookup_timeout_ms", "5");
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    assertThat(fixture.apply(KEY, createFirstPut(0))).isEqualTo(ApplyResult.DURABLE);
+    var state = new CompletableFuture<KeyState>();
+    fixture.loop.execute(() -> fixture.store.read(0, KEY, state::complete));
+    var page = fixture.loop.get(() -> fixture.store.scanByHash(0, 0, -1, null, 10));
+    fixture.writeKeys(1, 2, StoreTestBase::createFirstPut);
+    release.complete(null);
+    assertThat(fixture.loop.await(state)).isEqualTo(createFirstPut(0));
+    assertThat(fixture.loop.await(page).entries()).contains(new KeyEntry(KEY, createFirstPut(0)));
+  }
+
+  @Test
+  void servesClientsWhileAllBackgroundThreadsAreStalled() {
+    StoreResources resources = fixture.store.resources;
+    List<CompletableFuture<Void>> releases =
+        List.of(resources.backgroundReaders, resources.checkpointThread, resources.fileThread)
+            .stream()
+            .map(WritePathTest::blockThreads)
+            .toList();
+    var repair = fixture.startApply(0, KEY, createPut("remote", 1), Origin.REPAIR);
+    var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
+    fixture.verifyKeys(0, 500, StoreTestBase::createFirstPut);
+    assertThat(repair).isNotDone();
+    releases.forEach(release -> release.complete(null));
+    fixture.loop.await(checkpoint);
+    assertThat(fixture.loop.await(repair)).isEqualTo(ApplyResult.DURABLE);
+    assertThat(fixture.read(0, KEY).versions()).hasSize(2);
+  }
+
+  @Test
+  void keepsKeyWhenDuplicateOvertakesItsRemoval() throws IOException {
+    fixture.writeKeys(0, 3, StoreTestBase::createFirstPut);
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.backgroundReaders);
+    List<KeyEntry> entries =
+        List.of(
+            new KeyEntry(KEY, createFirstPut(0)),
+            new KeyEntry(StoreFixture.getKey(1), createFirstPut(1)),
+            new KeyEntry(StoreFixture.getKey(2), createPut("writer-2", 0)));
+    var removal = fixture.loop.get(() -> fixture.store.removeIfUnchanged(0, entries));
+    var keyCount =
+        fixture.loop.get(() -> fixture.store.readTree(0, tree -> fixture.store.getKeyCount(0)));
+    assertThat(fixture.apply(KEY, createFirstPut(0))).isEqualTo(ApplyResult.DURABLE);
+    release.complete(null);
+    assertThat(fixture.loop.await(removal)).isEqualTo(1);
+    assertThat(fixture.loop.await(keyCount)).isEqualTo(2);
+    fixture.verifyKeys(0, 3, number -> number == 1 ? KeyState.EMPTY : createFirstPut(number));
+  }
+
+  @Test
+  void refusesWritesBelowWatermarkAlsoAfterRestart() throws IOException {
+    fixture.setWatermarkMs(Writes.START_MS + 10);
+    for (int i = 0; i < 2; i++) {
+      assertThat(fixture.apply(KEY, createPut("writer", 9))).isEqualTo(ApplyResult.FAILED);
+      fixture.loop.await(fixture.startApply(0, KEY, createPut("writer", 9), Origin.REPAIR));
+      fixture.restartAfterPowerLoss();
+      assertThat(fixture.read(0, KEY)).isEqualTo(KeyState.EMPTY);
+    }
+  }
+
+  @Test
+  void syncCoversQueuedRepairsAndAdvancesPosition() throws IOException {
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    for (int number = 0; number < 1000; number++) {
+      fixture.startApply(0, StoreFixture.getKey(number), createFirstPut(number), Origin.REPAIR);
+    }
+    fixture.loop.call(fixture.store::sync);
+    LogPosition position = fixture.loop.get(fixture.store::getDurablePosition);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(position);
+    assertThat(fixture.store.getDurablePosition().incarnation())
+        .isGreaterThan(position.incarnation());
+    fixture.verifyKeys(0, 1000, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void storesLargestAndEmptyValuesWithRealFiles() throws IOException {
+    KeyState expected = KeyState.EMPTY;
+    for (int i = 0; i < 6; i++) {
+      long expiresAtMs = i % 2 == 0 ? Version.NEVER_EXPIRES : Writes.START_MS + 1_000_000;
+      int length = i < 2 ? 0 : Limits.MAX_VALUE_BYTES;
+      expected =
+          expected.merge(
+              createPut(Writes.createDot("writer-" + i, 1), Writes.START_MS, expiresAtMs, length));
+    }
+    for (int start = 0; start < 3; start++) {
+      fixture.close();
+      fixture.loop = new ThreadLoop();
+      fixture.store =
+          LogStore.open(
+              fixture.directory, new Settings(fixture.settings), fixture.loop, fixture.faults);
+      if (start == 0) {
+        fixture.loop.await(fixture.startApply(0, KEY, expected, Origin.REPAIR));
+      } else {
+        fixture.writeCheckpoint();
+      }
+      assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+    }
+  }
+}
