@@ -217,7 +217,7 @@ public final class DemoCommand implements Callable<Integer> {
   private void printText(DemoResult result) {
     PrintWriter out = spec.commandLine().getOut();
     out.println();
-    out.println(result.report().formatTable().stripTrailing());
+    PhaseTable.print(out, result.report().phases());
     out.println();
     out.println("During the fault: " + result.describeFault());
     out.println(

@@ -15,8 +15,10 @@ public final class Ports {
 
   // Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
   private static final int FIRST_CANDIDATE_PORT = 27_000;
-  private static final int CANDIDATE_BLOCK_COUNT = 10;
-  private static final int BLOCK_SIZE = 100;
+  private static final int CANDIDATE_BLOCK_COUNT = 40;
+
+  /** Not a multiple of the port stride, so that the ports of neighbouring blocks interleave. */
+  private static final int BLOCK_SIZE = 23;
 
   private Ports() {}
 
