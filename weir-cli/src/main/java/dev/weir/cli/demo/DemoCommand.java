@@ -43,6 +43,13 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int WRITES_PER_READ = 10;
   private static final int LOCAL_READS_PER_WRITE = 8;
   private static final int MIN_LOCAL_READ_RATE = 10_000;
+
+  /**
+   * Promise 3's check costs one disk read per copy and must end within the promise's 60 s, so above
+   * this rate it samples the vehicles.
+   */
+  private static final double MAX_CHECKED_WRITE_RATE = 5_000;
+
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Three copies of a value with its metadata, if no garbage is collected. */
@@ -76,10 +83,10 @@ public final class DemoCommand implements Callable<Integer> {
   SickHost.Variant variant = SickHost.Variant.SLOW;
 
   @Option(names = "--warmup-seconds", description = "Default: ${DEFAULT-VALUE}.")
-  int warmUpSeconds = 20;
+  int warmUpSeconds = 15;
 
   @Option(names = "--baseline-seconds", description = "Default: ${DEFAULT-VALUE}.")
-  int baselineSeconds = 20;
+  int baselineSeconds = 15;
 
   @Option(names = "--fault-seconds", description = "Default: ${DEFAULT-VALUE}.")
   int faultSeconds = 60;
@@ -166,6 +173,7 @@ public final class DemoCommand implements Callable<Integer> {
     config.workload = workload;
     config.distribution = distribution;
     config.convergenceRate = Math.max(MIN_LOCAL_READ_RATE, writeRate * LOCAL_READS_PER_WRITE);
+    config.convergenceShare = Math.max(0.01, Math.min(1, MAX_CHECKED_WRITE_RATE / writeRate));
     config.validate();
     return config;
   }

@@ -154,7 +154,7 @@ final class DemoScenario {
     cluster.destroyNode(divergent.name());
     Polling.sleep(LOAD_AFTER_DESTRUCTION);
     load.stop();
-    announce("Reading back every acknowledged write");
+    announce("Reading back every acknowledged write from the surviving disks (up to a minute)");
     load.verify();
     recordPeakRss();
   }
