@@ -69,7 +69,7 @@ public final class Node {
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
-    admin = new ClusterAdmin(context, topology, operations, health, repair);
+    admin = new ClusterAdmin(context, topology, operations, health, repair, handoff);
   }
 
   public void start() {

@@ -30,7 +30,9 @@ class HandoffTest {
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("a");
     assertThat(getStatus().hintCount()).isEqualTo(1);
-    assertThat(getStatus().blockingNodes()).containsExactly(replicas.get(2).getId());
+    assertThat(getStatus().failures())
+        .extracting(HandoffStatus.Failure::node)
+        .containsExactly(replicas.get(2).getId());
 
     replicas.get(2).start();
     cluster.waitUntilConverged();

@@ -56,7 +56,7 @@ class CorruptionIT extends Scenario {
   }
 
   @LongTest
-  void flippedBitInIndexIsRepaired() throws IOException {
+  void flippedBitInIndexStopsTheNodeAndIsNeverServed() throws IOException {
     settings.put("storage.checkpoint_interval_ms", "2000");
     startCluster();
     List<String> stored = keys.writeAll("stored", 30_000);
@@ -67,15 +67,17 @@ class CorruptionIT extends Scenario {
     List<Path> tables = disks.listFiles(DAMAGED_NODE, ".sst");
     Path table = Collections.max(tables, Comparator.comparingLong(path -> path.toFile().length()));
     new Location(table, Files.size(table) / 3).flipBit();
-    nodes.superviseUntil(
+    nodes.startUntilExit(
         DAMAGED_NODE,
         () -> {
           keys.assertReadable(stored);
           nodes.startFullRepair();
-          assertThat(nodes.cluster.getLogFile(DAMAGED_NODE)).content().contains("index is corrupt");
-          assertThat(table).doesNotExist();
-          assertThat(nodes.listHealthCodes()).isEmpty();
         });
+    assertThat(nodes.cluster.getLogFile(DAMAGED_NODE))
+        .content()
+        .contains("is corrupt", "start the node with an empty data directory");
+    nodes.destroy(DAMAGED_NODE);
+    nodes.start(DAMAGED_NODE);
 
     verifyRecovery();
     keys.assertNodeHolds(DAMAGED_NODE, stored);

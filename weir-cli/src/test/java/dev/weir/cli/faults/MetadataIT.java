@@ -26,7 +26,7 @@ class MetadataIT extends Scenario {
     nodes.waitForHealthCode("METADATA_QUORUM_LOST");
     assertThatThrownBy(() -> nodes.getApi().post("/v1/nodes/" + spare + "/add"))
         .isInstanceOf(RequestRefusedException.class)
-        .hasMessageContaining("quorum");
+        .hasMessageContaining("no leader among the metadata voters");
     keys.writeAll(List.of(key), Keys.FIRST_REPORT);
     keys.assertReadable(List.of(key));
     load.runForSeconds(60);
@@ -79,7 +79,7 @@ class MetadataIT extends Scenario {
     nodes.start(damaged);
     assertThatThrownBy(() -> nodes.getApi(damaged).post("/v1/faults/hang-transfer"))
         .isInstanceOf(RequestRefusedException.class)
-        .hasMessageContaining("quorum");
+        .hasMessageContaining("no leader among the metadata voters");
     nodes.start(informed);
 
     waitForAssertion(() -> nodes.getApi().post("/v1/faults/clear"));

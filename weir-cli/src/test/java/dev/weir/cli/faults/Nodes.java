@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.CommandException;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.LocalNode;
@@ -219,17 +220,19 @@ final class Nodes {
     waitForAssertion(() -> assertThat(getStatus().path("health")).isEmpty());
   }
 
-  /** Starts the stopped node, and again after each exit, until {@code assertion} passes. */
-  void superviseUntil(String name, Runnable assertion) {
-    waitForAssertion(
-        OPERATION_TIMEOUT,
+  /** Starts a node that is expected to exit by itself, and repeats {@code action} until it has. */
+  void startUntilExit(String name, Runnable action) {
+    try {
+      cluster.startNode(name);
+    } catch (CommandException e) {
+      assertThat(e).hasMessageContaining("exited with status");
+    }
+    Waits.waitUntil(
+        "the exit of " + name,
         () -> {
-          if (!cluster.getNode(name).isRunning()) {
-            cluster.startNode(name);
-          }
-          assertion.run();
+          action.run();
+          return !cluster.getNode(name).isRunning();
         });
-    runningNames.add(name);
   }
 
   long getPeakRssBytes(String name) {

@@ -29,7 +29,9 @@ import org.junit.jupiter.api.TestInfo;
  * has its own processes, ports and directory, so tests can run in parallel.
  */
 abstract class Scenario {
-  static final int TMPFS_MIB = 768;
+  /** Leaves more than the 1 GiB below which a node reports DISK_FULL. */
+  static final int TMPFS_MIB = 1_400;
+
   private static final int MAX_NODE_COUNT = 12;
   private static final BitSet USED_PORT_BLOCKS = new BitSet();
 

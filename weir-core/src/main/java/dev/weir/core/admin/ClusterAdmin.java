@@ -1,6 +1,7 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.health.PeerHealth;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeId;
@@ -59,12 +60,13 @@ public final class ClusterAdmin {
       Membership membership,
       ClusterOperations operations,
       PeerHealth health,
-      Repair repair) {
+      Repair repair,
+      Handoff handoff) {
     this.context = context;
     this.topology = membership;
     this.operations = operations;
     this.repair = repair;
-    this.inspector = new NodeInspector(context, membership, health, repair);
+    this.inspector = new NodeInspector(context, membership, health, repair, handoff);
   }
 
   public void start() {

@@ -3,6 +3,7 @@ package dev.weir.core.admin;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
+import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.metadata.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives node states and health checks from the nodes' reports. One instance per evaluation. */
 final class HealthRules {
   static final long STALLED_TRANSFER_IDLE_MS = 5_000;
+  static final long FAILING_HANDOFF_AGE_MS = 3_000;
   static final long MIN_FREE_DISK_BYTES = 1L << 30;
 
   private final ClusterView view;
@@ -59,6 +61,7 @@ final class HealthRules {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     checkPartitions();
     checkTransfers(transfers);
+    rows.forEach(row -> checkHandoff(row.name()));
     if (!quorum.available()) {
       addCheck(
           HealthCode.METADATA_QUORUM_LOST,
@@ -199,6 +202,29 @@ final class HealthRules {
           count,
           view.getPartitionCount());
     }
+  }
+
+  /** Names the oldest failure to {@code target}. A node that is down is reported as that. */
+  private void checkHandoff(String target) {
+    NodeId targetId = new NodeId(target);
+    if (!reports.containsKey(targetId)) {
+      return;
+    }
+    reports.values().stream()
+        .flatMap(report -> report.handoffFailures().stream())
+        .filter(failure -> failure.node().equals(targetId))
+        .filter(failure -> failure.ageMs() >= FAILING_HANDOFF_AGE_MS)
+        .max(Comparator.comparingLong(HandoffStatus.Failure::ageMs))
+        .ifPresent(
+            failure ->
+                addCheck(
+                    HealthCode.HANDOFF_FAILING,
+                    "the delivery of hints to %1$s has been failing for %2$d s, last with: %3$s."
+                        + " The hints are kept and offered again. Next: check the network and the"
+                        + " disk of %1$s",
+                    target,
+                    failure.ageMs() / 1000,
+                    failure.lastError()));
   }
 
   private void checkTransfers(List<TransferStatus> transfers) {

@@ -2,6 +2,7 @@ package dev.weir.core.admin;
 
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
@@ -25,8 +26,15 @@ final class NodeInspector {
   private final Membership membership;
   private final PeerHealth health;
   private final Repair repair;
+  private final Handoff handoff;
 
-  NodeInspector(NodeContext context, Membership membership, PeerHealth health, Repair repair) {
+  NodeInspector(
+      NodeContext context,
+      Membership membership,
+      PeerHealth health,
+      Repair repair,
+      Handoff handoff) {
+    this.handoff = handoff;
     this.context = context;
     this.membership = membership;
     this.health = health;
@@ -46,6 +54,7 @@ final class NodeInspector {
         view == null ? 0 : view.getEpoch(),
         membership.getStatus().problem(),
         listHintPartitions().stream().mapToLong(context.store()::getKeyCount).sum(),
+        handoff.getStatus().failures(),
         health.isLocalDiskSlow(),
         cooledPeers,
         context.clock().isSkewed()

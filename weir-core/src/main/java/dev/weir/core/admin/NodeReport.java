@@ -1,5 +1,6 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.store.StoreStatus;
 import java.util.List;
@@ -19,6 +20,7 @@ public record NodeReport(
     long epoch,
     @Nullable String problem,
     long hintKeyCount,
+    List<HandoffStatus.Failure> handoffFailures,
     boolean diskSlow,
     List<String> cooledPeers,
     long clockOffsetMs,

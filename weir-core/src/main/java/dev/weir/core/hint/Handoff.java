@@ -94,9 +94,9 @@ public final class Handoff {
         failedOfferCount,
         partitions.values().stream()
             .flatMap(partition -> partition.owners.stream())
-            .filter(owner -> getRecipient(owner).hasFailed())
             .distinct()
             .sorted()
+            .flatMap(owner -> getRecipient(owner).findFailure(owner, loop.getNanos()).stream())
             .toList());
   }
 
@@ -125,8 +125,7 @@ public final class Handoff {
           .rpc()
           .call(
               owner, HintOffer.METHOD, new HintOffer(partition.index, List.of()), PROBE_TIMEOUT_MS)
-          .whenComplete(
-              (epoch, failure) -> recipient.finishProbe(failure == null, loop.getNanos()));
+          .whenComplete((epoch, failure) -> recipient.finishProbe(failure, loop.getNanos()));
     }
   }
 
@@ -275,7 +274,7 @@ public final class Handoff {
             (epoch, failure) -> {
               if (failure != null) {
                 failedOfferCount++;
-                getRecipient(target).recordFailure(loop.getNanos());
+                getRecipient(target).recordFailure(loop.getNanos(), failure);
                 return null;
               }
               getRecipient(target).recordSuccess();

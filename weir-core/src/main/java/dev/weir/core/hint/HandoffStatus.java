@@ -9,7 +9,7 @@ import java.util.List;
  * @param hintCount keys held in partitions that the node does not own
  * @param confirmedCount hints confirmed, counted once per owner
  * @param removedCount hints deleted after all owners had confirmed them
- * @param blockingNodes owners whose last offer failed, and for which hints are kept
+ * @param failures of the owners for which hints are kept, and to which offers failed recently
  */
 public record HandoffStatus(
     long hintCount,
@@ -17,4 +17,8 @@ public record HandoffStatus(
     long confirmedCount,
     long removedCount,
     long failedOfferCount,
-    List<NodeId> blockingNodes) {}
+    List<Failure> failures) {
+
+  /** A series of failed offers to {@code node} that began {@code ageMs} ago. */
+  public record Failure(NodeId node, long ageMs, String lastError) {}
+}

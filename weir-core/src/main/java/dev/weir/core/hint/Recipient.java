@@ -1,12 +1,19 @@
 package dev.weir.core.hint;
 
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.OperationException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Flow control and backoff for the offers to one node, across all partitions. */
 final class Recipient {
   private static final int MAX_SCAN_OFFER_COUNT = 4;
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Failures this close together are one series, even if offers succeed between them. */
+  private static final long SERIES_GAP_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** The scan pages that are being read for it or offered to it. */
   int scanOfferCount;
@@ -17,15 +24,29 @@ final class Recipient {
   private long failedAtNanos;
   private boolean needsProbe;
   private boolean isProbing;
+  private boolean hasLastProbeFailed;
+  private long seriesStartNanos;
+  private @Nullable String lastError;
 
   void recordSuccess() {
     backoffNanos = 0;
   }
 
-  void recordFailure(long nowNanos) {
+  void recordFailure(long nowNanos, Throwable failure) {
+    if (lastError == null || nowNanos - failedAtNanos >= SERIES_GAP_NANOS) {
+      seriesStartNanos = nowNanos;
+    }
+    lastError = String.valueOf(OperationException.unwrap(failure).getMessage());
     backoffNanos = Math.max(MIN_BACKOFF_NANOS, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));
     failedAtNanos = nowNanos;
     needsProbe = true;
+  }
+
+  Optional<HandoffStatus.Failure> findFailure(NodeId node, long nowNanos) {
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - seriesStartNanos);
+    return lastError == null || nowNanos - failedAtNanos >= SERIES_GAP_NANOS
+        ? Optional.empty()
+        : Optional.of(new HandoffStatus.Failure(node, ageMs, lastError));
   }
 
   boolean hasFailed() {
@@ -43,12 +64,15 @@ final class Recipient {
     return isDue;
   }
 
-  void finishProbe(boolean wasAnswered, long nowNanos) {
+  void finishProbe(@Nullable Throwable failure, long nowNanos) {
     isProbing = false;
     needsProbe = false;
-    if (!wasAnswered) {
-      recordFailure(nowNanos);
+    if (failure != null) {
+      recordFailure(nowNanos, failure);
+    } else if (hasLastProbeFailed) {
+      lastError = null; // The series was an outage, which has ended.
     }
+    hasLastProbeFailed = failure != null;
   }
 
   /** A recipient that is not responsive gets one page at a time. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
+import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.metadata.QuorumStatus;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -30,6 +31,7 @@ class HealthRulesTest {
 
   private final Map<NodeId, NodeReport> reports = new TreeMap<>();
   private final List<TransferStatus> transfers = new ArrayList<>();
+  private final List<HandoffStatus.Failure> handoffFailures = new ArrayList<>();
   private boolean hasQuorum = true;
 
   @BeforeEach
@@ -41,7 +43,8 @@ class HealthRulesTest {
       String name, boolean diskSlow, List<String> cooled, StoreStatus store, int notCaughtUpCount) {
     var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0);
     reports.put(
-        new NodeId(name), new NodeReport(name, 1, null, 0, diskSlow, cooled, 0, store, repair));
+        new NodeId(name),
+        new NodeReport(name, 1, null, 0, handoffFailures, diskSlow, cooled, 0, store, repair));
   }
 
   private ClusterStatus evaluate() {
@@ -117,6 +120,15 @@ class HealthRulesTest {
     transfers.add(new TransferStatus(8, 0, "a", "d", "copying", 4_999, 0, false, false));
     transfers.add(new TransferStatus(9, 0, "a", "d", "copying", 5_000, 0, false, false));
     assertOnlyCheck(HealthCode.TRANSFER_STALLED, NodeState.HEALTHY, "weir transfer abort 9");
+  }
+
+  @Test
+  void failingHandoffIsReportedOnlyForNodeThatAnswers() {
+    handoffFailures.add(new HandoffStatus.Failure(NODES.get(2), 2_999, "timeout"));
+    handoffFailures.add(new HandoffStatus.Failure(NODES.get(1), 7_000, "connection closed"));
+    assertOnlyCheck(HealthCode.HANDOFF_FAILING, NodeState.HEALTHY, "7 s", "connection closed");
+    reports.remove(NODES.get(1));
+    assertOnlyCheck(HealthCode.NODE_DOWN, NodeState.DOWN, "b.test");
   }
 
   @Test
