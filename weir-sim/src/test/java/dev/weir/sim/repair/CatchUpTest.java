@@ -5,12 +5,16 @@ import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.TransferState;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +122,40 @@ class CatchUpTest {
   }
 
   @Test
+  void emptyDiskInFencedPlacementAlsoSyncsFromTheTarget() {
+    SimulatedHost target = cluster.addHost();
+    // Without its final syncs the target cannot commit.
+    cluster.addViewListener(
+        view -> {
+          if (findFencedPlacement().isPresent()) {
+            cluster
+                .getNetwork()
+                .setFrameFilter(
+                    (sender, receiver, id) ->
+                        !sender.equals(target.getId()) || id != RepairFixture.DESCRIBE_MESSAGE_ID);
+          }
+        });
+    cluster.submitCall(
+        returning, node -> node.getOperations().addNodes(List.of(target.getId()), false));
+    cluster.runUntil(() -> findFencedPlacement().isPresent(), Duration.ofSeconds(30));
+    Placement placement = findFencedPlacement().orElseThrow();
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> KEY + index)
+            .filter(candidate -> fixture.getPartitionIndex(candidate) == placement.partitionIndex())
+            .findFirst()
+            .orElseThrow();
+    SimulatedHost wiped = cluster.getHost(placement.replicas().get(0));
+    fixture.storeState(key, createWrite("writer", 1, fixture.getNowMs()), target);
+    wiped.replaceDisk(new DiskImage());
+    wiped.start();
+
+    cluster.runUntil(() -> fixture.isCaughtUp(wiped, key), Duration.ofSeconds(15));
+    assertThat(cluster.getPlacement(key).epoch()).isEqualTo(placement.epoch());
+    assertThat(cluster.getDurableValues(wiped, key)).containsExactly("writer:1");
+  }
+
+  @Test
   void corruptionSuspendsReadsUntilTheKeyIsRestored() {
     storeAcknowledgedWrite();
     holder.crash();
@@ -156,6 +194,12 @@ class CatchUpTest {
     holder.start();
     cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(15));
     assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  private Optional<Placement> findFencedPlacement() {
+    return cluster.getView().getPlacements().stream()
+        .filter(it -> it.transfer() != null && it.transfer().state() == TransferState.FENCED)
+        .findFirst();
   }
 
   private static void restartHost(SimulatedHost host) {

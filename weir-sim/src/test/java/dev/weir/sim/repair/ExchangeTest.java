@@ -113,6 +113,19 @@ class ExchangeTest {
   }
 
   @Test
+  void sendsLittleToFullDiskAndConvergesAfterwards() {
+    third.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    fixture.storeKeys("key", 3_000, first, second);
+    fixture.runSeconds(23);
+
+    // A page from each of 2 peers for each of 2 partitions in every round is 20,000 values.
+    assertThat(fixture.sumStatus(RepairStatus::bytesSent) / "writer:1".length())
+        .isBetween(1L, 10_000L);
+    third.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+  }
+
+  @Test
   void resumesAfterTheSourceRestarts() {
     fixture.storeKeys("before", 500, first, second, third);
     fixture.runSeconds(3);

@@ -25,6 +25,7 @@ import java.util.function.ToLongFunction;
  */
 final class RepairFixture {
   static final long GRACE_MS = 5_000;
+  static final int DESCRIBE_MESSAGE_ID = 50;
   static final int SCAN_MESSAGE_ID = 51;
   static final int FETCH_MESSAGE_ID = 54;
   static final int SUMMARIZE_MESSAGE_ID = 56;

@@ -9,7 +9,6 @@ import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
@@ -122,8 +121,14 @@ public final class CatchUp {
     return synced.get(partitionIndex) || (vouched.get(partitionIndex) && !diskCheck.isRolledBack());
   }
 
-  /** Declares a transfer target caught up, directly after its final syncs. */
+  /**
+   * Declares a transfer target caught up, directly after its final syncs. Without a durable view of
+   * the placement this has no effect, and the partition catches up as a replica.
+   */
   public void markCaughtUp(int partitionIndex) {
+    if (!isPlacementDurable(partitionIndex)) {
+      return;
+    }
     synced.set(partitionIndex);
     attempts.remove(partitionIndex);
     blob.requestWrite();
@@ -158,21 +163,11 @@ public final class CatchUp {
   }
 
   private void updatePartition(int partitionIndex) {
-    Placement placement = context.getPlacement(partitionIndex);
-    ClusterView durableView = context.topology().getDurableView();
-    // A saved flag must never outlive the view that it was earned in.
-    if (durableView == null
-        || durableView.getPlacement(partitionIndex).epoch() != placement.epoch()) {
+    if (!isPlacementDurable(partitionIndex)) {
       return;
     }
     Attempt attempt = getAttempt(partitionIndex);
-    List<NodeId> sources = new ArrayList<>(context.getOtherReplicas(partitionIndex));
-    Transfer transfer = placement.transfer();
-    if (transfer != null
-        && transfer.state() == TransferState.FENCED
-        && !durableView.isBanned(transfer.target())) {
-      sources.add(transfer.target());
-    }
+    List<NodeId> sources = listSources(partitionIndex);
     if (attempt.syncedSources.containsAll(sources)) {
       markCaughtUp(partitionIndex);
       return;
@@ -191,6 +186,25 @@ public final class CatchUp {
       vouched.set(partitionIndex);
       blob.requestWrite();
     }
+  }
+
+  /** A saved flag must never outlive the view in which it was set. */
+  private boolean isPlacementDurable(int partitionIndex) {
+    ClusterView durableView = context.topology().getDurableView();
+    return durableView != null
+        && durableView.getPlacement(partitionIndex).epoch()
+            == context.getPlacement(partitionIndex).epoch();
+  }
+
+  private List<NodeId> listSources(int partitionIndex) {
+    List<NodeId> sources = new ArrayList<>(context.getOtherReplicas(partitionIndex));
+    Transfer transfer = context.getPlacement(partitionIndex).transfer();
+    if (transfer != null
+        && transfer.state() == TransferState.FENCED
+        && context.getPeers().contains(transfer.target())) {
+      sources.add(transfer.target());
+    }
+    return sources;
   }
 
   private Attempt getAttempt(int partitionIndex) {

@@ -17,10 +17,15 @@ import java.util.Map;
  */
 final class BucketTracker {
   /** A bucket takes one round to fill, and its last writes take up to another to arrive. */
-  static final int CONFIRMATION_ROUND_COUNT = 3;
+  private static final int CONFIRMATION_ROUND_COUNT = 3;
 
   /** A peer with fewer versions in a bucket is probably the one behind, and pulls first. */
-  static final int DEFERRED_ROUND_COUNT = 8;
+  private static final int DEFERRED_ROUND_COUNT = 8;
+
+  /**
+   * The same, while the peer says that it is pulling. Listing its partial buckets would slow it.
+   */
+  private static final int PEER_BEHIND_ROUND_COUNT = 30;
 
   private Cursor cursor;
 
@@ -47,7 +52,9 @@ final class BucketTracker {
   }
 
   /** Returns the buckets to pull now. */
-  List<BucketDigest> recordRound(Cursor position, List<BucketDifference> differences) {
+  List<BucketDigest> recordRound(
+      Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
+    int deferredRoundCount = isPeerBehind ? PEER_BEHIND_ROUND_COUNT : DEFERRED_ROUND_COUNT;
     if (position.treeId() != cursor.treeId()) {
       pulledSequences.clear();
     }
@@ -64,9 +71,7 @@ final class BucketTracker {
       int roundCount = mismatchRoundCounts.getOrDefault(bucket.startMs(), 0) + 1;
       roundCounts.put(bucket.startMs(), roundCount);
       if (roundCount
-          >= (difference.hasMoreLocalVersions()
-              ? DEFERRED_ROUND_COUNT
-              : CONFIRMATION_ROUND_COUNT)) {
+          >= (difference.hasMoreLocalVersions() ? deferredRoundCount : CONFIRMATION_ROUND_COUNT)) {
         confirmed.add(bucket);
       }
     }

@@ -60,7 +60,7 @@ public final class Exchange {
     this.catchUp = catchUp;
     this.watermarks = watermarks;
     this.queue = sync.createQueue();
-    this.source = new ExchangeSource(context, sync);
+    this.source = new ExchangeSource(context, sync, this::isBehind);
     context.partitions().addResetListener(trackers::remove);
   }
 
@@ -75,6 +75,11 @@ public final class Exchange {
         .flatMap(byPeer -> byPeer.values().stream())
         .mapToLong(BucketTracker::getConfirmedBucketCount)
         .sum();
+  }
+
+  private boolean isBehind(int partitionIndex) {
+    return trackers.getOrDefault(partitionIndex, Map.of()).values().stream()
+        .anyMatch(tracker -> tracker.getConfirmedBucketCount() > 0);
   }
 
   private void runRound() {
@@ -169,7 +174,8 @@ public final class Exchange {
 
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
-    List<BucketDigest> buckets = tracker.recordRound(summary.position(), differences);
+    List<BucketDigest> buckets =
+        tracker.recordRound(summary.position(), differences, summary.isBehind());
     if (!buckets.isEmpty()) {
       int partitionIndex = summary.position().partitionIndex();
       startPull(peer, tracker, buckets, () -> pullBuckets(partitionIndex, peer, buckets));

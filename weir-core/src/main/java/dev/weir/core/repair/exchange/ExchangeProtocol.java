@@ -14,12 +14,18 @@ final class ExchangeProtocol {
   /** The puller has resolved all changes of the tree {@code treeId} up to this one. */
   record Cursor(int partitionIndex, long treeId, long changeSequence) {}
 
-  /** {@code buckets} are those changed after the cursor, or all if it names another tree. */
+  /**
+   * One partition's changes.
+   *
+   * @param isBehind whether the source is itself pulling confirmed differences
+   * @param buckets those changed after the cursor, or all if it names another tree
+   */
   record Summary(
       Cursor position,
       long placementEpoch,
       long watermarkMs,
       long completeTimeMs,
+      boolean isBehind,
       List<BucketDigest> buckets) {}
 
   /** The sender's metadata of keys in which the receiver holds a sibling that was replaced. */
@@ -44,6 +50,7 @@ final class ExchangeProtocol {
             Wire.writeVarLong(output, summary.placementEpoch());
             Wire.writeVarLong(output, summary.watermarkMs());
             Wire.writeVarLong(output, summary.completeTimeMs());
+            output.writeBoolean(summary.isBehind());
             BUCKETS.encode(summary.buckets(), output);
           },
           input ->
@@ -52,6 +59,7 @@ final class ExchangeProtocol {
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),
+                  input.readBoolean(),
                   BUCKETS.decode(input)));
 
   /** The answer leaves out the partitions of which the source is not a replica. */

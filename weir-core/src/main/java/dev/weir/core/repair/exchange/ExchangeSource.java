@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Answers the exchange of other replicas.
@@ -30,10 +31,12 @@ final class ExchangeSource {
 
   private final RepairContext context;
   private final PartitionSync sync;
+  private final IntPredicate isBehind;
   private final Set<NodeId> waitingPeers = new HashSet<>();
   private int runningCorrectionCount;
 
-  ExchangeSource(RepairContext context, PartitionSync sync) {
+  ExchangeSource(RepairContext context, PartitionSync sync, IntPredicate isBehind) {
+    this.isBehind = isBehind;
     this.context = context;
     this.sync = sync;
   }
@@ -86,6 +89,7 @@ final class ExchangeSource {
                       context.getPlacement(partitionIndex).epoch(),
                       context.store().getWatermarkMs(partitionIndex),
                       context.partitions().getCompleteTimeMs(partitionIndex),
+                      isBehind.test(partitionIndex),
                       changes.buckets()));
             });
   }

@@ -34,12 +34,15 @@ final class EntryFetcher {
   record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
 
   private static final long CLAIM_TIMEOUT_MS = 1_000;
+  private static final long REFUSAL_BACKOFF_MS = 2_000;
 
   private final RepairContext context;
   private final Store store;
 
   /** The keys being fetched. Each future completes normally when its fetch ends. */
   private final Map<Key, CompletableFuture<Void>> claims = new HashMap<>();
+
+  private boolean isBackingOff;
 
   EntryFetcher(RepairContext context) {
     this.context = context;
@@ -123,7 +126,22 @@ final class EntryFetcher {
                     batch::recordResult);
               }
               return batch.durable;
+            })
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null && !isBackingOff) {
+                isBackingOff = true;
+                context.loop().scheduleMillis(REFUSAL_BACKOFF_MS, () -> isBackingOff = false);
+              }
             });
+  }
+
+  /** Throws shortly after a refused apply, so that a full or failed disk receives little. */
+  void checkStoreAccepts() {
+    if (isBackingOff) {
+      throw new StoreException(
+          "the store refused repaired keys within backoffMs=" + REFUSAL_BACKOFF_MS);
+    }
   }
 
   private CompletableFuture<List<KeyEntry>> findMissing(
@@ -194,6 +212,7 @@ final class EntryFetcher {
 
   /** Returns the number of leading entries that the source sent. */
   private CompletableFuture<Integer> fetchBatch(Target target, List<KeyEntry> batch) {
+    checkStoreAccepts();
     long costBytes = computeCost(batch);
     var request =
         new KeysRequest(target.partitionIndex(), target.workClass(), costBytes, listKeys(batch));

@@ -68,7 +68,8 @@ public final class PartitionSync {
 
   /**
    * Fetches what is missing from those of the source's {@code buckets} that still differ. Unlike
-   * {@link #syncFrom}, it can miss a key that the source overwrites meanwhile.
+   * {@link #syncFrom}, it can miss a key that the source overwrites meanwhile, and it throws at
+   * once while the store refuses repaired keys.
    *
    * @param observer receives each listed entry with the local state before the fetch
    */
@@ -77,6 +78,7 @@ public final class PartitionSync {
       NodeId source,
       List<BucketDigest> buckets,
       BiConsumer<KeyEntry, KeyState> observer) {
+    fetcher.checkStoreAccepts();
     var session =
         new SyncSession(
             context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
