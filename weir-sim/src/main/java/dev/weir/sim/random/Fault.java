@@ -10,6 +10,12 @@ public enum Fault {
   ISOLATION,
   TWO_WAY_PARTITION,
   ONE_WAY_PARTITION,
+  /** Random links are cut, so that reachability is not transitive. */
+  PARTIAL_PARTITION,
+  /** Some nodes serve requests but learn of no ring change. */
+  STALE_VIEW,
+  /** Some message types are lost on the way to some nodes, which stops single protocols. */
+  MESSAGE_TYPE_LOSS,
   /** Frames are lost, duplicated, delayed and reordered. */
   UNRELIABLE_NETWORK,
   SLOW_DISK,

@@ -11,7 +11,6 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
-import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,12 +37,13 @@ final class FaultInjector {
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
-  private final SimulatedNetwork network;
+  private final NetworkFaults networkFaults;
   private final SplittableRandom random;
   private final Counters counters;
   private final DataLossLog dataLosses;
   private final Operator operator;
   private final List<Fault> enabledFaults;
+  private final int minDurationBits;
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
   private final Map<NodeId, DiskImage> backups = new HashMap<>();
@@ -58,12 +58,13 @@ final class FaultInjector {
       SimulatedCluster cluster, Counters counters, DataLossLog dataLosses, List<Fault> faults) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
-    this.network = cluster.getNetwork();
+    this.networkFaults = new NetworkFaults(cluster);
     this.random = simulator.getRandom().split();
     this.counters = counters;
     this.dataLosses = dataLosses;
     this.operator = new Operator(cluster, counters);
     this.enabledFaults = faults;
+    this.minDurationBits = random.nextInt(5, 13);
     cluster.addViewListener(this::disturbTransfers);
   }
 
@@ -88,7 +89,7 @@ final class FaultInjector {
     isActive = false;
     simulator.trace(() -> "heal all");
     List.copyOf(pendingUndos).forEach(this::runUndo);
-    network.heal();
+    cluster.getNetwork().heal();
     simulator.schedule(VOTER_REPLACEMENT_DELAY.toNanos(), this::restartDestroyedVoters);
     operator.finishOperations();
   }
@@ -144,9 +145,9 @@ final class FaultInjector {
       }
       simulator.trace(() -> "view " + view.getEpoch() + ": " + placement);
       counters.increment("transfer " + transfer.state());
-      if (isActive && random.nextInt(3) == 0) {
+      if (isActive && random.nextInt(2) == 0) {
         NodeId node = random.nextInt(3) == 0 ? transfer.target() : pickRandom(placement.replicas());
-        Fault fault = random.nextBoolean() ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
+        Fault fault = random.nextInt(4) > 0 ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
         simulator.schedule(
             random.nextLong(1L << random.nextInt(16, 27)),
             () -> injectFault(fault, cluster.getHost(node)));
@@ -179,21 +180,14 @@ final class FaultInjector {
         loop.pause();
         scheduleUndo("resume " + host, loop::resume);
       }
-      case ISOLATION -> blockLinks(List.of(host), true);
-      case TWO_WAY_PARTITION, ONE_WAY_PARTITION ->
-          blockLinks(
-              cluster.getHosts().stream().filter(each -> random.nextBoolean()).toList(),
-              fault == Fault.TWO_WAY_PARTITION);
-      case UNRELIABLE_NETWORK -> {
-        network.setConditions(
-            new SimulatedNetwork.Conditions(
-                random.nextDouble(0.3),
-                random.nextDouble(0.2),
-                random.nextDouble(0.5),
-                1L << random.nextInt(13)));
-        scheduleUndo(
-            "restore network", () -> network.setConditions(SimulatedNetwork.Conditions.HEALTHY));
-      }
+      case ISOLATION -> scheduleUndo("end " + fault, networkFaults.isolateNode(host.getId()));
+      case TWO_WAY_PARTITION -> scheduleUndo("end " + fault, networkFaults.splitCluster(true));
+      case ONE_WAY_PARTITION -> scheduleUndo("end " + fault, networkFaults.splitCluster(false));
+      case PARTIAL_PARTITION -> scheduleUndo("end " + fault, networkFaults.blockRandomLinks());
+      case STALE_VIEW -> scheduleUndo("end " + fault, networkFaults.blockViews(host.getId()));
+      case MESSAGE_TYPE_LOSS ->
+          scheduleUndo("end " + fault, networkFaults.dropRandomMessageTypes());
+      case UNRELIABLE_NETWORK -> scheduleUndo("end " + fault, networkFaults.degradeLinks());
       case SLOW_DISK -> {
         host.getDisk().setSyncLatency(Duration.ofMillis(random.nextLong(5, 200)));
         scheduleUndo(
@@ -264,7 +258,7 @@ final class FaultInjector {
         destroyedNodes.add(host.getId());
         host.cutPower();
       } else {
-        blockLinks(List.of(host), true);
+        scheduleUndo("end isolation", networkFaults.isolateNode(host.getId()));
       }
       operator.removeNode(host.getId(), true);
       return true;
@@ -314,21 +308,6 @@ final class FaultInjector {
         });
   }
 
-  private void blockLinks(List<SimulatedHost> senders, boolean isTwoWay) {
-    List<Runnable> unblocks = new ArrayList<>();
-    for (SimulatedHost sender : cluster.getHosts()) {
-      for (SimulatedHost receiver : cluster.getHosts()) {
-        if (senders.contains(sender) != senders.contains(receiver)
-            && (isTwoWay || senders.contains(sender))) {
-          network.blockLink(sender.getId(), receiver.getId());
-          unblocks.add(() -> network.unblockLink(sender.getId(), receiver.getId()));
-        }
-      }
-    }
-    simulator.trace(() -> "block " + senders);
-    scheduleUndo("unblock " + senders, () -> unblocks.forEach(Runnable::run));
-  }
-
   private void setDiskCondition(SimulatedHost host, SimulatedDisk.Condition condition) {
     host.getDisk().setCondition(condition);
     scheduleUndo(
@@ -350,7 +329,8 @@ final class FaultInjector {
           action.run();
         };
     pendingUndos.add(undo);
-    simulator.scheduleMillis(random.nextLong(1L << random.nextInt(5, 16)), () -> runUndo(undo));
+    simulator.scheduleMillis(
+        random.nextLong(1L << random.nextInt(minDurationBits, 16)), () -> runUndo(undo));
   }
 
   private void runUndo(Runnable undo) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class RandomSimulation {
   /** Two runs of one seed have the same {@code traceHash}. */
   public record Result(long traceHash, Counters counters) {}
+
+  /** Faults that interact. Each seed draws those of one group more often than the others. */
+  private static final List<List<Fault>> EMPHASES =
+      List.of(
+          List.of(Fault.CRASH),
+          List.of(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION),
+          List.of(Fault.ADD_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION, Fault.EMPTY_DISK),
+          List.of(Fault.REMOVE_NODE, Fault.HANG_TRANSFER, Fault.FORCE_TRANSFER, Fault.ISOLATION),
+          List.of(Fault.MESSAGE_TYPE_LOSS, Fault.POWER_LOSS, Fault.ROLLED_BACK_DISK),
+          List.of(Fault.PARTIAL_PARTITION, Fault.STALLED_DISK, Fault.FORCE_REMOVE_NODE));
 
   private RandomSimulation() {}
 
@@ -50,7 +61,7 @@ public final class RandomSimulation {
     simulator.trace(() -> "faults " + faults + " on " + cluster.getView().getPlacements());
     var injector = new FaultInjector(cluster, counters, dataLosses, faults);
     for (int round = random.nextInt(1, 3); round > 0; round--) {
-      workload.start(random.nextLong(10, 60));
+      workload.start(random.nextLong(5, 40));
       injector.runRound(Duration.ofSeconds(random.nextLong(2, 16)), random.nextLong(100, 1_500));
       workload.stop();
       healingWorkload.start(100);
@@ -73,13 +84,14 @@ public final class RandomSimulation {
 
   /** With all faults at once the cluster is mostly down, and deep interleavings never occur. */
   private static List<Fault> selectFaults(SplittableRandom random) {
-    double share = random.nextDouble(0.15, 0.8);
+    double share = random.nextDouble(0.05, 0.6);
     List<Fault> faults =
         Arrays.stream(Fault.values())
             .filter(
                 fault ->
                     random.nextDouble() < (fault == Fault.CLUSTER_POWER_LOSS ? share / 3 : share))
             .toList();
-    return faults.isEmpty() ? List.of(Fault.CRASH) : faults;
+    List<Fault> emphasized = EMPHASES.get(random.nextInt(EMPHASES.size()));
+    return Stream.of(faults, emphasized, emphasized).flatMap(List::stream).toList();
   }
 }

@@ -1,0 +1,99 @@
+package dev.weir.sim.random;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.runtime.SimulatedNetwork;
+import dev.weir.sim.runtime.SimulatedNetwork.Conditions;
+import dev.weir.sim.runtime.SimulatedNetwork.FrameFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** Draws network faults. Each method returns the action that ends its fault. */
+final class NetworkFaults {
+  /** Ring announcements, ring pulls and Raft. */
+  private static final List<Integer> VIEW_MESSAGE_IDS = List.of(20, 21 + 128, 25);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final SplittableRandom random;
+  private final List<FrameFilter> filters = new ArrayList<>();
+
+  NetworkFaults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.network = cluster.getNetwork();
+    this.random = cluster.getSimulator().getRandom().split();
+  }
+
+  Runnable isolateNode(NodeId node) {
+    return blockLinks((sender, receiver) -> sender.equals(node) != receiver.equals(node));
+  }
+
+  Runnable splitCluster(boolean isTwoWay) {
+    List<NodeId> side = drawNodes(2);
+    return blockLinks(
+        (sender, receiver) ->
+            side.contains(sender) != side.contains(receiver)
+                && (isTwoWay || side.contains(sender)));
+  }
+
+  Runnable blockRandomLinks() {
+    return blockLinks((sender, receiver) -> !sender.equals(receiver) && random.nextInt(4) == 0);
+  }
+
+  Runnable blockViews(NodeId node) {
+    List<NodeId> receivers = new ArrayList<>(drawNodes(6));
+    receivers.add(node);
+    return dropMessages(receivers, VIEW_MESSAGE_IDS);
+  }
+
+  Runnable dropRandomMessageTypes() {
+    return dropMessages(
+        drawNodes(2),
+        IntStream.range(0, 256).filter(id -> random.nextInt(6) == 0).boxed().toList());
+  }
+
+  Runnable degradeLinks() {
+    network.setConditions(
+        new Conditions(
+            random.nextDouble(0.3),
+            random.nextDouble(0.2),
+            random.nextDouble(0.5),
+            1L << random.nextInt(13)));
+    return () -> network.setConditions(Conditions.HEALTHY);
+  }
+
+  private Runnable dropMessages(List<NodeId> receivers, List<Integer> messageIds) {
+    cluster.getSimulator().trace(() -> "drop messages " + messageIds + " to " + receivers);
+    FrameFilter filter =
+        (sender, receiver, id) -> !receivers.contains(receiver) || !messageIds.contains(id);
+    filters.add(filter);
+    network.setFrameFilter(
+        (sender, receiver, id) ->
+            filters.stream().allMatch(each -> each.isDelivered(sender, receiver, id)));
+    return () -> filters.remove(filter);
+  }
+
+  private Runnable blockLinks(BiPredicate<NodeId, NodeId> isBlocked) {
+    List<List<NodeId>> links = new ArrayList<>();
+    for (NodeId sender : cluster.getNodeIds()) {
+      for (NodeId receiver : cluster.getNodeIds()) {
+        if (isBlocked.test(sender, receiver)) {
+          network.blockLink(sender, receiver);
+          links.add(List.of(sender, receiver));
+        }
+      }
+    }
+    cluster.getSimulator().trace(() -> "block links " + links);
+    return () -> links.forEach(link -> network.unblockLink(link.get(0), link.get(1)));
+  }
+
+  /** Selects each node with probability {@code 1 / inverseProbability}. */
+  private List<NodeId> drawNodes(int inverseProbability) {
+    return cluster.getNodeIds().stream()
+        .filter(node -> random.nextInt(inverseProbability) == 0)
+        .toList();
+  }
+}
