@@ -32,7 +32,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
 
-  /** Tasks yield to the sockets after this long. */
+  /** Netty's task timeout that makes a run handle the sockets alone. */
+  private static final long NO_TASKS = -1;
+
+  /** Output is flushed after this much work on tasks. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** The kernel's default timer slack; a shorter sleep would overshoot. */
@@ -50,7 +53,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<OutputBuffer> unflushedBuffers = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private volatile boolean isStopping;
+  private boolean hasQueuedTasks;
+  private final Runnable endMarker = () -> hasQueuedTasks = false;
   private long intervalNanos;
   private long passCount;
   private long flushCount;
@@ -84,18 +90,41 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long startNanos = System.nanoTime();
     intervalNanos = batchingPolicy.getIntervalNanos(startNanos);
     long sleepNanos = previousStartNanos + intervalNanos - startNanos;
-    if (sleepNanos >= MIN_SLEEP_NANOS) {
+    if (!deferredTasks.isEmpty()) {
+      netty.runNow(NO_TASKS);
+    } else if (sleepNanos >= MIN_SLEEP_NANOS) {
       LockSupport.parkNanos(sleepNanos);
       startNanos = System.nanoTime();
-      netty.runNow(TASK_QUANTUM_NANOS);
+      netty.runNow(NO_TASKS);
     } else {
-      netty.run(0, TASK_QUANTUM_NANOS);
+      netty.run(0, NO_TASKS);
     }
+    for (int count = deferredTasks.size(); count > 0; count--) {
+      runTask(deferredTasks.remove());
+    }
+    runQueuedTasks();
     passCount++;
-    while (!isStopping && !unflushedBuffers.isEmpty()) {
-      unflushedBuffers.remove().runScheduledFlush();
-    }
     return startNanos;
+  }
+
+  /**
+   * Runs every task that is queued now, however long that takes, so that reading cannot outpace
+   * them. Due timers and the tasks that these add get the rest of the last quantum.
+   */
+  private void runQueuedTasks() {
+    hasQueuedTasks = true;
+    netty.execute(endMarker);
+    while (hasQueuedTasks) {
+      netty.runNonBlockingTasks(TASK_QUANTUM_NANOS);
+      while (!isStopping && !unflushedBuffers.isEmpty()) {
+        unflushedBuffers.remove().runScheduledFlush();
+      }
+    }
+  }
+
+  /** Runs {@code task} once the sockets have been read again. Only for the loop's own thread. */
+  public void executeAfterNextRead(Runnable task) {
+    deferredTasks.add(task);
   }
 
   @Override

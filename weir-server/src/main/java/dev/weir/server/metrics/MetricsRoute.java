@@ -95,7 +95,11 @@ public record MetricsRoute(
         .addCounter(
             "weir_client_refused_connections",
             "Connections beyond client.max_connections.",
-            clients.refusedConnectionCount());
+            clients.refusedConnectionCount())
+        .addCounter(
+            "weir_client_shed_requests",
+            "Commands shed for lack of CPU.",
+            clients.shedRequestCount());
   }
 
   private static void addProcessMetrics(MetricSet metrics) {

@@ -17,14 +17,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one client's commands, and stops reading while the client is over one of its limits.
+ * Buffers one client's input, and parses it in the turns that {@link InputScheduler} grants.
+ *
+ * <p>An ordered connection that sends too much gets backpressure, as a bulk loader expects. An
+ * unordered one multiplexes independent callers with deadlines, so its input is read ahead and shed
+ * once it has waited too long.
  *
  * <p>Thread ownership: the event loop only.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-  /** A pipeline that makes progress gains nothing from more depth, so it gets backpressure. */
+  /** An ordered pipeline that makes progress gains nothing from more depth. */
   private static final int MAX_CALL_COUNT = 1024;
 
   private static final long MAX_REQUEST_BYTES = 8 << 20;
@@ -33,25 +37,38 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int BLOCKED_LIMIT_FACTOR = 16;
 
   private static final long BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_ARGUMENTS_PER_TURN = 128;
+  private static final int ORDERED_READ_AHEAD_BYTES = 256 << 10;
 
-  /** After this many arguments, the other connections get their turn. */
-  private static final int MAX_ARGUMENTS_PER_TURN = 8192;
+  /** With the wait below, this bounds the shedding rate, and so the CPU that it takes. */
+  private static final int UNORDERED_READ_AHEAD_BYTES = 8 << 20;
+
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final ReplyWriter SHED =
+      ReplyWriter.ofError(ErrorCode.OVERLOADED, "this node is short of CPU; retry later");
 
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private record Chunk(ByteBuf bytes, long receivedNanos) {}
+
   private final NettyEventLoop loop;
   private final Channel channel;
+  private final InputScheduler scheduler;
   private final Session session;
   private final CommandDispatcher dispatcher;
   private final ReplyQueue replies;
   private final RequestDecoder decoder = new RequestDecoder();
-  private final ArrayDeque<ByteBuf> input = new ArrayDeque<>();
+  private final ArrayDeque<Chunk> input = new ArrayDeque<>();
   private final long connectedNanos;
   private Request.@Nullable Command waitingBarrier;
+  private long inputBytes;
   private int turnArgumentCount;
-  private boolean isPaused;
-  private boolean isResumeScheduled;
+  private boolean isTurnRequested;
+
+  /** Input, replies or the close cannot proceed until the reply queue makes progress. */
+  private boolean isWaiting;
+
   private boolean isInputEnded;
   private long lastSentBytes;
   private long lastOutputProgressNanos;
@@ -60,12 +77,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       NettyEventLoop loop,
       Channel channel,
       long id,
+      InputScheduler scheduler,
       ReplyBudget budget,
       CommandDispatcher dispatcher) {
     this.loop = loop;
     this.channel = channel;
+    this.scheduler = scheduler;
     this.dispatcher = dispatcher;
-    replies = new ReplyQueue(loop, channel, budget, this::scheduleResume);
+    replies = new ReplyQueue(loop, channel, budget, this::resumeIfWaiting);
     session = new Session(id, replies, dispatcher.isPasswordRequired());
     connectedNanos = loop.getNanos();
     lastOutputProgressNanos = connectedNanos;
@@ -73,42 +92,38 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    input.add((ByteBuf) message);
-    processInput();
+    ByteBuf bytes = (ByteBuf) message;
+    input.add(new Chunk(bytes, loop.getNanos()));
+    addInputBytes(bytes.capacity());
+    updateAutoRead();
+    requestTurn();
   }
 
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
+  void runTurn(long nowNanos) {
+    isTurnRequested = false;
+    isWaiting = false;
+    replies.writeReadyReplies();
+    session.sequencer.startReadyOperations();
     turnArgumentCount = 0;
-  }
-
-  private void processInput() {
-    long nowNanos = loop.getNanos();
     try {
       boolean hasRequest = true;
-      while (hasRequest && !session.isClosing && hasRoom(nowNanos)) {
+      while (hasRequest && turnArgumentCount < MAX_ARGUMENTS_PER_TURN && hasRoom(nowNanos)) {
         hasRequest = processRequest(nowNanos);
       }
     } catch (RespProtocolException e) {
       session.isClosing = true;
-      replies.finishCall(
-          replies.startCall(nowNanos, 0),
-          ReplyWriter.ofError(ErrorCode.ERR, String.valueOf(e.getMessage())));
-    } catch (RuntimeException | Error e) {
-      loop.fail(e);
-      return;
+      sendReply(ReplyWriter.ofError(ErrorCode.ERR, String.valueOf(e.getMessage())), nowNanos);
     }
     if (session.isClosing) {
       discardInput();
     }
-    boolean hasInput = !input.isEmpty() || waitingBarrier != null;
     boolean isEnding = session.isClosing || isInputEnded;
-    isPaused = hasInput || isEnding || replies.isOutputFull();
-    channel.config().setAutoRead(!isPaused);
-    if (isEnding && !hasInput && isIdle()) {
+    isWaiting |= hasInput() || isEnding || replies.isOutputFull();
+    updateAutoRead();
+    if (isEnding && isIdle()) {
       channel.close();
-    } else if (turnArgumentCount >= MAX_ARGUMENTS_PER_TURN) {
-      scheduleResume();
+    } else if (hasInput() && turnArgumentCount >= MAX_ARGUMENTS_PER_TURN) {
+      requestTurn();
     }
   }
 
@@ -123,45 +138,57 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       dispatcher.dispatchCommand(session, Command.find(arguments[0]), arguments, nowNanos);
       return true;
     }
-    ByteBuf buffer = input.peek();
-    if (buffer == null) {
+    Chunk chunk = input.peek();
+    if (chunk == null) {
       return false;
     }
     decoder.setMaxRequestBytes(
         session.isAuthenticated
             ? RequestDecoder.MAX_REQUEST_BYTES
             : MAX_UNAUTHENTICATED_REQUEST_BYTES);
-    Request request = decoder.decode(buffer);
-    if (!buffer.isReadable()) {
-      input.remove().release();
+    Request request = decoder.decode(chunk.bytes());
+    if (!chunk.bytes().isReadable()) {
+      releaseChunk();
     }
+    turnArgumentCount++;
     if (request instanceof Request.Command parsed) {
-      byte[][] arguments = parsed.arguments();
-      turnArgumentCount += arguments.length;
-      Command command = Command.find(arguments[0]);
-      if (command != null && command.isBarrier()) {
-        waitingBarrier = parsed;
-      } else {
-        dispatcher.dispatchCommand(session, command, arguments, nowNanos);
-      }
+      startCommand(parsed, replies.isUnordered() ? chunk.receivedNanos() : nowNanos, nowNanos);
     } else if (request instanceof Request.Refused refused) {
-      turnArgumentCount++;
-      replies.finishCall(
-          replies.startCall(nowNanos, 0),
+      sendReply(
           session.isAuthenticated
               ? ReplyWriter.ofError(refused.code(), refused.message())
-              : CommandDispatcher.AUTHENTICATION_REQUIRED);
+              : CommandDispatcher.AUTHENTICATION_REQUIRED,
+          nowNanos);
     }
     return true;
   }
 
+  private void startCommand(Request.Command request, long receivedNanos, long nowNanos) {
+    byte[][] arguments = request.arguments();
+    turnArgumentCount += arguments.length;
+    Command command = Command.find(arguments[0]);
+    if (command != null && command.isBarrier()) {
+      waitingBarrier = request;
+    } else if (command != null
+        && command.accessesData()
+        && nowNanos - receivedNanos > MAX_WAIT_NANOS) {
+      scheduler.recordShedRequest();
+      sendReply(SHED, nowNanos);
+    } else {
+      dispatcher.dispatchCommand(session, command, arguments, receivedNanos);
+    }
+  }
+
+  private void sendReply(ReplyWriter reply, long nowNanos) {
+    replies.finishCall(replies.startCall(nowNanos, 0), reply);
+  }
+
   private boolean hasRoom(long nowNanos) {
-    if (turnArgumentCount >= MAX_ARGUMENTS_PER_TURN
+    if (session.isClosing
         || replies.isOutputFull()
         || (!session.isAuthenticated && replies.hasPendingOutput())) {
       return false;
     }
-    // An unordered client has its own deadlines, so admission sheds its excess instead.
     if (replies.isUnordered()) {
       return true;
     }
@@ -171,21 +198,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && replies.getRequestBytes() < factor * MAX_REQUEST_BYTES;
   }
 
-  private void scheduleResume() {
-    // Replies can fill the output while no input arrives, so this pauses too.
-    isPaused |= replies.isOutputFull();
-    if (isPaused && !isResumeScheduled) {
-      isResumeScheduled = true;
-      loop.execute(this::resume);
+  private void updateAutoRead() {
+    int maxBytes = replies.isUnordered() ? UNORDERED_READ_AHEAD_BYTES : ORDERED_READ_AHEAD_BYTES;
+    boolean hasRoom = input.isEmpty() || (inputBytes < maxBytes && !scheduler.isInputFull());
+    channel.config().setAutoRead(hasRoom && !isInputEnded);
+  }
+
+  private void resumeIfWaiting() {
+    // Replies can fill the output between turns.
+    isWaiting |= replies.isOutputFull();
+    if (isWaiting) {
+      requestTurn();
     }
   }
 
-  private void resume() {
-    isResumeScheduled = false;
-    turnArgumentCount = 0;
-    replies.writeReadyReplies();
-    session.sequencer.startReadyOperations();
-    processInput();
+  private void requestTurn() {
+    if (!isTurnRequested) {
+      isTurnRequested = true;
+      scheduler.requestTurn(this);
+    }
   }
 
   /** Enforces the timeouts, and lifts the limits behind a blocked command. */
@@ -201,12 +232,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && nowNanos - connectedNanos > AUTHENTICATION_TIMEOUT_NANOS) {
       channel.close();
     } else {
-      scheduleResume();
+      resumeIfWaiting();
     }
   }
 
   boolean isIdle() {
-    return replies.getCallCount() == 0 && !replies.hasPendingOutput();
+    return !hasInput() && replies.getCallCount() == 0 && !replies.hasPendingOutput();
+  }
+
+  private boolean hasInput() {
+    return !input.isEmpty() || waitingBarrier != null;
   }
 
   /** A client may close its sending side and still wait for the replies. */
@@ -214,23 +249,34 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       isInputEnded = true;
-      processInput();
+      requestTurn();
     }
   }
 
-  /** Commands that were already read still run; their replies are discarded. */
+  /** Commands that have started still run; their replies are discarded. */
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     session.isClosing = true;
     discardInput();
-    loop.execute(this::resume);
+    requestTurn();
   }
 
   private void discardInput() {
     waitingBarrier = null;
     while (!input.isEmpty()) {
-      input.remove().release();
+      releaseChunk();
     }
+  }
+
+  private void releaseChunk() {
+    ByteBuf bytes = input.remove().bytes();
+    addInputBytes(-bytes.capacity());
+    bytes.release();
+  }
+
+  private void addInputBytes(int delta) {
+    inputBytes += delta;
+    scheduler.addInputBytes(delta);
   }
 
   @Override

@@ -78,6 +78,10 @@ enum Command {
     return this == AUTH || this == HELLO || this == QUIT;
   }
 
+  boolean accessesData() {
+    return hasKey() || kind == Kind.KEYLESS_READ;
+  }
+
   boolean hasKey() {
     return kind == Kind.WRITE || kind == Kind.READ;
   }

@@ -10,10 +10,10 @@ import dev.weir.server.config.Configuration;
 import dev.weir.server.data.DataService;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,13 +33,19 @@ public final class RespServer {
       List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
 
   private static final long TICK_MS = 100;
-  private static final int READ_BYTES = 128 * 1024;
-  private static final int MAX_READS_PER_PASS = 4;
+  private static final int MIN_READ_BYTES = 4096;
+  private static final int MAX_READ_BYTES = 128 * 1024;
+  private static final int MAX_READS_PER_PASS = 8;
 
-  public record Status(int connectionCount, long bufferedReplyBytes, long refusedConnectionCount) {}
+  public record Status(
+      int connectionCount,
+      long bufferedReplyBytes,
+      long refusedConnectionCount,
+      long shedRequestCount) {}
 
   private final NettyEventLoop loop;
   private final CommandDispatcher dispatcher;
+  private final InputScheduler scheduler;
   private final ReplyBudget budget;
   private final int maxConnectionCount;
   private final long outputTimeoutNanos;
@@ -60,6 +66,7 @@ public final class RespServer {
       Predicate<NodeId> isUsable,
       Executor worker) {
     this.loop = loop;
+    scheduler = new InputScheduler(loop);
     budget = new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES));
     maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
     outputTimeoutNanos =
@@ -79,7 +86,8 @@ public final class RespServer {
       refuseChannel(channel);
       return;
     }
-    var connection = new ClientConnection(loop, channel, ++lastConnectionId, budget, dispatcher);
+    var connection =
+        new ClientConnection(loop, channel, ++lastConnectionId, scheduler, budget, dispatcher);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -87,7 +95,8 @@ public final class RespServer {
     channel
         .config()
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(MAX_READS_PER_PASS));
     channel.pipeline().addLast(connection);
   }
 
@@ -112,6 +121,10 @@ public final class RespServer {
   }
 
   public Status getStatus() {
-    return new Status(connections.size(), budget.getUsedBytes(), refusedConnectionCount);
+    return new Status(
+        connections.size(),
+        budget.getUsedBytes(),
+        refusedConnectionCount,
+        scheduler.getShedRequestCount());
   }
 }

@@ -1,0 +1,72 @@
+package dev.weir.server.resp;
+
+import dev.weir.server.loop.NettyEventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gives the connections that have input turns in rotation, for a bounded time per loop pass.
+ *
+ * <p>Peer frames and disk completions finish admitted work and get no such bound. A node that is
+ * short of CPU therefore admits less instead of missing every deadline, whatever its speed. See
+ * journal/network-batching.md.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+final class InputScheduler {
+  private static final long PASS_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Past this total, a connection reads again only when it has no unparsed input. */
+  private static final long MAX_INPUT_BYTES = 64 << 20;
+
+  private final NettyEventLoop loop;
+  private final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>();
+  private final Runnable runTask = this::runTurns;
+  private boolean isScheduled;
+  private long inputBytes;
+  private long shedRequestCount;
+
+  InputScheduler(NettyEventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Queues one call of {@link ClientConnection#runTurn}. */
+  void requestTurn(ClientConnection connection) {
+    readyConnections.add(connection);
+    scheduleTurns();
+  }
+
+  private void scheduleTurns() {
+    if (!isScheduled && !readyConnections.isEmpty()) {
+      isScheduled = true;
+      loop.executeAfterNextRead(runTask);
+    }
+  }
+
+  private void runTurns() {
+    long startNanos = loop.getNanos();
+    long nowNanos = startNanos;
+    while (!readyConnections.isEmpty() && nowNanos - startNanos < PASS_BUDGET_NANOS) {
+      readyConnections.remove().runTurn(nowNanos);
+      nowNanos = loop.getNanos();
+    }
+    isScheduled = false;
+    scheduleTurns();
+  }
+
+  void addInputBytes(long delta) {
+    inputBytes += delta;
+  }
+
+  boolean isInputFull() {
+    return inputBytes >= MAX_INPUT_BYTES;
+  }
+
+  void recordShedRequest() {
+    shedRequestCount++;
+  }
+
+  long getShedRequestCount() {
+    return shedRequestCount;
+  }
+}
