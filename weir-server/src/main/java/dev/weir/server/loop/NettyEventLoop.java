@@ -56,7 +56,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
-  private final Runnable endMarker = () -> hasQueuedTasks = false;
   private long intervalNanos;
   private long passCount;
   private long flushCount;
@@ -113,7 +112,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private void runQueuedTasks() {
     hasQueuedTasks = true;
-    netty.execute(endMarker);
+    netty.execute(() -> hasQueuedTasks = false);
     while (hasQueuedTasks) {
       netty.runNonBlockingTasks(TASK_QUANTUM_NANOS);
       while (!isStopping && !unflushedBuffers.isEmpty()) {
