@@ -6,10 +6,30 @@ import io.netty.buffer.ByteBuf;
 
 /** Primitives of the peer and storage formats. Readers check a length before they allocate. */
 public final class Wire {
+  /** The top bit of each byte of a word, which in a varint means that another byte follows. */
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private Wire() {}
 
-  /** Writes {@code value} as unsigned LEB128. */
+  /** Writes {@code value} as unsigned LEB128. It may overwrite 6 bytes past the writer index. */
   public static void writeVarLong(ByteBuf output, long value) {
+    if (value >>> 7 == 0) {
+      output.writeByte((int) value);
+    } else if (value >>> 56 == 0 && output.writableBytes() >= Long.BYTES) {
+      // One 8-byte store: timestamps take 6 bytes, and each call to the buffer checks its bounds.
+      int length = (Long.SIZE - Long.numberOfLeadingZeros(value) + 6) / 7;
+      long word = (value & 0x0FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+      word = (word & 0x00003FFF00003FFFL) | (word & 0x0FFFC0000FFFC000L) << 2;
+      word = (word & 0x007F007F007F007FL) | (word & 0x3F803F803F803F80L) << 1;
+      int index = output.writerIndex();
+      output.setLongLE(index, word | CONTINUATION_BITS >>> (Long.SIZE - 8 * (length - 1)));
+      output.writerIndex(index + length);
+    } else {
+      writeVarLongBytewise(output, value);
+    }
+  }
+
+  private static void writeVarLongBytewise(ByteBuf output, long value) {
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       output.writeByte((int) (remaining | 0x80));
@@ -19,6 +39,24 @@ public final class Wire {
   }
 
   public static long readVarLong(ByteBuf input) {
+    byte first = input.readByte();
+    if (first >= 0) {
+      return first;
+    }
+    int index = input.readerIndex() - 1;
+    long word = input.readableBytes() >= Long.BYTES - 1 ? input.getLongLE(index) : -1;
+    long lastByteBits = ~word & CONTINUATION_BITS;
+    if (lastByteBits == 0) {
+      return readVarLongBytewise(input.readerIndex(index));
+    }
+    input.readerIndex(index + Long.numberOfTrailingZeros(lastByteBits) / 8 + 1);
+    word &= lastByteBits ^ (lastByteBits - 1);
+    word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
+    return (word & 0x0FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  private static long readVarLongBytewise(ByteBuf input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = input.readByte();

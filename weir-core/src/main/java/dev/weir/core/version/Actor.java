@@ -18,7 +18,9 @@ public record Actor(boolean isWriter, byte[] id) implements Comparable<Actor> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Actor actor && compareTo(actor) == 0;
+    return other instanceof Actor actor
+        && isWriter == actor.isWriter
+        && Arrays.equals(id, actor.id);
   }
 
   @Override

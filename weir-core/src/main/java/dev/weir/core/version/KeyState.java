@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public record KeyState(VersionVector vector, List<Version> versions) {
   public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
 
+  /** One list class for the usual sizes keeps the calls on the write path monomorphic. */
+  public KeyState {
+    versions = List.copyOf(versions);
+  }
+
   /** Returns a write that replaces {@code context} and its own writer's earlier sequences. */
   public static KeyState ofWrite(Version version, VersionVector context) {
     return new KeyState(context.merge(VersionVector.of(version)), List.of(version));
@@ -29,6 +34,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   public KeyState merge(KeyState other) {
     if (isEmpty()) {
       return other.isEmpty() ? this : other;
+    }
+    if (vector.isReplacedBy(other.vector)) {
+      return other;
     }
     List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
     for (Version version : versions) {
@@ -96,6 +104,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /** Returns this state with other payloads. {@code mapper} must keep each version's dot. */
   public KeyState mapVersions(UnaryOperator<Version> mapper) {
+    if (versions.size() == 1) {
+      return new KeyState(vector, List.of(mapper.apply(versions.get(0))));
+    }
     List<Version> mapped = new ArrayList<>(versions);
     mapped.replaceAll(mapper);
     return new KeyState(vector, mapped);

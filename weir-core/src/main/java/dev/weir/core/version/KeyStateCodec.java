@@ -67,6 +67,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
   public KeyState decode(ByteBuf input) {
     VersionVector vector = decodeVector(input);
     int versionCount = Wire.readCount(input);
+    if (versionCount == 1) {
+      return new KeyState(vector, List.of(decodeVersion(vector, input)));
+    }
     List<Version> versions = new ArrayList<>(Math.min(versionCount, 8));
     for (int i = 0; i < versionCount; i++) {
       Version version = decodeVersion(vector, input);
@@ -122,15 +125,23 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   static VersionVector decodeVector(ByteBuf input) {
     int entryCount = Wire.readCount(input);
+    if (entryCount == 1) {
+      return new VersionVector(List.of(decodeEntry(input)));
+    }
     List<VersionVector.Entry> entries = new ArrayList<>(Math.min(entryCount, 8));
     for (int i = 0; i < entryCount; i++) {
-      var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
-      require(i == 0 || entries.get(i - 1).actor().compareTo(actor) < 0, "actor order");
-      long updatedAtMs = Wire.readVarLong(input);
-      Coverage coverage = actor.isWriter() ? decodePrefix(input) : decodeRanges(input);
-      entries.add(new VersionVector.Entry(actor, coverage, updatedAtMs));
+      VersionVector.Entry entry = decodeEntry(input);
+      require(i == 0 || entries.get(i - 1).actor().compareTo(entry.actor()) < 0, "actor order");
+      entries.add(entry);
     }
     return new VersionVector(entries);
+  }
+
+  private static VersionVector.Entry decodeEntry(ByteBuf input) {
+    var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
+    long updatedAtMs = Wire.readVarLong(input);
+    Coverage coverage = actor.isWriter() ? decodePrefix(input) : decodeRanges(input);
+    return new VersionVector.Entry(actor, coverage, updatedAtMs);
   }
 
   private static Coverage decodePrefix(ByteBuf input) {

@@ -39,7 +39,7 @@ public final class VersionVector {
   final List<Entry> entries;
 
   VersionVector(List<Entry> entries) {
-    this.entries = entries;
+    this.entries = List.copyOf(entries);
   }
 
   static VersionVector of(Version version) {
@@ -100,6 +100,20 @@ public final class VersionVector {
       }
     }
     return new VersionVector(merged);
+  }
+
+  /** Detects the main job's case: one writer, of which {@code other} has a later sequence. */
+  boolean isReplacedBy(VersionVector other) {
+    if (entries.size() != 1 || other.entries.size() != 1) {
+      return false;
+    }
+    Entry entry = entries.get(0);
+    Entry otherEntry = other.entries.get(0);
+    return entry.coverage() instanceof Coverage.Prefix prefix
+        && otherEntry.coverage() instanceof Coverage.Prefix otherPrefix
+        && prefix.sequence() < otherPrefix.sequence()
+        && entry.updatedAtMs() <= otherEntry.updatedAtMs()
+        && entry.actor().equals(otherEntry.actor());
   }
 
   private @Nullable Entry findEntry(Actor actor) {
