@@ -42,6 +42,9 @@ class ClockSkewTest {
     assertThat(cluster.waitForResponse(cluster.submitRead(skewed, KEY, false)).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(writeExpiringValue(cluster, skewed).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(
+            cluster.waitForResponse(cluster.submitRead(skewed, KEY, true)).getResult().siblings())
+        .hasSize(1);
   }
 
   @Test

@@ -46,7 +46,7 @@ final class LocalRead {
           ErrorCode.UNAVAILABLE,
           "the read from the disk of node " + context.selfId() + " failed or timed out");
     } else {
-      long nowMs = context.clock().getMillis();
+      long nowMs = context.clock().getExpiryCutoffMillis();
       callback.onSuccess(ReadResult.of(clusterId, key, state, nowMs, ReadSource.LOCAL));
     }
   }

@@ -170,7 +170,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private void succeedWith(KeyState state, ReadSource source) {
-    long nowMs = dispatcher.context.clock().getMillis();
+    long nowMs = dispatcher.context.clock().getExpiryCutoffMillis();
     succeed(ReadResult.of(view.getClusterId(), key, state, nowMs, source));
   }
 

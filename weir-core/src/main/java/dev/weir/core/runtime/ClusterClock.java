@@ -32,6 +32,14 @@ public final class ClusterClock {
     return localMs + computeCorrectionMs(localMs);
   }
 
+  /**
+   * Returns the time up to which a read hides expired values, or 0 with an unconfirmed clock. The
+   * read's context covers a hidden value, so hiding a live one would let a write replace it unseen.
+   */
+  public long getExpiryCutoffMillis() {
+    return isConfirmed() ? getMillis() : 0;
+  }
+
   /** Returns whether the host's clock is being overruled. A skewed node frees no expired data. */
   public boolean isSkewed() {
     return computeCorrectionMs(loop.getWallClockMillis()) != 0;

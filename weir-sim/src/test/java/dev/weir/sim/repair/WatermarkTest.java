@@ -62,6 +62,21 @@ class WatermarkTest {
   }
 
   @Test
+  void hintOfRetriedWriteDoesNotOutliveItsDelete() {
+    cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id != RepairFixture.HINT_OFFER_MESSAGE_ID);
+    fixture.deleteKey(survivor, KEY, 2);
+    fixture.runSeconds(3);
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), fallback);
+    fixture.runSeconds(20);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(survivor, KEY)).isEmpty();
+  }
+
+  @Test
   void waitsForReplicaThatLacksWrite() {
     assertWatermarkWaitsForWrite(RepairFixture.FETCH_MESSAGE_ID, survivor);
   }

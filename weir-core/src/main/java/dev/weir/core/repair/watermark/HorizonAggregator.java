@@ -83,9 +83,12 @@ final class HorizonAggregator {
             .whenComplete((result, failure) -> isRoundRunning = false));
   }
 
-  /** The store sync admits the writes that a stalled disk has been holding in its queue. */
+  /**
+   * The store sync admits the writes that a stalled disk has been holding in its queue. The grace
+   * period applies to hints too: one may be a retry, stamped after the delete that replaced it.
+   */
   private CompletableFuture<HintHorizon> computeLocalHorizon(ClusterView view) {
-    var oldestMs = new AtomicLong(context.node().clock().getMillis() - graceMs);
+    var oldestMs = new AtomicLong(context.node().clock().getMillis());
     return context
         .scheduler()
         .submit(WorkClass.EXCHANGE, 0, store::sync)
@@ -101,7 +104,8 @@ final class HorizonAggregator {
                         store
                             .readTree(index, HashTree::getOldestTimeMs)
                             .thenAccept(timeMs -> oldestMs.accumulateAndGet(timeMs, Math::min))))
-        .thenApply(result -> new HintHorizon(oldestMs.get(), view.getEpoch(), view.getEpoch()));
+        .thenApply(
+            result -> new HintHorizon(oldestMs.get() - graceMs, view.getEpoch(), view.getEpoch()));
   }
 
   /** A transfer target is exempt, because no watermark advances during a transfer. */
