@@ -6,6 +6,7 @@ import dev.weir.storage.index.CheckpointWriter.Checkpoint;
 import dev.weir.storage.index.Generation;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.io.Pacer;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.CommitWriter;
 import dev.weir.storage.log.ReplayPosition;
@@ -15,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,10 +29,15 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final long RETRY_DELAY_MS = 500;
-  private static final long SLICE_PAUSE_NANOS = 2_000_000;
+
+  /** About 0.5 ms of work. */
+  private static final int ROWS_PER_SLICE = 512;
 
   /** A checkpoint runs without pauses once the next one is this close to due. */
   private static final double URGENT_BACKLOG = 0.25;
+
+  /** What a scanned key costs the scheduler. */
+  private static final int FILTER_BYTES_PER_KEY = 32;
 
   private final StoreResources resources;
   private final KeyIndex index;
@@ -154,6 +159,7 @@ final class Checkpointer {
         new Manifest(
             generation.number,
             replayStart,
+            log.getPosition().address(),
             index.valueLog.getNextSegmentId(),
             dataLoss.isLossRecent(),
             retainedSegments);
@@ -185,7 +191,11 @@ final class Checkpointer {
             unused ->
                 resources.checkpointThread.run(
                     () ->
-                        new CheckpointWriter(resources.database, checkpoint, this::pauseSlice)
+                        new CheckpointWriter(
+                                resources.database,
+                                resources.filters,
+                                checkpoint,
+                                createPacer(ROWS_PER_SLICE))
                             .writeCheckpoint(isRetry, resources.faults::awaitSyncDelay)))
         .exceptionallyCompose(
             failure -> {
@@ -201,10 +211,22 @@ final class Checkpointer {
             });
   }
 
-  private void pauseSlice() {
-    if (!isUrgent && !resources.checkpointThread.isClosed()) {
-      LockSupport.parkNanos(SLICE_PAUSE_NANOS);
+  private Pacer createPacer(int rowsPerSlice) {
+    return new Pacer(rowsPerSlice, () -> isUrgent || resources.checkpointThread.isClosed());
+  }
+
+  /** Advances the rebuild of the key filters, on the thread that owns them. */
+  CompletableFuture<Long> runFilterStep(long maxBytes) {
+    if (running != null || !resources.filters.needsRebuild()) {
+      return CompletableFuture.completedFuture(0L);
     }
+    return resources
+        .checkpointThread
+        .call(
+            () ->
+                resources.filters.runRebuildStep(
+                    maxBytes / FILTER_BYTES_PER_KEY + 1, createPacer(4 * ROWS_PER_SLICE)))
+        .thenApply(keyCount -> (keyCount + 1) * FILTER_BYTES_PER_KEY);
   }
 
   /** Completes when the commits that {@code writer} has begun are durable. */

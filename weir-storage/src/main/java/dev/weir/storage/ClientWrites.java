@@ -21,9 +21,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The foreground write path. A write to a cached key is decided and then logged. A write to any
- * other key is logged at once, and its index lookup runs beside the commit. If the lookup exceeds
- * its timeout, the write is acknowledged unchecked and merged later. Event loop only.
+ * The foreground write path. A write to a cached key, or to one that the filter proves new, is
+ * decided and then logged. A write to any other key is logged at once, and its index lookup runs
+ * beside the commit. If the lookup exceeds its timeout, the write is acknowledged unchecked and
+ * merged later. Event loop only.
  */
 final class ClientWrites {
   private static final int LOOKUP_BATCH_SIZE = 128;
@@ -94,7 +95,11 @@ final class ClientWrites {
     Write firstWrite = firstWriteByKey.isEmpty() ? null : firstWriteByKey.get(key);
     KeyState current = firstWrite == null ? index.getCachedState(key) : null;
     if (current != null) {
-      writer.applyDelta(key, current, delta, origin, callback);
+      writer.applyDelta(key, current, false, delta, origin, callback);
+      return;
+    }
+    if (firstWrite == null && index.isAbsentFromDatabase(key)) {
+      writer.applyDelta(key, KeyState.EMPTY, true, delta, origin, callback);
       return;
     }
     long watermarkMs = index.getWatermarkMs(key.partitionIndex());
@@ -103,7 +108,7 @@ final class ClientWrites {
       writer.refuseWrite(callback);
       return;
     }
-    KeyState located = writer.appendDelta(key, delta);
+    KeyState located = writer.appendDelta(key, delta, false);
     var write =
         new Write(key, located, origin, log.getPosition(), resources.loop.getNanos(), callback);
     write.deltaAddress = resources.records.getLastDeltaAddress();

@@ -6,6 +6,7 @@ import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.CommitLog;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,23 +46,37 @@ final class DeltaWriter {
     return hasBufferSpace(origin) && diskSpace.hasQuota(origin, delta.getValueBytes());
   }
 
+  /**
+   * {@code isNewKey} spares a replay the lookup: the key is in neither the cache nor the database.
+   */
   void applyDelta(
       PartitionKey key,
       KeyState current,
+      boolean isNewKey,
       KeyState delta,
       Origin origin,
       Consumer<ApplyResult> callback) {
     WriteRule.Decision decision =
         WriteRule.decide(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
-      index.mergeDelta(key, current, appendDelta(key, decision.loggedDelta()));
+      KeyState located = appendDelta(key, decision.loggedDelta(), isNewKey);
+      // Only the versions that come from the delta have loaded values.
+      KeyState merged =
+          decision
+              .state()
+              .mapVersions(
+                  version ->
+                      version.value() == null
+                          ? version
+                          : Objects.requireNonNull(located.findVersion(version.dot())));
+      index.replaceState(key, current, merged, false);
     }
     // An unchanged state may rest on any record that is not durable yet.
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
   }
 
-  KeyState appendDelta(PartitionKey key, KeyState delta) {
-    return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta);
+  KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
+    return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
   }
 
   void answerWhenDurable(long sequence, ApplyResult result, Consumer<ApplyResult> callback) {

@@ -36,7 +36,7 @@ final class DiskSpace {
             resources.settings.get(StorageSettings.RESERVED_DISK_MIB) << 20,
             fileStore.getTotalSpace() / 10);
     long checkpointBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
-    maxSpareCount = 2 * checkpointBytes / resources.segments.getSegmentBytes() + 1;
+    maxSpareCount = checkpointBytes / resources.segments.getSegmentBytes() + 3;
   }
 
   /** Hints and repair stop first, then client values, and deletes last. */

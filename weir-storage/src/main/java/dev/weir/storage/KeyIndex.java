@@ -59,7 +59,13 @@ final class KeyIndex {
             resources.valueWriter,
             nextValueSegmentId);
     summaries = new Int2ObjectOpenHashMap<>(Manifest.loadSummaries(resources.database));
-    keyCount = summaries.values().stream().mapToLong(PartitionSummary::getKeyCount).sum();
+    for (int partitionIndex : summaries.keySet()) {
+      long storedKeyCount = summaries.get(partitionIndex).getKeyCount();
+      keyCount += storedKeyCount;
+      if (storedKeyCount > 0) {
+        resources.filters.addStoredPartition(partitionIndex, storedKeyCount);
+      }
+    }
   }
 
   static List<PartitionKey> toPartitionKeys(int partitionIndex, List<Key> keys) {
@@ -87,6 +93,17 @@ final class KeyIndex {
     return cache.getState(key.partitionIndex(), key.key());
   }
 
+  /** Returns the key's state if that takes no lookup, or else null. */
+  @Nullable KeyState getKnownState(PartitionKey key) {
+    KeyState cached = getCachedState(key);
+    return cached == null && isAbsentFromDatabase(key) ? KeyState.EMPTY : cached;
+  }
+
+  /** A false result proves nothing. */
+  boolean isAbsentFromDatabase(PartitionKey key) {
+    return !resources.filters.mayContain(key);
+  }
+
   /** Returns the cached state, or else {@code storedState}, which must be current for that case. */
   KeyState getCurrentState(PartitionKey key, KeyState storedState) {
     return Objects.requireNonNullElse(getCachedState(key), storedState);
@@ -105,7 +122,7 @@ final class KeyIndex {
     var missingKeys = new ArrayList<PartitionKey>();
     var missingIndexes = new IntArrayList();
     for (PartitionKey key : keys) {
-      KeyState state = getCachedState(key);
+      KeyState state = getKnownState(key);
       if (state == null) {
         missingKeys.add(key);
         missingIndexes.add(states.size());

@@ -87,6 +87,8 @@ public final class LogStore implements Store, AutoCloseable {
         new Checkpointer(resources, recovery, log, diskSpace, clientWrites::getReplayStart);
     maintenance =
         new Maintenance(
+            resources.filters,
+            checkpointer,
             writer,
             dataLoss,
             new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss),

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.Origin;
+import dev.weir.storage.index.KeyFilters;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -11,8 +12,13 @@ final class Maintenance {
   private static final long MAX_STEP_BYTES = 1 << 20;
 
   private static final double PENDING_BACKLOG = 0.05;
+
+  /** Every new key costs a lookup until the filters are rebuilt. */
+  private static final double FILTER_BACKLOG = 0.3;
+
   private static final double MAX_COLLECTION_LAG_MS = 3_600_000;
 
+  private final KeyFilters filters;
   private final DeltaWriter writer;
   private final DataLoss dataLoss;
   private final SegmentCleaner cleaner;
@@ -20,20 +26,28 @@ final class Maintenance {
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
   private int nextJobIndex;
   private boolean isRunning;
+  private boolean needsFilterRebuild;
 
   Maintenance(
+      KeyFilters filters,
+      Checkpointer checkpointer,
       DeltaWriter writer,
       DataLoss dataLoss,
       SegmentCleaner cleaner,
       TombstoneCollector collector,
       Scrubber scrubber) {
+    this.filters = filters;
     this.writer = writer;
     this.dataLoss = dataLoss;
     this.cleaner = cleaner;
     this.collector = collector;
     this.jobs =
         List.of(
-            cleaner::runStep, collector::runStep, scrubber::runSweepStep, scrubber::runScrubStep);
+            cleaner::runStep,
+            collector::runStep,
+            checkpointer::runFilterStep,
+            scrubber::runSweepStep,
+            scrubber::runScrubStep);
   }
 
   CompletableFuture<Long> runStep(long maxBytes) {
@@ -58,12 +72,14 @@ final class Maintenance {
 
   void refreshBacklog() {
     cleaner.selectVictim();
+    needsFilterRebuild = filters.needsRebuild();
   }
 
   /** Reaches 1 at twice the allowed garbage, or with collection an hour behind a watermark. */
   double getBacklog() {
     double backlog =
         Math.max(cleaner.getPressure() - 1, collector.getLagMs() / MAX_COLLECTION_LAG_MS);
+    backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
     boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;
   }

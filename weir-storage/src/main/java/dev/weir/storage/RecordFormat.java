@@ -21,6 +21,7 @@ import java.util.Objects;
  * VALUE          body = the value
  * STAGED_VALUE   body = an expiring value, which the index finds in a value segment instead
  * DELTA          body = a key state whose locations are the value frames just before it
+ * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
@@ -33,6 +34,7 @@ final class RecordFormat {
   static final byte WATERMARK = 4;
   static final byte SYNC = 5;
   static final byte REFUSAL = 6;
+  static final byte FIRST_DELTA = 7;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -74,7 +76,8 @@ final class RecordFormat {
   }
 
   /** Logs {@code delta} and returns it with locations. Its values stay loaded. */
-  KeyState appendDelta(CommitLog log, int partitionIndex, Key key, KeyState delta) {
+  KeyState appendDelta(
+      CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
     log.beginRecord(delta.getValueBytes() + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
     KeyState located =
         delta.mapVersions(
@@ -86,9 +89,17 @@ final class RecordFormat {
               byte type = version.expiresAtMs() == Version.NEVER_EXPIRES ? VALUE : STAGED_VALUE;
               encodeHead(type, partitionIndex, key.getBytes());
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
-              return version.withLocation(address).withValue(value);
+              return new Version(
+                  version.dot(),
+                  version.timestampMs(),
+                  version.expiresAtMs(),
+                  version.kind(),
+                  value.length,
+                  value,
+                  address);
             });
-    KeyStateCodec.WITH_LOCATIONS.encode(located, encodeHead(DELTA, partitionIndex, key.getBytes()));
+    KeyStateCodec.WITH_LOCATIONS.encode(
+        located, encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes()));
     lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
     return located;
   }

@@ -162,10 +162,14 @@ final class Recovery {
     switch (frame.type()) {
       case RecordFormat.VALUE, RecordFormat.SYNC -> {}
       case RecordFormat.STAGED_VALUE -> stagedValues.put(address, frame.copyBody());
-      case RecordFormat.DELTA -> {
+      case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         KeyState delta = Rows.decodeState(frame.copyBody());
+        PartitionKey key = frame.owner();
+        boolean isNewKey =
+            frame.type() == RecordFormat.FIRST_DELTA && address >= manifest.snapshotAddress();
         replayDelta(
-            new LoggedDelta(frame.owner(), delta.mapVersions(this::attachStagedValue), address));
+            new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
+            isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
@@ -186,12 +190,11 @@ final class Recovery {
   }
 
   private KeyState loadState(PartitionKey key) throws IOException {
-    KeyState cached = index.getCachedState(key);
+    KeyState cached = index.getKnownState(key);
     return cached != null ? cached : resources.database.readStates(List.of(key)).get(0);
   }
 
-  private void replayDelta(LoggedDelta logged) throws IOException {
-    KeyState current = loadState(logged.key());
+  private void replayDelta(LoggedDelta logged, KeyState current) {
     KeyState delta = logged.delta();
     if (delta.versions().size() != 1) { // Not a client write.
       index.mergeDelta(logged.key(), current, delta);

@@ -94,7 +94,9 @@ final class RepairWrites {
 
   private void applyQueuedWrite(Write write, KeyState current) {
     if (writer.canAccept(write.delta, Origin.REPAIR)) {
-      writer.applyDelta(write.key, current, write.delta, Origin.REPAIR, write.callback);
+      boolean isNewKey =
+          index.isAbsentFromDatabase(write.key) && index.getCachedState(write.key) == null;
+      writer.applyDelta(write.key, current, isNewKey, write.delta, Origin.REPAIR, write.callback);
     } else {
       writer.refuseWrite(write.callback);
     }

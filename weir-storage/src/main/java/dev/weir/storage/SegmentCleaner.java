@@ -17,7 +17,7 @@ final class SegmentCleaner {
   /**
    * Garbage of this many checkpoints is free to keep, so overwritten segments empty by themselves.
    */
-  private static final int ALLOWED_CHECKPOINT_COUNT = 6;
+  private static final int ALLOWED_CHECKPOINT_COUNT = 3;
 
   /** A fuller segment costs more to move than it frees. */
   private static final double MAX_LIVE_FRACTION = 0.8;

@@ -9,7 +9,7 @@ public final class StorageSettings {
   static final Setting<Integer> SEGMENT_KIB =
       Setting.ofInt("storage.segment_kib", 64 << 10, 64, 256 << 10);
   static final Setting<Long> CHECKPOINT_KIB =
-      Setting.ofLong("storage.checkpoint_kib", 256 << 10, 64, 16 << 20);
+      Setting.ofLong("storage.checkpoint_kib", 512 << 10, 64, 16 << 20);
   static final Setting<Long> CHECKPOINT_INTERVAL_MS =
       Setting.ofLong("storage.checkpoint_interval_ms", 30_000, 10, 3_600_000);
   static final Setting<Long> COMMIT_INTERVAL_US =
@@ -22,6 +22,8 @@ public final class StorageSettings {
       Setting.ofLong("storage.value_cache_mib", 256, 0, 1 << 20);
   static final Setting<Long> BLOCK_CACHE_MIB =
       Setting.ofLong("storage.block_cache_mib", 64, 1, 1 << 20);
+  static final Setting<Long> KEY_FILTER_MIB =
+      Setting.ofLong("storage.key_filter_mib", 192, 1, 1 << 20);
   static final Setting<Long> RESERVED_DISK_MIB =
       Setting.ofLong("storage.reserved_disk_mib", 1024, 0, 1L << 30);
 
@@ -35,16 +37,24 @@ public final class StorageSettings {
           STATE_CACHE_MIB,
           VALUE_CACHE_MIB,
           BLOCK_CACHE_MIB,
+          KEY_FILTER_MIB,
           RESERVED_DISK_MIB);
 
   /** Overrides that keep a node's caches near 20 MiB, for a hundred nodes on one machine. */
   public static final Map<String, String> SMALL_FOOTPRINT =
       Map.of(
-          SEGMENT_KIB.name(), "8192",
-          CHECKPOINT_KIB.name(), "16384",
-          STATE_CACHE_MIB.name(), "12",
-          VALUE_CACHE_MIB.name(), "4",
-          BLOCK_CACHE_MIB.name(), "4");
+          SEGMENT_KIB.name(),
+          "8192",
+          CHECKPOINT_KIB.name(),
+          "16384",
+          STATE_CACHE_MIB.name(),
+          "12",
+          VALUE_CACHE_MIB.name(),
+          "4",
+          BLOCK_CACHE_MIB.name(),
+          "4",
+          KEY_FILTER_MIB.name(),
+          "2");
 
   private StorageSettings() {}
 }

@@ -5,6 +5,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.IndexDatabase;
+import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
@@ -45,6 +46,7 @@ final class StoreResources implements AutoCloseable {
   final IoExecutor checkpointThread;
   final IoExecutor fileThread;
   final IndexDatabase database;
+  final KeyFilters filters;
   private final List<IoExecutor> executors = new ArrayList<>();
 
   StoreResources(
@@ -75,6 +77,7 @@ final class StoreResources implements AutoCloseable {
     database =
         new IndexDatabase(
             directory.resolve("index"), settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20);
+    filters = new KeyFilters(database, mailbox, settings.get(StorageSettings.KEY_FILTER_MIB) << 20);
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {
@@ -103,6 +106,7 @@ final class StoreResources implements AutoCloseable {
     for (IoExecutor executor : executors) {
       executor.close();
     }
+    filters.close();
     database.close();
     files.close();
   }

@@ -36,9 +36,9 @@ final class ValueReader {
   /** Reads for a client, and caches the state for the next time. */
   CompletableFuture<List<KeyState>> readForClient(PartitionKey key) {
     List<PartitionKey> keys = List.of(key);
-    KeyState cached = index.getCachedState(key);
-    if (cached != null) {
-      return loadValues(keys, List.of(cached), resources.clientReaders);
+    KeyState known = index.getKnownState(key);
+    if (known != null) {
+      return loadValues(keys, List.of(known), resources.clientReaders);
     }
     return index
         .loadStates(keys, resources.clientReaders)

@@ -40,7 +40,8 @@ class ReclamationTest extends StoreTestBase {
 
   @Test
   void boundsDiskUseWhenEverySegmentKeepsOneLiveValue() throws IOException {
-    restartWithSetting("storage.checkpoint_kib", "128");
+    fixture.settings.put("storage.checkpoint_kib", "128");
+    fixture.restart();
     for (int round = 0; round < 80; round++) {
       long sequence = round;
       fixture.writeKeys(0, 100, number -> createPut("writer", sequence));

@@ -30,11 +30,6 @@ abstract class StoreTestBase {
     return Writes.createPut("writer-" + keyNumber, 1);
   }
 
-  void restartWithSetting(String name, String value) throws IOException {
-    fixture.settings.put(name, value);
-    fixture.restart();
-  }
-
   /** Leaves every key in the database alone. */
   void emptyCaches() throws IOException {
     fixture.writeCheckpoint();

@@ -12,10 +12,14 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
+import dev.weir.storage.index.KeyFilters;
+import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WritePathTest extends StoreTestBase {
@@ -26,6 +30,39 @@ class WritePathTest extends StoreTestBase {
       executor.execute(release::join);
     }
     return release;
+  }
+
+  /** After a restart a partition with data has no key filter, until maintenance rebuilds it. */
+  private void forceLookups() throws IOException {
+    fixture.writeKeys(-1, 0, StoreTestBase::createFirstPut);
+    emptyCaches();
+  }
+
+  @Test
+  void writesNewKeysWithoutLookupsOnceFilterIsRebuilt() throws IOException {
+    fixture.writeKeys(0, 3000, number -> createPut("writer", 2));
+    emptyCaches();
+    KeyFilters filters = fixture.store.resources.filters;
+    fixture.loop.call(
+        () ->
+            fixture.store.resources.checkpointThread.call(
+                () -> filters.runRebuildStep(2900, () -> {})));
+    // These keys fall behind the cursor of the rebuild.
+    fixture.writeKeys(3000, 3500, number -> createPut("writer", 2));
+    fixture.writeCheckpoint();
+    fixture.runMaintenance();
+    IntPredicate mayExist =
+        number -> filters.mayContain(new PartitionKey(0, StoreFixture.getKey(number)));
+    assertThat(fixture.loop.get(() -> IntStream.range(0, 3500).allMatch(mayExist))).isTrue();
+    assertThat(fixture.loop.get(() -> IntStream.range(3500, 13_500).filter(mayExist).count()))
+        .isLessThan(20);
+
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var existing = fixture.startApply(0, KEY, createPut("writer", 1), Origin.CLIENT);
+    fixture.writeKeys(3500, 3510, StoreTestBase::createFirstPut);
+    assertThat(existing).isNotDone();
+    release.complete(null);
+    assertThat(fixture.loop.await(existing).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
   }
 
   @Test
@@ -46,8 +83,8 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
-  void appliesWritesToAnUncachedKeyInCallOrder() {
-    fixture.writeKeys(0, 1, number -> createPut("other", 1));
+  void appliesWritesToAnUncachedKeyInCallOrder() throws IOException {
+    forceLookups();
     var key = StoreFixture.getKey(1);
     List<CompletableFuture<ApplyResult>> results =
         List.of(2, 3, 1).stream()
@@ -78,7 +115,8 @@ class WritePathTest extends StoreTestBase {
 
   @Test
   void acknowledgesWhileIndexIsStalledAndKeepsWriteAcrossCheckpoint() throws IOException {
-    restartWithSetting("storage.lookup_timeout_ms", "5");
+    fixture.settings.put("storage.lookup_timeout_ms", "5");
+    forceLookups();
     var release = blockThreads(fixture.store.resources.lookupThread);
     CompletableFuture<Void> checkpoint =
         fixture.loop.get(
@@ -88,8 +126,6 @@ class WritePathTest extends StoreTestBase {
             });
     fixture.loop.await(checkpoint);
     fixture.writeKeys(1, 300, StoreTestBase::createFirstPut);
-    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).containsExactly(0);
-    assertThat(fixture.loop.get(() -> fixture.store.getKeyCount(0))).isPositive();
 
     fixture.loop.close();
     release.complete(null);
@@ -99,7 +135,8 @@ class WritePathTest extends StoreTestBase {
 
   @Test
   void readsWaitForAcknowledgedWritesThatAreNotMergedYet() throws IOException {
-    restartWithSetting("storage.lookup_timeout_ms", "5");
+    fixture.settings.put("storage.lookup_timeout_ms", "5");
+    forceLookups();
     var release = blockThreads(fixture.store.resources.lookupThread);
     assertThat(fixture.apply(KEY, createFirstPut(0))).isEqualTo(ApplyResult.DURABLE);
     var state = new CompletableFuture<KeyState>();
@@ -112,7 +149,22 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
-  void servesClientsWhileAllBackgroundThreadsAreStalled() {
+  void showsPartitionOfAcknowledgedHintThatIsNotMergedYet() throws IOException {
+    fixture.settings.put("storage.lookup_timeout_ms", "5");
+    forceLookups();
+    var entry = new KeyEntry(StoreFixture.getKey(-1), createFirstPut(-1));
+    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, List.of(entry)));
+    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).isEmpty();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    fixture.loop.await(fixture.startApply(0, KEY, createFirstPut(0), Origin.HINT));
+    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).containsExactly(0);
+    assertThat(fixture.loop.get(() -> fixture.store.getKeyCount(0))).isEqualTo(1);
+    release.complete(null);
+  }
+
+  @Test
+  void servesClientsWhileAllBackgroundThreadsAreStalled() throws IOException {
+    forceLookups();
     StoreResources resources = fixture.store.resources;
     List<CompletableFuture<Void>> releases =
         List.of(resources.backgroundReaders, resources.checkpointThread, resources.fileThread)

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -30,15 +31,13 @@ public final class CheckpointWriter {
   /** One key list is one unit of work for a scan or a collection step. */
   private static final int MAX_KEYS_PER_ROW = 256;
 
-  /** About 0.5 ms of work. */
-  private static final int ROWS_PER_SLICE = 512;
-
   private static final byte[] DELETED = {};
 
   /** The content of a checkpoint. {@code partitions} includes each one with a dirty entry. */
   public record Checkpoint(Generation generation, List<Snapshot> partitions, Manifest manifest) {}
 
   private final IndexDatabase database;
+  private final KeyFilters filters;
   private final Checkpoint checkpoint;
   private final Runnable pacer;
 
@@ -48,14 +47,15 @@ public final class CheckpointWriter {
   private final ByteBuffer rowKey = ByteBuffer.allocateDirect(128 << 10);
   private final ByteBuffer rowValue = ByteBuffer.allocateDirect(16 << 10);
   private int rowNumber;
-  private long workCount;
 
   /**
    * Prepares to write {@code checkpoint}.
    *
-   * @param pacer called after each slice of work; it may sleep
+   * @param pacer called for each row; it may sleep
    */
-  public CheckpointWriter(IndexDatabase database, Checkpoint checkpoint, Runnable pacer) {
+  public CheckpointWriter(
+      IndexDatabase database, KeyFilters filters, Checkpoint checkpoint, Runnable pacer) {
+    this.filters = filters;
     this.database = database;
     this.checkpoint = checkpoint;
     this.pacer = pacer;
@@ -100,7 +100,7 @@ public final class CheckpointWriter {
               && retainedKeys.add(key)) {
             lists.addKey(bucket, key);
           }
-          countWork();
+          pacer.run();
         }
       }
     }
@@ -136,7 +136,7 @@ public final class CheckpointWriter {
       } else {
         writer.put(row.getKey(), row.getValue());
       }
-      countWork();
+      pacer.run();
     }
   }
 
@@ -144,18 +144,20 @@ public final class CheckpointWriter {
     int partitionIndex = partition.partitionIndex();
     var writeTimes = new KeyLists(Rows.WRITE_TIME, partitionIndex);
     var collectionTimes = new KeyLists(Rows.COLLECTION_TIME, partitionIndex);
+    LongConsumer filter = filters.beginAdditions(partitionIndex, partition.keyCount());
     checkpoint
         .generation()
         .visitSorted(
             partitionIndex,
             entry -> {
-              countWork();
+              pacer.run();
               byte[] key = Rows.encodeStateKey(partitionIndex, entry.key());
               KeyState state = Rows.decodeState(entry.state());
               if (state.isEmpty()) {
                 writer.delete(key);
                 return;
               }
+              filter.accept(entry.key().getHash());
               if (entry.state().length <= rowValue.capacity()) { // Direct buffers save two mallocs.
                 writer.put(
                     rowKey.clear().put(key).flip(), rowValue.clear().put(entry.state()).flip());
@@ -175,14 +177,9 @@ public final class CheckpointWriter {
                 collectionTimes.addKey(Rows.getBucket(state.getCollectionTimeMs()), entry.key());
               }
             });
+    filters.finishAdditions(partitionIndex);
     writeTimes.finishRows();
     collectionTimes.finishRows();
-  }
-
-  private void countWork() {
-    if (++workCount % ROWS_PER_SLICE == 0) {
-      pacer.run();
-    }
   }
 
   /** Packs keys into rows by bucket. */

@@ -38,7 +38,7 @@ import org.rocksdb.Status;
  */
 public final class IndexDatabase implements AutoCloseable {
   private static final int SYNC_BYTES = 1 << 20;
-  private static final int COMPACTION_TRIGGER_FILE_COUNT = 6;
+  private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
   private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
   private static final long RATE_REFILL_MICROS = 5_000;
 
@@ -108,7 +108,7 @@ public final class IndexDatabase implements AutoCloseable {
                     .setFilterPolicy(filter)
                     .setIndexType(IndexType.kTwoLevelIndexSearch));
     try (var universal = new CompactionOptionsUniversal()) {
-      options.setCompactionOptionsUniversal(universal.setSizeRatio(30).setMinMergeWidth(3));
+      options.setCompactionOptionsUniversal(universal.setSizeRatio(30).setMinMergeWidth(4));
     }
     reopen();
   }
@@ -233,7 +233,7 @@ public final class IndexDatabase implements AutoCloseable {
         db -> {
           long backlog =
               Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"))
-                  - COMPACTION_TRIGGER_FILE_COUNT / 2;
+                  - COMPACTION_TRIGGER_FILE_COUNT;
           compactionLimiter.setBytesPerSecond(
               BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
           return db.getLongProperty("rocksdb.total-sst-files-size");

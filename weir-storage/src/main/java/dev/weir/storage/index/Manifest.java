@@ -14,17 +14,19 @@ import java.util.TreeMap;
  * The store-wide part of a checkpoint.
  *
  * @param replayStart the index holds the effect of every log record before it
+ * @param snapshotAddress the index holds the effect of no log record from it on
  * @param hasDataLoss data was lost so recently that the node may not have recorded it elsewhere
  */
 public record Manifest(
     long generation,
     ReplayPosition replayStart,
+    long snapshotAddress,
     int nextValueSegmentId,
     boolean hasDataLoss,
     List<Segment> segments) {
 
   private static final Manifest INITIAL =
-      new Manifest(0, ReplayPosition.FIRST, 1, false, List.of());
+      new Manifest(0, ReplayPosition.FIRST, 0, 1, false, List.of());
 
   private static final Codec<List<Segment>> SEGMENTS_CODEC =
       Codec.listOf(
@@ -41,7 +43,7 @@ public record Manifest(
 
   void encode(ByteBuf output) {
     output.writeLong(generation).writeLong(replayStart.address()).writeLong(replayStart.sequence());
-    output.writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
+    output.writeLong(snapshotAddress).writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
     SEGMENTS_CODEC.encode(segments, output);
   }
 
@@ -55,6 +57,7 @@ public record Manifest(
     return new Manifest(
         input.readLong(),
         new ReplayPosition(input.readLong(), input.readLong()),
+        input.readLong(),
         input.readInt(),
         input.readBoolean(),
         SEGMENTS_CODEC.decode(input));

@@ -1,0 +1,56 @@
+package dev.weir.storage.index;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/**
+ * An off-heap Bloom filter of key hashes. A hash sets 4 bits in the one word that its top bits
+ * select, so a probe is one cache miss and additions in key order are sequential. One thread adds;
+ * another may probe meanwhile, because bits are never cleared.
+ */
+final class KeyFilter {
+  private final ByteBuf words;
+  private final long wordCount;
+  private long setBitCount;
+
+  KeyFilter(int wordCount) {
+    int byteCount = wordCount * Long.BYTES;
+    this.wordCount = wordCount;
+    this.words = Unpooled.directBuffer(byteCount, byteCount).writeZero(byteCount);
+  }
+
+  private int getOffset(long hash) {
+    return (int) ((hash >>> 32) * wordCount >>> 32) * Long.BYTES;
+  }
+
+  /** A shift uses the low 6 bits of its distance. */
+  private static long getMask(long hash) {
+    return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+  }
+
+  boolean mayContain(long hash) {
+    return (getMask(hash) & ~words.getLong(getOffset(hash))) == 0;
+  }
+
+  void addHash(long hash) {
+    long word = words.getLong(getOffset(hash));
+    long newBits = getMask(hash) & ~word;
+    if (newBits != 0) {
+      words.setLong(getOffset(hash), word | newBits);
+      setBitCount += Long.bitCount(newBits);
+    }
+  }
+
+  /** Returns the fraction of bits that are set. */
+  double getFill() {
+    return (double) setBitCount / (wordCount * Long.SIZE);
+  }
+
+  long getByteCount() {
+    return wordCount * Long.BYTES;
+  }
+
+  void release() {
+    words.release();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.weir.storage.index;
+
+import dev.weir.storage.io.Mailbox;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves most new keys absent from the database without a lookup. Each partition has a filter that
+ * is rebuilt by a scan when it fills up, and after a restart; until then its keys are looked up.
+ *
+ * <p>Invariant: a filter holds every key of its partition in the database, because a checkpoint
+ * adds its keys before the cache may evict them. Only the checkpoint thread changes filters, and
+ * only the event loop probes them.
+ */
+public final class KeyFilters implements AutoCloseable {
+  /** Within the budget, a partition grows tenfold between rebuilds. */
+  private static final long MAX_BYTES_PER_KEY = 8;
+
+  private static final long MIN_FILTER_BYTES = 1 << 10;
+  private static final long MAX_FILTER_BYTES = 1 << 30;
+
+  /** About 5% of the absent keys pass a filter that is this full. */
+  private static final double MAX_FILL = 0.45;
+
+  /** A filter that the budget keeps small is rebuilt only when that would clear this much. */
+  private static final double MIN_FILL_GROWTH = 1.4;
+
+  private static final class Partition {
+    /** Null until the first rebuild after a start. */
+    volatile @Nullable KeyFilter filter;
+
+    volatile boolean needsRebuild;
+    double initialFill;
+    long keyCount;
+  }
+
+  private record Rebuild(int partitionIndex, Partition partition, KeyFilter filter) {}
+
+  private final IndexDatabase database;
+  private final Mailbox mailbox;
+  private final long budgetBytes;
+
+  /** A partition without an entry has no key in the database. */
+  private final Map<Integer, Partition> partitions = new ConcurrentHashMap<>();
+
+  private long allocatedBytes;
+  private long totalKeyCount;
+  private @Nullable Rebuild rebuild;
+  private byte[] nextRowKey = {};
+
+  public KeyFilters(IndexDatabase database, Mailbox mailbox, long budgetBytes) {
+    this.database = database;
+    this.mailbox = mailbox;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Declares, before any other call, that the database holds keys of this partition. */
+  public void addStoredPartition(int partitionIndex, long keyCount) {
+    var partition = new Partition();
+    partition.needsRebuild = true;
+    setKeyCount(partition, keyCount);
+    partitions.put(partitionIndex, partition);
+  }
+
+  private void setKeyCount(Partition partition, long keyCount) {
+    totalKeyCount += keyCount - partition.keyCount;
+    partition.keyCount = keyCount;
+  }
+
+  /** Returns false only if the database lacks {@code key}. Event loop only. */
+  public boolean mayContain(PartitionKey key) {
+    Partition partition = partitions.get(key.partitionIndex());
+    if (partition == null) {
+      return false;
+    }
+    KeyFilter filter = partition.filter;
+    return filter == null || filter.mayContain(key.key().getHash());
+  }
+
+  public boolean needsRebuild() {
+    return partitions.values().stream().anyMatch(partition -> partition.needsRebuild);
+  }
+
+  private KeyFilter createFilter(Partition partition, long replacedBytes) {
+    double share = (double) partition.keyCount / Math.max(1, totalKeyCount);
+    long byteCount =
+        Math.min(
+            Math.min(MAX_BYTES_PER_KEY * partition.keyCount, (long) (share * budgetBytes)),
+            Math.min(MAX_FILTER_BYTES, budgetBytes - allocatedBytes + replacedBytes));
+    var filter = new KeyFilter((int) (Math.max(MIN_FILTER_BYTES, byteCount) / Long.BYTES));
+    allocatedBytes += filter.getByteCount();
+    return filter;
+  }
+
+  /** Returns the receiver of the key hashes that a checkpoint writes to a partition. */
+  LongConsumer beginAdditions(int partitionIndex, long keyCount) {
+    Partition partition = partitions.get(partitionIndex);
+    if (partition == null && keyCount == 0) {
+      return hash -> {};
+    }
+    if (partition == null) {
+      partition = new Partition();
+      setKeyCount(partition, keyCount);
+      partition.filter = createFilter(partition, 0);
+      partitions.put(partitionIndex, partition);
+    }
+    setKeyCount(partition, keyCount);
+    KeyFilter filter = partition.filter;
+    LongConsumer receiver = filter == null ? hash -> {} : filter::addHash;
+    return rebuild != null && rebuild.partitionIndex() == partitionIndex
+        ? receiver.andThen(rebuild.filter()::addHash)
+        : receiver;
+  }
+
+  void finishAdditions(int partitionIndex) {
+    Partition partition = partitions.get(partitionIndex);
+    KeyFilter filter = partition == null ? null : partition.filter;
+    if (partition != null && filter != null) {
+      // Rebuilding an emptied partition's filter returns its memory to the budget.
+      partition.needsRebuild |=
+          filter.getFill() > Math.max(MAX_FILL, MIN_FILL_GROWTH * partition.initialFill)
+              || filter.getByteCount()
+                  > MIN_FILTER_BYTES + 4 * MAX_BYTES_PER_KEY * partition.keyCount;
+    }
+  }
+
+  /**
+   * Scans up to {@code maxKeyCount} keys into the filter that is being rebuilt.
+   *
+   * @param pacer called for each key; it may sleep
+   * @return the number of keys scanned
+   */
+  public long runRebuildStep(long maxKeyCount, Runnable pacer) throws IOException {
+    Rebuild current = rebuild != null ? rebuild : startRebuild();
+    if (current == null) {
+      return 0;
+    }
+    long[] keyCount = {0};
+    database.scanRows(
+        nextRowKey,
+        Rows.encodePrefix(Rows.STATE, current.partitionIndex() + 1),
+        row -> {
+          current.filter().addHash(Rows.decodePosition(row.key()));
+          pacer.run();
+          if (++keyCount[0] < maxKeyCount) {
+            return true;
+          }
+          nextRowKey = Rows.getSuccessor(row.key());
+          return false;
+        });
+    if (keyCount[0] < maxKeyCount) {
+      Partition partition = current.partition();
+      KeyFilter replaced = partition.filter;
+      partition.filter = current.filter();
+      partition.initialFill = current.filter().getFill();
+      partition.needsRebuild = false;
+      rebuild = null;
+      if (replaced != null) {
+        allocatedBytes -= replaced.getByteCount();
+        mailbox.post(replaced::release); // The event loop may be probing it now.
+      }
+    }
+    return keyCount[0];
+  }
+
+  private @Nullable Rebuild startRebuild() {
+    for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
+      Partition partition = entry.getValue();
+      if (partition.needsRebuild) {
+        KeyFilter old = partition.filter;
+        KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
+        rebuild = new Rebuild(entry.getKey(), partition, filter);
+        nextRowKey = Rows.encodePrefix(Rows.STATE, entry.getKey());
+        break;
+      }
+    }
+    return rebuild;
+  }
+
+  /** Frees the filters, after both threads have stopped. */
+  @Override
+  public void close() {
+    for (Partition partition : partitions.values()) {
+      KeyFilter filter = partition.filter;
+      partition.filter = null;
+      if (filter != null) {
+        filter.release();
+      }
+    }
+    if (rebuild != null) {
+      rebuild.filter().release();
+      rebuild = null;
+    }
+  }
+}
