@@ -29,13 +29,17 @@ final class ViewStore {
   private static final String SNAPSHOT_BLOB = "ring-snapshot";
   private static final String DELTAS_BLOB = "ring-deltas";
   private static final int MAX_HISTORY_COUNT = 256;
-  private static final int MAX_UNCOMPACTED_BYTES = 128 * 1024;
+  private static final int MIN_COMPACTION_BYTES = 128 * 1024;
   private static final long PERSIST_RETRY_MS = 1_000;
 
   static final Codec<List<byte[]>> UPDATES_CODEC =
       Codec.listOf(Codec.of((bytes, output) -> Wire.writeBytes(output, bytes), Wire::readBytes));
 
   private final NodeContext context;
+
+  /** Random, so that the replicas of a partition do not all encode a snapshot at one epoch. */
+  private final int compactionBytes;
+
   private final List<Runnable> listeners = new ArrayList<>();
 
   /** The deltas of consecutive epochs that end at the newest view. */
@@ -51,6 +55,8 @@ final class ViewStore {
   /** Loads the stored view. Throws {@link IllegalArgumentException} if it is another node's. */
   ViewStore(NodeContext context) {
     this.context = context;
+    this.compactionBytes =
+        context.loop().getRandom().nextInt(MIN_COMPACTION_BYTES, 2 * MIN_COMPACTION_BYTES);
     byte[] snapshotBlob = context.blobs().get(SNAPSHOT_BLOB);
     if (snapshotBlob == null) {
       return;
@@ -121,8 +127,7 @@ final class ViewStore {
     }
     if (!needsSnapshot) {
       uncompactedDeltas.add(update);
-      needsSnapshot =
-          uncompactedDeltas.stream().mapToInt(it -> it.length).sum() > MAX_UNCOMPACTED_BYTES;
+      needsSnapshot = uncompactedDeltas.stream().mapToInt(it -> it.length).sum() > compactionBytes;
     }
   }
 

@@ -4,18 +4,24 @@ import static dev.weir.core.metadata.ClusterOperationException.Code.INVALID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.Node;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.Settings;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.SimulatedProcess;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.runtime.SimulatedLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FormationTest {
   @Test
@@ -111,6 +117,38 @@ class FormationTest {
     driver.verifyKeys(20, "value");
     driver.waitForQuorumStatus(
         status -> status.voters().stream().allMatch(it -> it.role().matches("leader|follower")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeAtANewAddressNeedsAnOperatorOnlyIfItsDirectoryIsEmpty(boolean isEmpty) {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    SimulatedCluster cluster = driver.cluster;
+    SimulatedHost old = cluster.getHost(4);
+    old.replaceDisk(isEmpty ? new DiskImage() : old.getDisk().getImage().copy());
+    var moved = new NodeDescriptor(old.getId(), "elsewhere", 7400, "");
+    var loop = new SimulatedLoop(cluster.getSimulator(), "moved");
+    var node =
+        new Node(
+            SimulatedProcess.start(
+                    moved,
+                    Settings.DEFAULTS,
+                    loop,
+                    cluster.getNetwork(),
+                    old.getDisk(),
+                    List.of(new NodeId("n0")))
+                .context());
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    if (isEmpty) {
+      assertThat(node.getTopology().getStatus().problem()).contains("weir node replace n4");
+      assertThat(cluster.getView().getMember(old.getId()).descriptor()).isNotEqualTo(moved);
+      driver.runOperation(it -> it.replaceNode(old.getId(), null, false));
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(node.getTopology().getView().getMember(old.getId()).descriptor()).isEqualTo(moved);
   }
 
   @Test
