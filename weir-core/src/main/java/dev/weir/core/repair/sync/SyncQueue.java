@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one caller's syncs, a few at a time per source, so that a dead source delays no other. It
@@ -58,7 +59,7 @@ public final class SyncQueue {
 
     void startTasks() {
       while (runningCount < MAX_RUNNING_PER_SOURCE && !tasks.isEmpty()) {
-        Task task = tasks.stream().filter(this::canStart).findFirst().orElse(null);
+        Task task = selectTask();
         if (task == null) {
           schedulePoll();
           return;
@@ -69,9 +70,14 @@ public final class SyncQueue {
       }
     }
 
-    private boolean canStart(Task task) {
-      return !isPartitionBusy.test(task.partitionIndex())
-          || loop.getNanos() - task.submitNanos() > MAX_DEFERRAL_NANOS;
+    private @Nullable Task selectTask() {
+      for (Task task : tasks) {
+        if (!isPartitionBusy.test(task.partitionIndex())) {
+          return task;
+        }
+      }
+      Task oldest = tasks.iterator().next();
+      return loop.getNanos() - oldest.submitNanos() > MAX_DEFERRAL_NANOS ? oldest : null;
     }
 
     private void schedulePoll() {
