@@ -33,7 +33,8 @@ final class EntryFetcher {
   /** One partition on one source. */
   record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
 
-  private static final long CLAIM_TIMEOUT_MS = 1_000;
+  /** Longer than a fetch waits in a full window, and well below the timeout of a hint offer. */
+  private static final long CLAIM_TIMEOUT_MS = 3_000;
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
   private final RepairContext context;
