@@ -35,6 +35,7 @@ final class EntryFetcher {
 
   /** Longer than a fetch waits in a full window, and well below the timeout of a hint offer. */
   private static final long CLAIM_TIMEOUT_MS = 3_000;
+
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
   private final RepairContext context;
