@@ -36,9 +36,6 @@ import picocli.CommandLine.Spec;
         "Run fleet traffic through the triple fault on a temporary cluster, and test each promise."
             + " Takes about 3 minutes.")
 public final class DemoCommand implements Callable<Integer> {
-  /** At least 64 hash trees per node, with the spare node joined too. */
-  private static final int PARTITION_COUNT = 256;
-
   private static final int REPORT_INTERVAL_SECONDS = 10;
   private static final int WRITES_PER_READ = 10;
   private static final int LOCAL_READS_PER_WRITE = 8;
@@ -185,7 +182,7 @@ public final class DemoCommand implements Callable<Integer> {
     return new ClusterOptions(
         sizing.nodeCount(),
         basePort != null ? basePort : Ports.findBasePort(sizing.nodeCount() + 1),
-        PARTITION_COUNT,
+        sizing.getPartitionCount(),
         allSettings,
         sizing.firstPinnedCpu().isPresent() ? DemoSizing.CPUS_PER_NODE : 0,
         sizing.firstPinnedCpu().orElse(0),

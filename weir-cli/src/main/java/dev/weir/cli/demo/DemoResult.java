@@ -49,10 +49,9 @@ record DemoResult(
   }
 
   String describeFault() {
-    return ("full repair started %d times, rebuilt %d trees and repaired %d keys (longest time"
+    return ("full repair rebuilt %d trees and repaired %d keys (longest time"
             + " without progress: %d ms); %d transfers hung throughout; weir status reported %s")
         .formatted(
-            repair.startCount(),
             repair.treesRebuilt(),
             repair.keysRepaired(),
             repair.longestStallMs(),

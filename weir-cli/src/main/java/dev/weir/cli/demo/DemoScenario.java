@@ -6,6 +6,7 @@ import dev.weir.bench.Progress;
 import dev.weir.bench.Store;
 import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.fault.ContinuousRepair;
 import dev.weir.cli.fault.HungTransfers;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** The steps of the demo, on a started cluster of at least four nodes. Runs once. */
 final class DemoScenario {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
-  private static final Duration HANG_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration MAX_ABORT_DELAY = Duration.ofMillis(1_500);
   private static final Duration LOAD_AFTER_DESTRUCTION = Duration.ofSeconds(3);
   private static final int ISOLATED_WRITE_COUNT = 100;
@@ -79,13 +80,13 @@ final class DemoScenario {
     announce("Warming up");
     try (Store store = WeirStore.connect(survivor.getAddress().toString(), null);
         BenchRun load = BenchRun.start(config, store, "warmup", this::printProgress)) {
-      Polling.sleep(durations.warmUp());
+      warmUp();
       beginPhase(load, config.baselinePhase, "Measuring the healthy baseline");
       Polling.sleep(durations.baseline());
 
       beginPhase(load, "prepare", "Joining %s with transfers that hang halfway", spare.name());
       HungTransfers transfers = new HungTransfers(cluster, spare, admin);
-      transfers.waitUntilHung(HANG_TIMEOUT);
+      transfers.waitUntilHung(STEP_TIMEOUT);
       createDivergence();
 
       beginPhase(
@@ -137,6 +138,18 @@ final class DemoScenario {
           probeIsolatedNode(),
           peakRssBytes,
           exitedNodes);
+    }
+  }
+
+  /** Includes one full repair, so that the fault does not also measure its first compilation. */
+  private void warmUp() {
+    Polling.sleep(durations.warmUp().dividedBy(3));
+    admin.post("/v1/repair/start", Map.of("full", true));
+    Polling.sleep(durations.warmUp().multipliedBy(2).dividedBy(3));
+    if (!Polling.waitUntil(
+        STEP_TIMEOUT, () -> !admin.get("/v1/repair/status").path("running").asBoolean())) {
+      throw new CommandException(
+          "the warm-up's repair did not end within " + STEP_TIMEOUT.toSeconds() + " s");
     }
   }
 

@@ -27,6 +27,10 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
 
   private static final int MIN_CORE_COUNT_FOR_ALL_NODES = 8;
   private static final int WRITE_RATE_PER_SHARED_CORE = 500;
+
+  /** At a rate too low for batching, each write wakes about a dozen threads; journal/demo.md. */
+  private static final int WRITE_RATE_PER_SCARCE_CORE = 150;
+
   private static final Pattern CPU_RANGE = Pattern.compile("Cpus_allowed_list:\\s*(\\d+)-(\\d+)\n");
 
   static DemoSizing detect() {
@@ -38,9 +42,16 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
     if (coreCount >= FULL_CORE_COUNT) {
       return new DemoSizing(coreCount, FULL_NODE_COUNT, FULL_WRITE_RATE, firstCpu);
     }
-    int nodeCount = coreCount >= MIN_CORE_COUNT_FOR_ALL_NODES ? FULL_NODE_COUNT : MIN_NODE_COUNT;
-    return new DemoSizing(
-        coreCount, nodeCount, coreCount * WRITE_RATE_PER_SHARED_CORE, OptionalInt.empty());
+    return coreCount >= MIN_CORE_COUNT_FOR_ALL_NODES
+        ? new DemoSizing(
+            coreCount, FULL_NODE_COUNT, coreCount * WRITE_RATE_PER_SHARED_CORE, OptionalInt.empty())
+        : new DemoSizing(
+            coreCount, MIN_NODE_COUNT, coreCount * WRITE_RATE_PER_SCARCE_CORE, OptionalInt.empty());
+  }
+
+  /** Gives each node at least 64 hash trees, also after the spare node has joined. */
+  int getPartitionCount() {
+    return nodeCount == MIN_NODE_COUNT ? 128 : 256;
   }
 
   /** With fewer cores than JVMs, optimizing compilers would take most of the CPU time. */

@@ -3,15 +3,12 @@ package dev.weir.cli.fault;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.AdminClient;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Keeps a full repair running on every reachable node, and measures its progress. */
 public final class ContinuousRepair {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   /**
    * Totals since construction.
@@ -19,11 +16,7 @@ public final class ContinuousRepair {
    * @param longestStallMs the longest time for which no node's counter rose
    */
   public record Result(
-      long startCount,
-      long treesRebuilt,
-      long keysScanned,
-      long keysRepaired,
-      long longestStallMs) {}
+      long treesRebuilt, long keysScanned, long keysRepaired, long longestStallMs) {}
 
   private record Counters(long treesRebuilt, long keysScanned, long keysRepaired) {
     static Counters parse(JsonNode repair) {
@@ -40,10 +33,6 @@ public final class ContinuousRepair {
   // Owned by the poller until it is closed.
   private final Map<String, Counters> lastCounters = new HashMap<>();
 
-  /** Excludes a node without partitions, whose repair never runs. */
-  private Set<String> startedNodes = Set.of();
-
-  private long startCount;
   private long treesRebuilt;
   private long keysScanned;
   private long keysRepaired;
@@ -52,41 +41,18 @@ public final class ContinuousRepair {
 
   public ContinuousRepair(AdminClient client) {
     this.client = client;
-    startRepair();
-    poller = new PeriodicTask("continuous-repair", POLL_INTERVAL, this::pollRepair);
+    poller = new PeriodicTask("continuous-repair", POLL_INTERVAL, this::startRepair);
   }
 
-  /** Stops restarting the repair. A round that is running continues to its end. */
+  /** Stops restarting the repair. The running and the queued repair continue to their end. */
   public Result stop() {
     poller.close();
-    return new Result(
-        startCount, treesRebuilt, keysScanned, keysRepaired, longestStallNanos / 1_000_000);
+    return new Result(treesRebuilt, keysScanned, keysRepaired, longestStallNanos / 1_000_000);
   }
 
+  /** A node that is repairing queues one further repair, so none is ever idle. */
   private void startRepair() {
-    JsonNode status = client.post("/v1/repair/start", Map.of("full", true));
-    recordProgress(status);
-    startedNodes = listNodes(status, true);
-    startCount++;
-  }
-
-  private void pollRepair() {
-    JsonNode status = client.get("/v1/repair/status");
-    recordProgress(status);
-    // The cluster's flag stays set while a sick node is still busy, so each node is checked.
-    if (!Collections.disjoint(startedNodes, listNodes(status, false))) {
-      startRepair();
-    }
-  }
-
-  private static Set<String> listNodes(JsonNode status, boolean isRunning) {
-    Set<String> names = new HashSet<>();
-    for (JsonNode node : status.path("nodes")) {
-      if (node.at("/repair/running").asBoolean() == isRunning) {
-        names.add(node.path("name").asText());
-      }
-    }
-    return names;
+    recordProgress(client.post("/v1/repair/start", Map.of("full", true)));
   }
 
   /** Per node, because a sum drops whenever a node does not answer. */

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test spoils one measurement of a passing run. */
 class DemoResultTest {
-  private ContinuousRepair.Result repair = new ContinuousRepair.Result(2, 768, 9_000, 500, 600);
+  private ContinuousRepair.Result repair = new ContinuousRepair.Result(768, 9_000, 500, 600);
   private int hungTransferCount = 1;
   private RaceResult race = new RaceResult(4, 2, 3);
   private RingHistory.Result rings = new RingHistory.Result(9, 100, List.of());
@@ -54,13 +54,13 @@ class DemoResultTest {
 
   @Test
   void repairWithoutDivergenceIsInconclusive() {
-    repair = new ContinuousRepair.Result(2, 768, 9_000, 0, 600);
+    repair = new ContinuousRepair.Result(768, 9_000, 0, 600);
     assertVerdict(4, Status.INCONCLUSIVE);
   }
 
   @Test
   void starvedRepairIsInconclusive() {
-    repair = new ContinuousRepair.Result(2, 768, 9_000, 500, 30_000);
+    repair = new ContinuousRepair.Result(768, 9_000, 500, 30_000);
     assertVerdict(4, Status.INCONCLUSIVE);
   }
 

@@ -32,11 +32,19 @@ final class ManualRepair {
   private final RepairContext context;
   private final PartitionSync sync;
   private final SyncQueue queue;
-  private boolean isRunning;
+  private Round latestRound = new Round();
   private boolean isRerunRequested;
   private boolean isFullRerunRequested;
-  private int pendingPartitionCount;
-  private int failedPartitionCount;
+
+  private static final class Round {
+    /** One element per unfinished sync. */
+    final List<NodeId> pendingSources = new ArrayList<>();
+
+    boolean isFull;
+    int pendingRebuildCount;
+    int pendingPartitionCount;
+    int failedPartitionCount;
+  }
 
   ManualRepair(RepairContext context, PartitionSync sync) {
     this.context = context;
@@ -45,28 +53,41 @@ final class ManualRepair {
   }
 
   boolean isRunning() {
-    return isRunning;
+    return latestRound.pendingPartitionCount > 0;
   }
 
   int getPendingPartitionCount() {
-    return pendingPartitionCount;
+    return latestRound.pendingPartitionCount;
   }
 
   int getFailedPartitionCount() {
-    return failedPartitionCount;
+    return latestRound.failedPartitionCount;
   }
 
-  /** Requests made during a repair are served together by one further repair. */
+  /**
+   * Requests made during a repair are served together by one further repair. A repair that waits
+   * only for cooled-down peers is replaced at once, so that a sick host blocks no later repair.
+   */
   void startRepair(boolean isFull) {
-    if (isRunning) {
-      isRerunRequested = true;
-      isFullRerunRequested |= isFull;
-      return;
+    isRerunRequested = true;
+    isFullRerunRequested |= isFull;
+    if (latestRound.pendingRebuildCount == 0
+        && latestRound.pendingSources.stream().noneMatch(context.isPeerUsable())) {
+      startRequestedRound();
     }
+  }
+
+  private void startRequestedRound() {
+    // A replacement takes over the unfinished syncs, so it is at least as thorough.
+    boolean isFull = isFullRerunRequested || (isRunning() && latestRound.isFull);
+    isRerunRequested = false;
+    isFullRerunRequested = false;
     List<Integer> partitionIndexes = context.getOwnedPartitions();
-    isRunning = true;
-    pendingPartitionCount = partitionIndexes.size();
-    failedPartitionCount = 0;
+    var round = new Round();
+    round.isFull = isFull;
+    round.pendingRebuildCount = partitionIndexes.size();
+    round.pendingPartitionCount = partitionIndexes.size();
+    latestRound = round;
     List<CompletableFuture<Void>> repairs = new ArrayList<>();
     // Trees are rebuilt one at a time, while the syncs of the finished ones proceed.
     CompletableFuture<Void> previousRebuild = CompletableFuture.completedFuture(null);
@@ -78,12 +99,13 @@ final class ManualRepair {
       previousRebuild = rebuild.exceptionally(failure -> null);
       repairs.add(
           rebuild
-              .thenCompose(result -> syncPartition(partitionIndex, isFull))
+              .whenComplete((result, failure) -> round.pendingRebuildCount--)
+              .thenCompose(result -> syncPartition(round, partitionIndex))
               .handle(
                   (result, failure) -> {
-                    pendingPartitionCount--;
+                    round.pendingPartitionCount--;
                     if (failure != null) {
-                      failedPartitionCount++;
+                      round.failedPartitionCount++;
                       LOGGER.warn(
                           "repair of partitionIndex={} failed: {}",
                           partitionIndex,
@@ -93,16 +115,12 @@ final class ManualRepair {
                   }));
     }
     AsyncLoops.detachFuture(
-        context.loop(), AsyncLoops.collectResults(repairs).thenRun(this::finishRepair));
+        context.loop(), AsyncLoops.collectResults(repairs).thenRun(() -> finishRound(round)));
   }
 
-  private void finishRepair() {
-    isRunning = false;
-    if (isRerunRequested) {
-      boolean isFull = isFullRerunRequested;
-      isRerunRequested = false;
-      isFullRerunRequested = false;
-      startRepair(isFull);
+  private void finishRound(Round round) {
+    if (round == latestRound && isRerunRequested) {
+      startRequestedRound();
     }
   }
 
@@ -124,25 +142,29 @@ final class ManualRepair {
         .thenRun(() -> context.counters().treesRebuilt++);
   }
 
-  private CompletableFuture<List<Void>> syncPartition(int partitionIndex, boolean isFull) {
-    SyncOptions options = SyncOptions.of(WorkClass.EXCHANGE);
+  private CompletableFuture<List<Void>> syncPartition(Round round, int partitionIndex) {
+    List<NodeId> sources = context.getOtherReplicas(partitionIndex);
+    round.pendingSources.addAll(sources);
     return AsyncLoops.collectResults(
-        context.getOtherReplicas(partitionIndex).stream()
+        sources.stream()
             .map(
                 source ->
-                    syncWithRetries(
-                        partitionIndex, source, isFull ? options.withLeafComparison() : options, 1))
+                    syncWithRetries(round, partitionIndex, source, 1)
+                        .whenComplete((result, failure) -> round.pendingSources.remove(source)))
             .toList());
   }
 
   private CompletableFuture<Void> syncWithRetries(
-      int partitionIndex, NodeId source, SyncOptions options, int attemptNumber) {
+      Round round, int partitionIndex, NodeId source, int attemptNumber) {
+    SyncOptions basic = SyncOptions.of(WorkClass.EXCHANGE);
+    SyncOptions options = round.isFull ? basic.withLeafComparison() : basic;
     return queue
         .submitSync(
             partitionIndex,
             source,
             () ->
-                context.getPlacement(partitionIndex).isReplica(context.node().selfId())
+                round == latestRound
+                        && context.getPlacement(partitionIndex).isReplica(context.node().selfId())
                     ? sync.syncFrom(partitionIndex, source, options).thenRun(() -> {})
                     : CompletableFuture.<Void>completedFuture(null))
         .exceptionallyCompose(
@@ -155,8 +177,7 @@ final class ManualRepair {
                   .loop()
                   .delayMillis(RETRY_DELAY_MS)
                   .thenCompose(
-                      elapsed ->
-                          syncWithRetries(partitionIndex, source, options, attemptNumber + 1));
+                      elapsed -> syncWithRetries(round, partitionIndex, source, attemptNumber + 1));
             });
   }
 }
