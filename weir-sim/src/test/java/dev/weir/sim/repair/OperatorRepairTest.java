@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.repair.VerifyResult;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +79,26 @@ class OperatorRepairTest {
     assertThat(verifyHost(third).failures())
         .extracting(VerifyResult.Failure::peer)
         .containsExactly("n0", "n0");
+  }
+
+  @Test
+  void repairThatWaitsForStalledReplicaDoesNotBlockTheNext() {
+    fixture.storeKeys("key", 10, first);
+    first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    fixture.runSeconds(4);
+    third.getNode().getRepair().startRepair(true);
+    fixture.runSeconds(2);
+    assertThat(getStatus(third).running()).isTrue();
+
+    fixture.storeKeys("later", 5, second);
+    third.getNode().getRepair().startRepair(true);
+    fixture.runSeconds(2);
+
+    assertThat(getStatus(third).treesRebuilt()).isEqualTo(4);
+    assertThat(getStatus(third).keysRepaired()).isGreaterThanOrEqualTo(5);
+    first.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    fixture.cluster.runUntil(() -> !getStatus(third).running(), Duration.ofSeconds(30));
+    assertThat(getStatus(third).keysRepaired()).isEqualTo(15);
   }
 
   private VerifyResult verifyHost(SimulatedHost host) {
