@@ -53,7 +53,9 @@ final class Keys implements AutoCloseable {
 
   Keys(String seeds, Nodes nodes) {
     this.nodes = nodes;
-    client = WeirClient.builder().seeds(seeds).eventLoopThreadCount(1).build();
+    client =
+        Waits.waitForResult(
+            Waits.TIMEOUT, WeirClient.builder().seeds(seeds).eventLoopThreadCount(1)::build);
   }
 
   static List<String> createKeys(String prefix, int count) {

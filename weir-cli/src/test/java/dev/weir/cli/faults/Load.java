@@ -9,13 +9,10 @@ import dev.weir.bench.Report;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.Polling;
-import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.LocalTime;
-import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 
 /** Open-loop fleet traffic with a recorded history, in phases, and the checks on that history. */
@@ -27,17 +24,17 @@ final class Load implements AutoCloseable {
 
   private final WeirStore store;
   private final BenchRun run;
-  private final PrintWriter log;
+  private final Consumer<String> log;
   private final List<String> checkedPhases = new ArrayList<>();
   private String phaseName = BASELINE_PHASE;
   private boolean isPhaseChecked;
   private int phaseCount;
 
   /** Starts the load, and returns after the baseline phase. */
-  Load(String seeds, BenchConfig config, PrintWriter log) {
+  Load(String seeds, BenchConfig config, Consumer<String> log) {
     this.log = log;
-    store = WeirStore.connect(seeds, null);
-    run = BenchRun.start(config, store, "warmup", progress -> logLine(progress.format()));
+    store = Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connect(seeds, null));
+    run = BenchRun.start(config, store, "warmup", progress -> log.accept(progress.format()));
     Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 10 : 1));
     run.beginPhase(BASELINE_PHASE);
     Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 5 : 1));
@@ -51,10 +48,6 @@ final class Load implements AutoCloseable {
     config.sharedShare = 0.05;
     config.convergenceRate = Parameters.WRITE_RATE * 25;
     return config;
-  }
-
-  private void logLine(String line) {
-    log.println(LocalTime.now(ZoneId.systemDefault()).truncatedTo(ChronoUnit.MILLIS) + " " + line);
   }
 
   /** Begins a phase in which writes may fail. */
@@ -104,7 +97,7 @@ final class Load implements AutoCloseable {
   void checkConvergence() {
     splitPhase();
     Verdict verdict = run.checkConvergence().join();
-    logLine(verdict.format());
+    log.accept(verdict.format());
     assertThat(verdict.status()).as(verdict.format()).isEqualTo(Verdict.Status.PASS);
   }
 
@@ -142,8 +135,8 @@ final class Load implements AutoCloseable {
     try (store;
         run) {
       Report report = run.getReport();
-      log.println(report.formatTable());
-      log.println(report.formatVerdicts());
+      log.accept(report.formatTable());
+      log.accept(report.formatVerdicts());
     }
   }
 }

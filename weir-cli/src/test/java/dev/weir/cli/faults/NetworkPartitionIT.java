@@ -80,7 +80,7 @@ class NetworkPartitionIT extends Scenario {
     load.beginPhase("random-partitions");
     nodes.getApi().post("/v1/nodes/" + spare + "/add");
     nodes.getApi().post("/v1/nodes/n3/remove");
-    Random random = new Random(1);
+    Random random = new Random(Parameters.SEED);
     for (int i = 0; i < scaleCount(40); i++) {
       List<String> names = nodes.listNames();
       Collections.shuffle(names, random);

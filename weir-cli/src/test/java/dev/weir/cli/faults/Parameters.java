@@ -14,6 +14,7 @@ final class Parameters {
       Boolean.parseBoolean(System.getProperty("faults.timing", String.valueOf(IS_LONG_SET)));
   static final double WRITE_RATE = getNumber("faults.rate", IS_LONG_SET ? 2_000 : 300);
   static final int NODE_COUNT = IS_LONG_SET ? 6 : 4;
+  static final long SEED = Long.getLong("faults.seed", 1);
   static final int BASE_PORT = Integer.getInteger("faults.base_port", 30_000);
   static final Duration SOAK_DURATION =
       Duration.ofMinutes(Integer.getInteger("faults.soak_minutes", 30));

@@ -34,7 +34,7 @@ class RestartIT extends Scenario {
     startClusterWithLoad();
 
     load.beginPhase("random-kills");
-    Random random = new Random(1);
+    Random random = new Random(Parameters.SEED);
     for (int i = 0; i < scaleCount(24); i++) {
       List<String> names = nodes.listNames();
       Collections.shuffle(names, random);

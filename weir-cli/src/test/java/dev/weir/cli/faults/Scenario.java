@@ -14,6 +14,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +111,7 @@ abstract class Scenario {
   }
 
   final void startLoad() {
-    load = new Load(getSeeds(), loadConfig, log);
+    load = new Load(getSeeds(), loadConfig, this::logEvent);
   }
 
   /** Starts the cluster and then the load. */
@@ -125,9 +127,19 @@ abstract class Scenario {
     load.verifyHistory();
     waitForAssertion(
         () -> assertThat(nodes.getRepairStatus().path("hint_key_count").asLong(-1)).isZero());
+    assertReplicasAgree();
+    assertThat(ringWatcher.stop().conflicts()).as("partitions with two owners").isEmpty();
+  }
+
+  /** Runs {@code weir repair verify}. */
+  final void assertReplicasAgree() {
     JsonNode comparison = nodes.getApi().post("/v1/repair/verify");
     assertThat(comparison.path("consistent").asBoolean()).as("%s", comparison).isTrue();
-    assertThat(ringWatcher.stop().conflicts()).as("partitions with two owners").isEmpty();
+  }
+
+  /** Appends a line to the scenario's {@code load.log}, with the time as the nodes print it. */
+  final void logEvent(String line) {
+    log.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + line);
   }
 
   static String[] toArray(List<String> names) {

@@ -46,7 +46,7 @@ class SlowHostIT extends Scenario {
     nodes.start(SICK_NODE);
     runWithFullRepair(300);
     assertThat(nodes.getReport(SICK_NODE).at("/repair/keys_repaired").asLong()).isPositive();
-    assertThat(nodes.listHealthCodes()).contains("DISK_SLOW");
+    nodes.waitForHealthCode("DISK_SLOW");
     disks.heal(SICK_NODE);
 
     verifyRecovery();
@@ -79,7 +79,7 @@ class SlowHostIT extends Scenario {
     startClusterWithLoad();
 
     load.beginCheckedPhase("intermittent");
-    Random random = new Random(1);
+    Random random = new Random(Parameters.SEED);
     for (int i = 0; i < scaleCount(20); i++) {
       disks.setFault(SICK_NODE, Disks.STALLED);
       Polling.sleep(Duration.ofMillis(200 + random.nextInt(2_000)));

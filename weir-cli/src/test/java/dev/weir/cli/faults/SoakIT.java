@@ -55,7 +55,7 @@ class SoakIT extends Scenario {
     startClusterWithLoad();
 
     load.beginPhase("soak");
-    Random random = new Random(1);
+    Random random = new Random(Parameters.SEED);
     long endNanos = System.nanoTime() + Parameters.SOAK_DURATION.toNanos();
     try (var output =
         new PrintWriter(Files.newBufferedWriter(directory.resolve("samples.log")), true)) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
+import dev.weir.client.WeirException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Waits that fail the test at their timeout. */
 final class Waits {
@@ -22,14 +24,22 @@ final class Waits {
     waitForAssertion(TIMEOUT, assertion);
   }
 
-  /** Repeats {@code assertion} until it passes; throws its last failure after {@code timeout}. */
   static void waitForAssertion(Duration timeout, Runnable assertion) {
+    waitForResult(
+        timeout,
+        () -> {
+          assertion.run();
+          return true;
+        });
+  }
+
+  /** Repeats {@code action} until it returns; throws its last failure after {@code timeout}. */
+  static <T> T waitForResult(Duration timeout, Supplier<T> action) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       try {
-        assertion.run();
-        return;
-      } catch (AssertionError | CommandException e) {
+        return action.get();
+      } catch (AssertionError | CommandException | WeirException e) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new AssertionError("after " + timeout.toSeconds() + " s: " + e.getMessage(), e);
         }
