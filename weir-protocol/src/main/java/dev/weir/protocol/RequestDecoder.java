@@ -28,6 +28,7 @@ public final class RequestDecoder {
   private final LineReader line = new LineReader();
   private final BulkReader bulk = new BulkReader();
   private int maxRequestBytes = MAX_REQUEST_BYTES;
+  private long availableBytes = Long.MAX_VALUE;
   private byte[][] arguments = NO_ARGUMENTS;
   private long remainingArgumentCount;
   private long requestBytes;
@@ -36,6 +37,16 @@ public final class RequestDecoder {
   /** Sets the limit on a request's summed argument lengths, for example lower before AUTH. */
   public void setMaxRequestBytes(int maxRequestBytes) {
     this.maxRequestBytes = maxRequestBytes;
+  }
+
+  /** Sets the memory that the caller can spare now. A larger request is {@code OVERLOADED}. */
+  public void setAvailableBytes(long availableBytes) {
+    this.availableBytes = availableBytes;
+  }
+
+  /** Returns the bytes allocated for the arguments of the incomplete request. */
+  public long getBufferedBytes() {
+    return arguments.length == 0 ? 0 : requestBytes;
   }
 
   /**
@@ -97,6 +108,9 @@ public final class RequestDecoder {
         refusal = createRefusal("argument " + index, length, "bytes", Limits.MAX_VALUE_BYTES);
       } else if (requestBytes > maxRequestBytes) {
         refusal = createRefusal("request", requestBytes, "bytes or more", maxRequestBytes);
+      } else if (requestBytes > availableBytes) {
+        refusal =
+            new Request.Refused(ErrorCode.OVERLOADED, "too many large requests are being received");
       } else {
         arguments[index] = new byte[(int) length];
         bulk.startPayload(length, arguments[index]);

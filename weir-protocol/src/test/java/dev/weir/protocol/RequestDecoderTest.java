@@ -111,6 +111,17 @@ class RequestDecoderTest {
   }
 
   @Test
+  void countsAnIncompleteRequestAndShedsOnePastTheAvailableMemory() {
+    RequestDecoder decoder = new RequestDecoder();
+    decoder.setAvailableBytes(8);
+    assertThat(decodeToText(decoder, "*2\r\n" + encodeBulk(5), 1)).isEmpty();
+    assertThat(decoder.getBufferedBytes()).isEqualTo(5);
+    assertThat(decodeToText(decoder, encodeBulk(5) + PING, 1))
+        .containsExactly("OVERLOADED too many large requests are being received", "PING");
+    assertThat(decoder.getBufferedBytes()).isZero();
+  }
+
+  @Test
   void acceptsRequestsAtTheLimits() {
     String largestMultiGet =
         "*10001\r\n" + encodeBulk(7) + encodeBulk(Limits.MAX_KEY_BYTES).repeat(10_000);

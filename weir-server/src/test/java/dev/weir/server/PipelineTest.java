@@ -3,9 +3,14 @@ package dev.weir.server;
 import static dev.weir.server.RespTestClient.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class PipelineTest extends SharedCluster {
@@ -52,6 +57,33 @@ class PipelineTest extends SharedCluster {
       assertThat(other.appendRaw("GET early\r\nQUIT\r\nPING\r\n").readRawToEnd())
           .isEqualTo("$1\r\nv\r\n+OK\r\n");
     }
+  }
+
+  @Test
+  void shedsUnorderedCommandsThatWaitedForTheLoop() throws Exception {
+    client.call("KV.UNORDERED");
+    client.appendRaw("GET absent\r\n".repeat(50_000));
+    cluster.getServer(0).queryNode(node -> slowDownLoop(node.getContext().loop(), 20));
+    client.flush();
+
+    Set<String> outcomes = new HashSet<>();
+    for (int index = 0; index < 50_000; index++) {
+      outcomes.add(String.valueOf(asList(client.readReply()).get(1)));
+    }
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder("null", "-OVERLOADED this node is short of CPU; retry later");
+  }
+
+  /** Makes each of the next {@code passCount} passes take 50 ms. */
+  private static boolean slowDownLoop(EventLoop loop, int passCount) {
+    if (passCount > 0) {
+      loop.execute(
+          () -> {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            slowDownLoop(loop, passCount - 1);
+          });
+    }
+    return true;
   }
 
   @Test

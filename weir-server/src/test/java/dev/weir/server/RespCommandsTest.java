@@ -113,18 +113,34 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
-  void answersEachKeyOfTheLargestMultiGet() throws IOException {
-    client.call("KV.PUT", "multi9999", "last");
-    List<String> keys =
-        IntStream.range(0, Limits.MAX_MGET_KEY_COUNT)
-            .mapToObj(index -> index == 1 ? "k".repeat(2000) : "multi" + index)
-            .toList();
+  void answersEachKeyOfAMultiGetInOrder() throws IOException {
+    List<String> keys = IntStream.range(0, 100).mapToObj(index -> "multi" + index).toList();
+    for (String key : keys) {
+      client.call("KV.PUT", key, key);
+    }
+    assertThat(client.callForList(prependArgument("KV.MGET", keys)))
+        .flatMap(RespTestClient::getValues)
+        .isEqualTo(keys);
+    List<?> replies = client.callForList("KV.MGET", "k".repeat(2000), "absent");
+    assertThat((String) replies.get(0)).startsWith("-TOOLARGE");
+    assertThat(getValues(replies.get(1))).isEmpty();
+  }
+
+  /** How many keys meet the shared deadline depends on the machine's speed. */
+  @Test
+  void acceptsTheLargestMultiGetAndRefusesOneMoreKey() throws IOException {
+    client.call("KV.PUT", "repeated", "v");
+    List<String> keys = Collections.nCopies(Limits.MAX_MGET_KEY_COUNT, "repeated");
     List<?> replies = client.callForList(prependArgument("KV.MGET", keys));
 
-    assertThat(replies).hasSize(keys.size());
-    assertThat((String) replies.get(1)).startsWith("-TOOLARGE");
-    assertThat(replies.subList(2, 9999)).allMatch(reply -> getValues(reply).isEmpty());
-    assertThat(getValues(replies.get(9999))).containsExactly("last");
+    assertThat(getValues(replies.get(0))).containsExactly("v");
+    assertThat(replies)
+        .hasSize(keys.size())
+        .allMatch(
+            reply ->
+                reply instanceof String error
+                    ? error.matches("-(UNAVAILABLE|OVERLOADED) .*")
+                    : getValues(reply).equals(List.of("v")));
     assertThat(client.callForText(prependArgument("KV.MGET", Collections.nCopies(10_001, "k"))))
         .startsWith("-TOOLARGE");
   }

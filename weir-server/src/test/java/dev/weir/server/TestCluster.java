@@ -71,6 +71,10 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  WeirServer getServer(int index) {
+    return servers.get(index);
+  }
+
   int getPort(int index) {
     return ports[index];
   }

@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  * would alter a password, and it refuses a repeated name. Errors never quote a value.
  */
 final class ConfigFile {
-  private static final Pattern ASSIGNMENT = Pattern.compile("(\\w+(?:\\.\\w+)+)\\s*=\\s*(.*)");
+  private static final Pattern ASSIGNMENT =
+      Pattern.compile("\\h*(\\w+(?:\\.\\w+)+)\\h*=\\h*(.*?)\\h*");
   private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|.*\\s#.*");
   private static final int MAX_FILE_BYTES = 1024 * 1024;
 

@@ -87,8 +87,9 @@ public final class DataRoutes {
     List<SiblingBody> siblings =
         result.siblings().stream().map(DataRoutes::describeSibling).toList();
     return HttpReply.ofJson(
-        siblings.isEmpty() ? 404 : 200,
-        new ReadBody(new String(result.context(), US_ASCII), siblings, result.source()));
+            siblings.isEmpty() ? 404 : 200,
+            new ReadBody(new String(result.context(), US_ASCII), siblings, result.source()))
+        .withValueBytes(result.siblings().stream().mapToLong(Version::valueLength).sum());
   }
 
   private static SiblingBody describeSibling(Version sibling) {

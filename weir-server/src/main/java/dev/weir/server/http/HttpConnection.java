@@ -3,6 +3,7 @@ package dev.weir.server.http;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.server.data.RequestException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -48,25 +49,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Router router;
   private final RequestGuard guard;
   private final Executor nodeLoop;
+  private final BodyBudget.Reservation reservation;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
   private @Nullable HttpError refusal;
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
-  private HttpConnection(Router router, RequestGuard guard, Executor nodeLoop) {
+  private HttpConnection(Router router, RequestGuard guard, Executor nodeLoop, BodyBudget budget) {
     this.router = router;
     this.guard = guard;
     this.nodeLoop = nodeLoop;
+    reservation = budget.new Reservation();
   }
 
   static void addHandlers(
-      ChannelPipeline pipeline, Router router, RequestGuard guard, Executor nodeLoop) {
+      ChannelPipeline pipeline,
+      Router router,
+      RequestGuard guard,
+      Executor nodeLoop,
+      BodyBudget budget) {
     pipeline.addLast(
         new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES),
         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
         new FlowControlHandler(),
-        new HttpConnection(router, guard, nodeLoop));
+        new HttpConnection(router, guard, nodeLoop, budget));
   }
 
   @Override
@@ -77,16 +84,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message instanceof HttpRequest request) {
       startRequest(context, request);
     } else if (message instanceof HttpContent content) {
-      long bodyBytes = (long) body.size() + content.content().readableBytes();
-      if (refusal == null && bodyBytes > Limits.MAX_VALUE_BYTES) {
-        refusal = createSizeError(bodyBytes);
-      }
       if (refusal == null) {
-        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        appendContent(content.content());
       }
       if (content instanceof LastHttpContent) {
         finishRequest(context);
       }
+    }
+  }
+
+  private void appendContent(ByteBuf content) {
+    try {
+      checkBodySize((long) body.size() + content.readableBytes());
+      reservation.addBytes(content.readableBytes());
+      body.writeBytes(ByteBufUtil.getBytes(content));
+    } catch (HttpError e) {
+      refusal = e;
     }
   }
 
@@ -96,10 +109,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       match = router.findRoute(request.method().name(), request.uri());
       guard.checkAccess(match.access(), request.headers());
-      long bodyBytes = HttpUtil.getContentLength(request, 0L);
-      if (bodyBytes > Limits.MAX_VALUE_BYTES) {
-        refusal = createSizeError(bodyBytes);
-      }
+      checkBodySize(HttpUtil.getContentLength(request, 0L));
     } catch (HttpError e) {
       refusal = e;
     }
@@ -126,10 +136,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       isRouteRunning = true;
       CompletableFuture.completedFuture(call)
           .thenComposeAsync(route::handle, nodeLoop)
+          .thenApply(this::reserveReply)
           .thenApplyAsync(HttpConnection::serializeBody, context.executor())
           .exceptionallyAsync(HttpConnection::describeFailure, context.executor())
           .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
     }
+  }
+
+  /** Only reads have values, so a write that succeeded is never reported as refused. */
+  private HttpReply reserveReply(HttpReply reply) {
+    if (reply.valueBytes() > 0) {
+      reservation.addBytes(reply.valueBytes());
+    }
+    return reply;
   }
 
   private static HttpReply serializeBody(HttpReply reply) {
@@ -148,10 +167,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return new HttpError(500, "ERR", "internal error: " + cause).toReply();
   }
 
-  private static HttpError createSizeError(long bodyBytes) {
-    return HttpError.of(
-        ErrorCode.TOOLARGE,
-        "body has at least " + bodyBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+  private static void checkBodySize(long bodyBytes) {
+    if (bodyBytes > Limits.MAX_VALUE_BYTES) {
+      throw HttpError.of(
+          ErrorCode.TOOLARGE,
+          "body has at least " + bodyBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+    }
   }
 
   private void refuseAndClose(ChannelHandlerContext context, HttpError error) {
@@ -183,6 +204,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .writeAndFlush(response)
         .addListener(
             result -> {
+              reservation.release();
               if (result.isSuccess() && isKeepAlive) {
                 // A task, so that pipelined requests do not recurse.
                 context.executor().execute(() -> context.channel().config().setAutoRead(true));
@@ -190,6 +212,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 context.close();
               }
             });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    reservation.release();
   }
 
   @Override

@@ -10,11 +10,20 @@ import java.util.function.Supplier;
  * The reply of a {@link Route}.
  *
  * @param body called on the HTTP thread, which keeps serialization off the node's event loop
+ * @param valueBytes the size of the stored values that {@code body} refers to
  */
-public record HttpReply(int status, String contentType, Supplier<byte[]> body) {
+public record HttpReply(int status, String contentType, Supplier<byte[]> body, long valueBytes) {
   /** Writes properties in snake_case. */
   public static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  public HttpReply(int status, String contentType, Supplier<byte[]> body) {
+    this(status, contentType, body, 0);
+  }
+
+  HttpReply withValueBytes(long byteCount) {
+    return new HttpReply(status, contentType, body, byteCount);
+  }
 
   /** {@code value} is serialized on another thread, so it must not change afterwards. */
   public static HttpReply ofJson(int status, Object value) {

@@ -16,6 +16,7 @@ public final class HttpServer {
   private final RequestGuard guard;
   private final Executor nodeLoop;
   private final int maxConnectionCount;
+  private final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8);
   private int connectionCount;
 
   public HttpServer(Settings settings, Router router, RequestGuard guard, Executor nodeLoop) {
@@ -33,6 +34,6 @@ public final class HttpServer {
     }
     connectionCount++;
     channel.closeFuture().addListener(closed -> connectionCount--);
-    HttpConnection.addHandlers(channel.pipeline(), router, guard, nodeLoop);
+    HttpConnection.addHandlers(channel.pipeline(), router, guard, nodeLoop, budget);
   }
 }

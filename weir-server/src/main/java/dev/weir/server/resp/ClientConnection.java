@@ -63,6 +63,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final long connectedNanos;
   private Request.@Nullable Command waitingBarrier;
   private long inputBytes;
+  private long partialBytes;
   private int turnArgumentCount;
   private boolean isTurnRequested;
 
@@ -146,7 +147,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         session.isAuthenticated
             ? RequestDecoder.MAX_REQUEST_BYTES
             : MAX_UNAUTHENTICATED_REQUEST_BYTES);
+    decoder.setAvailableBytes(scheduler.getAvailableBytes(partialBytes));
     Request request = decoder.decode(chunk.bytes());
+    setPartialBytes(decoder.getBufferedBytes());
     if (!chunk.bytes().isReadable()) {
       releaseChunk();
     }
@@ -261,7 +264,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     requestTurn();
   }
 
+  private void setPartialBytes(long byteCount) {
+    scheduler.addPartialBytes(byteCount - partialBytes);
+    partialBytes = byteCount;
+  }
+
   private void discardInput() {
+    setPartialBytes(0);
     waitingBarrier = null;
     while (!input.isEmpty()) {
       releaseChunk();

@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.server.loop.NettyEventLoop;
+import io.netty.util.internal.PlatformDependent;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -17,13 +18,20 @@ final class InputScheduler {
   private static final long PASS_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Past this total, a connection reads again only when it has no unparsed input. */
-  private static final long MAX_INPUT_BYTES = 64 << 20;
+  private static final long MAX_INPUT_BYTES =
+      Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
+
+  /** Bounds the heap that incomplete requests take, apart from small ones. */
+  private static final long MAX_PARTIAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private static final long GUARANTEED_PARTIAL_BYTES = 8192;
 
   private final NettyEventLoop loop;
   private final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>();
   private final Runnable runTask = this::runTurns;
   private boolean isScheduled;
   private long inputBytes;
+  private long partialBytes;
   private long shedRequestCount;
 
   InputScheduler(NettyEventLoop loop) {
@@ -60,6 +68,15 @@ final class InputScheduler {
 
   boolean isInputFull() {
     return inputBytes >= MAX_INPUT_BYTES;
+  }
+
+  void addPartialBytes(long delta) {
+    partialBytes += delta;
+  }
+
+  /** Returns the size that a request may reach, of which {@code ownBytes} are already counted. */
+  long getAvailableBytes(long ownBytes) {
+    return Math.max(GUARANTEED_PARTIAL_BYTES, MAX_PARTIAL_BYTES - partialBytes + ownBytes);
   }
 
   void recordShedRequest() {

@@ -1,5 +1,7 @@
 package dev.weir.server.resp;
 
+import io.netty.util.internal.PlatformDependent;
+
 /** Counts the reply bytes that all connections hold. Thread ownership: the event loop only. */
 final class ReplyBudget {
   /** Each connection may always hold this much, so clients that do not read starve no other. */
@@ -12,7 +14,7 @@ final class ReplyBudget {
   private long usedBytes;
 
   ReplyBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+    this.maxBytes = Math.min(maxBytes, PlatformDependent.maxDirectMemory() / 4);
   }
 
   /** Returns whether a connection that holds {@code heldBytes} may add {@code replyBytes}. */

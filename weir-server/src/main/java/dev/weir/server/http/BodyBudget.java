@@ -1,0 +1,36 @@
+package dev.weir.server.http;
+
+import dev.weir.protocol.ErrorCode;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds the request and reply bodies that all HTTP connections hold. Thread-safe. */
+final class BodyBudget {
+  /** Small bodies always pass, so that large ones cannot lock out health checks and operators. */
+  private static final long GUARANTEED_BYTES = 8192;
+
+  private final long maxBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  BodyBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** One connection's part of the budget. */
+  final class Reservation {
+    private final AtomicLong heldBytes = new AtomicLong();
+
+    /** Throws {@link HttpError} if {@code byteCount} more bytes do not fit. */
+    void addBytes(long byteCount) {
+      if (heldBytes.get() + byteCount > GUARANTEED_BYTES
+          && usedBytes.get() + byteCount > maxBytes) {
+        throw HttpError.of(ErrorCode.OVERLOADED, "too many large HTTP bodies are buffered");
+      }
+      heldBytes.addAndGet(byteCount);
+      usedBytes.addAndGet(byteCount);
+    }
+
+    void release() {
+      usedBytes.addAndGet(-heldBytes.getAndSet(0));
+    }
+  }
+}
