@@ -22,6 +22,14 @@ The wrong guess was that the rate is what matters. With a 10 ms timer, several s
 waited behind all of them. The interval's mean barely moved, so the controller did not react, and the tail missed its target.
 Even pacing lowered the p99 and nearly doubled the background rate, with no change to the controller.
 
+## Recovery needs its own rate
+
+Measured on real processes (6 nodes of 2 cores on one shared machine, 20,000 history writes/s, one node returning from an
+outage): with one rate for all classes, the returning node repaired 8,000 to 15,000 keys/s, too slow to converge in 60 s after a
+2-minute outage. Unthrottled it repaired 25,000 to 33,000 keys/s, and the client p99 went only from 19.3 to 21.6 ms, because a
+quorum does not wait for that node. Handoff and catch-up therefore have a second AIMD rate that falls only at the absolute
+limit. Relaxing the one shared rate instead would let rebuilds run unthrottled whenever a sick host causes hints.
+
 ## Decisions that were only reasoned about
 
 - **The signal is the mean of a 50 ms interval, against a learned baseline.** A fixed target is wrong for most disks. An

@@ -73,12 +73,23 @@ class SchedulerTest {
   void halvesRateWithin100Milliseconds() {
     startScheduler(Map.of());
     startForegroundWrites();
-    startBackgroundWork(WorkClass.CATCH_UP);
+    startBackgroundWork(WorkClass.TRANSFER);
     measureFor(Duration.ofSeconds(3));
     long limitBefore = scheduler.getStatus().limitBytesPerSecond();
     syncLatencyNanos = 5_000_000;
     measureFor(Duration.ofMillis(100));
     assertThat(scheduler.getStatus().limitBytesPerSecond()).isLessThan(limitBefore * 6 / 10);
+  }
+
+  @Test
+  void catchesUpAtDiskSpeedWithinLatencyLimit() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(5));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 380 * MIB);
+    assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(20_000_000);
   }
 
   @Test

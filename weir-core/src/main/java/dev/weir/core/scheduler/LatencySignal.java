@@ -57,6 +57,11 @@ final class LatencySignal {
     return isCongested;
   }
 
+  /** Returns whether the last interval exceeded the absolute limit. */
+  boolean wasOverLimit() {
+    return meanNanos > (double) limitNanos;
+  }
+
   double getMeanMs() {
     return meanNanos / 1e6;
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class RateController {
   private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
   private static final double INCREASE_BYTES_PER_SECOND = 4 << 20;
+  private static final double MAX_BYTES_PER_SECOND = 16.0 * (1 << 30);
   private static final double DECREASE_FACTOR = 0.5;
 
   final LatencySignal writeLatency;
@@ -16,6 +17,7 @@ final class RateController {
 
   private final double floorBytesPerSecond;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double recoveryBytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long backoffCount;
 
   RateController(long floorBytesPerSecond, long latencyLimitMs) {
@@ -37,14 +39,30 @@ final class RateController {
     boolean wasQuiet = usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
     boolean isWriteSlow = writeLatency.closeInterval(wasQuiet);
     boolean isLoopSlow = loopLag.closeInterval(wasQuiet);
-    if (isWriteSlow || isLoopSlow || isDiskStalled) {
-      // Halving a limit that the work did not reach would have no effect.
-      double effectiveBytesPerSecond = Math.min(bytesPerSecond, usedBytesPerSecond);
-      bytesPerSecond = Math.max(floorBytesPerSecond, effectiveBytesPerSecond * DECREASE_FACTOR);
-      backoffCount += wasQuiet ? 0 : 1;
-    } else if (wasThrottled) {
-      bytesPerSecond += INCREASE_BYTES_PER_SECOND + (wasIdle ? bytesPerSecond : 0);
-    }
+    boolean isCongested = isWriteSlow || isLoopSlow || isDiskStalled;
+    boolean isOverLimit = writeLatency.wasOverLimit() || loopLag.wasOverLimit() || isDiskStalled;
+    double increase = wasThrottled ? INCREASE_BYTES_PER_SECOND : 0;
+    double growthFactor = wasThrottled && wasIdle ? 2 : 1;
+    bytesPerSecond =
+        isCongested
+            ? decreaseRate(bytesPerSecond, usedBytesPerSecond)
+            : Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * growthFactor + increase);
+    recoveryBytesPerSecond =
+        isOverLimit
+            ? decreaseRate(recoveryBytesPerSecond, usedBytesPerSecond)
+            : Math.min(MAX_BYTES_PER_SECOND, recoveryBytesPerSecond * growthFactor + increase);
+    backoffCount += isCongested && !wasQuiet ? 1 : 0;
+  }
+
+  /** Halving a limit that the work did not reach would have no effect. */
+  private double decreaseRate(double limitBytesPerSecond, double usedBytesPerSecond) {
+    return Math.max(
+        floorBytesPerSecond, Math.min(limitBytesPerSecond, usedBytesPerSecond) * DECREASE_FACTOR);
+  }
+
+  /** Returns the rate for restoring lost copies, which backs off only at the absolute limit. */
+  double getRecoveryBytesPerSecond() {
+    return recoveryBytesPerSecond;
   }
 
   double getBytesPerSecond() {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the shared slots and the shared rate, which follows foreground latency. Floor work is charged to
  * the shared rate too, so repair yields when maintenance falls behind.
  *
+ * <p>Handoff and catch-up have a deadline, so their rate falls only at {@link #LATENCY_LIMIT}.
+ *
  * <p>The queues are bounded by their callers, each of which has a fixed number of steps
  * outstanding.
  *
@@ -66,6 +68,9 @@ public final class Scheduler {
   /** The maintenance floor at full backlog, as a multiple of the common floor. */
   private static final double MAX_MAINTENANCE_BOOST = 4096;
 
+  /** From this maintenance backlog on, recovery work is held to the shared rate too. */
+  private static final double MAX_RECOVERY_BACKLOG = 0.5;
+
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Step<?>> steps = new ArrayDeque<>();
@@ -94,12 +99,14 @@ public final class Scheduler {
   private final long latencyLimitMs;
   private final RateController controller;
   private final TokenBucket shared = new TokenBucket();
+  private final TokenBucket recovery = new TokenBucket();
   private final List<ClassQueue> queues =
       Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
 
   private int runningCount;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
+  private double maintenanceBacklog;
   private double maintenanceBoost = 1;
   private long lastRefillNanos;
   private long intervalStartNanos;
@@ -191,30 +198,49 @@ public final class Scheduler {
         startStep(queue, step);
       }
     }
-    if (queues.stream().allMatch(candidate -> candidate.steps.isEmpty())) {
+    ClassQueue mostUrgent = findMostUrgentQueue();
+    if (mostUrgent == null) {
       return;
     }
     if (queue != null) {
       requestDispatch();
+    } else if (runningCount < SHARED_SLOT_COUNT) {
+      wasThrottled = true;
+      setTimer(getBucket(mostUrgent).getNanosUntilTokens());
     } else {
-      wasThrottled |= runningCount < SHARED_SLOT_COUNT;
-      setTimer();
+      setTimer(MAX_TIMER_NANOS);
     }
   }
 
   private @Nullable ClassQueue selectQueue() {
-    ClassQueue mostUrgent = null;
     for (ClassQueue queue : queues) {
-      if (!queue.steps.isEmpty()) {
-        if (queue.isFloorAvailable()) {
-          return queue;
-        }
-        mostUrgent = mostUrgent == null ? queue : mostUrgent;
+      if (!queue.steps.isEmpty() && queue.isFloorAvailable()) {
+        return queue;
       }
     }
-    boolean isSharedAvailable =
-        mode == Mode.UNTHROTTLED || (runningCount < SHARED_SLOT_COUNT && shared.hasTokens());
-    return isSharedAvailable ? mostUrgent : null;
+    ClassQueue mostUrgent = findMostUrgentQueue();
+    boolean isAdmitted =
+        mostUrgent != null
+            && (mode == Mode.UNTHROTTLED
+                || (runningCount < SHARED_SLOT_COUNT && getBucket(mostUrgent).hasTokens()));
+    return isAdmitted ? mostUrgent : null;
+  }
+
+  private @Nullable ClassQueue findMostUrgentQueue() {
+    for (ClassQueue queue : queues) {
+      if (!queue.steps.isEmpty()) {
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  private TokenBucket getBucket(ClassQueue queue) {
+    boolean usesRecoveryRate =
+        queue.workClass.isRecovery()
+            && mode == Mode.ADAPTIVE
+            && maintenanceBacklog < MAX_RECOVERY_BACKLOG;
+    return usesRecoveryRate ? recovery : shared;
   }
 
   private <T> void startStep(ClassQueue queue, Step<T> step) {
@@ -240,6 +266,7 @@ public final class Scheduler {
   private void chargeBytes(ClassQueue queue, long bytes) {
     queue.floor.charge(bytes);
     shared.charge(bytes);
+    recovery.charge(bytes);
     queue.admittedBytes += bytes;
     intervalBytes += bytes;
   }
@@ -249,21 +276,18 @@ public final class Scheduler {
     double elapsedSeconds = (nowNanos - lastRefillNanos) / 1e9;
     lastRefillNanos = nowNanos;
     shared.refill(getSharedBytesPerSecond(), elapsedSeconds);
+    recovery.refill(controller.getRecoveryBytesPerSecond(), elapsedSeconds);
     for (ClassQueue queue : queues) {
       double boost = queue.workClass == WorkClass.MAINTENANCE ? maintenanceBoost : 1;
       queue.floor.refill(floorBytesPerSecond * boost, elapsedSeconds);
     }
   }
 
-  private void setTimer() {
+  private void setTimer(long delayNanos) {
     if (!isTimerSet) {
       isTimerSet = true;
-      long delayNanos =
-          shared.hasTokens()
-              ? MAX_TIMER_NANOS
-              : Math.min(MAX_TIMER_NANOS, shared.getNanosUntilTokens(getSharedBytesPerSecond()));
       scheduleMeasuringLag(
-          Math.max(MIN_TIMER_NANOS, delayNanos),
+          Math.max(MIN_TIMER_NANOS, Math.min(MAX_TIMER_NANOS, delayNanos)),
           () -> {
             isTimerSet = false;
             requestDispatch();
@@ -291,8 +315,8 @@ public final class Scheduler {
   private void closeInterval() {
     refillBuckets();
     StoreStatus storeStatus = store.getStatus();
-    maintenanceBoost =
-        Math.pow(MAX_MAINTENANCE_BOOST, Math.min(1, storeStatus.maintenanceBacklog()));
+    maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
+    maintenanceBoost = Math.pow(MAX_MAINTENANCE_BOOST, maintenanceBacklog);
     usedBytesPerSecond = intervalBytes * 1e9 / (loop.getNanos() - intervalStartNanos);
     controller.closeInterval(
         usedBytesPerSecond, wasThrottled, storeStatus.oldestPendingSyncMs() > latencyLimitMs);

@@ -5,14 +5,16 @@ final class TokenBucket {
   /** Makes up for a late timer. More would start steps in bursts, which client writes wait for. */
   private static final double BURST_SECONDS = 0.002;
 
+  private double bytesPerSecond;
   private double balanceBytes;
 
-  void refill(double bytesPerSecond, double elapsedSeconds) {
+  void refill(double newBytesPerSecond, double elapsedSeconds) {
+    bytesPerSecond = newBytesPerSecond;
     balanceBytes =
         Math.min(bytesPerSecond * BURST_SECONDS, balanceBytes + bytesPerSecond * elapsedSeconds);
   }
 
-  long getNanosUntilTokens(double bytesPerSecond) {
+  long getNanosUntilTokens() {
     return (long) (Math.max(0, -balanceBytes) / bytesPerSecond * 1e9);
   }
 

@@ -13,5 +13,10 @@ public enum WorkClass {
   /** Hash tree rebuild from the stored data. */
   REBUILD,
   /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
-  MAINTENANCE
+  MAINTENANCE;
+
+  /** Returns whether the work restores missing copies, and so must finish soon after a fault. */
+  boolean isRecovery() {
+    return this == HANDOFF || this == CATCH_UP;
+  }
 }
