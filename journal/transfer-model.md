@@ -48,3 +48,6 @@ of the fence and quorum mutants loses data: they give two owners or stale reads,
 | Write and read, 2 transfers, no lost disk | 2,914,743 |
 
 These and the 14 mutants take 70 s on 2 cores of a loaded AMD EPYC virtual machine.
+
+The write and the read with 2 transfers and a lost disk (`model/run --full`) have not been searched to the end. That
+search was stopped after 50 million states, 20 minutes and 4 GB, with no violation.

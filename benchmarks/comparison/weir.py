@@ -99,6 +99,9 @@ class Weir:
             *("--warmup-seconds", TIMELINE_WARMUP_SECONDS, "--baseline-seconds", common.HEALTHY_SECONDS),
             *("--fault-seconds", common.FAULT_SECONDS),
         )
+        # A failed demo leaves its nodes' logs in data_directory, which is temporary.
+        for log_directory in self.data_directory.glob("weir-demo-*/logs"):
+            shutil.copytree(log_directory, run_directory / "logs")
         with open(run_directory / "timeline.csv", newline="") as timeline_file:
             rows = list(csv.DictReader(timeline_file))
         return [
