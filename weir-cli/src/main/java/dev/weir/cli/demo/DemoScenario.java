@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class DemoScenario {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration MAX_ABORT_DELAY = Duration.ofMillis(1_500);
+  private static final Duration MAX_ABORT_DELAY = Duration.ofSeconds(5);
   private static final Duration LOAD_AFTER_DESTRUCTION = Duration.ofSeconds(3);
   private static final int ISOLATED_WRITE_COUNT = 100;
   private static final int PROGRESS_INTERVAL_SECONDS = 2;
