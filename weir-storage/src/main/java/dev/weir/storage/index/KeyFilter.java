@@ -20,7 +20,7 @@ final class KeyFilter {
   }
 
   private int getOffset(long hash) {
-    return (int) ((hash >>> 32) * wordCount >>> 32) * Long.BYTES;
+    return (int) (((hash >>> 32) * wordCount) >>> 32) * Long.BYTES;
   }
 
   /** A shift uses the low 6 bits of its distance. */
