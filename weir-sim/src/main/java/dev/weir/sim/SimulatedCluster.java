@@ -98,7 +98,7 @@ public final class SimulatedCluster {
   public static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(60);
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONVERGENCE_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(2);
 
   private final Simulator simulator;
   private final SimulatedNetwork network;

@@ -91,7 +91,7 @@ final class RepairFixture {
     }
   }
 
-  /** Stores the keys {@code prefix0} and up, stamped 10 ms apart up to now. */
+  /** Stores keys named {@code prefix} plus an index, stamped 10 ms apart up to now. */
   void storeKeys(String prefix, int keyCount, SimulatedHost... hosts) {
     for (int i = 0; i < keyCount; i++) {
       storeState(prefix + i, createWrite("writer", 1, getNowMs() - 10L * (keyCount - i)), hosts);
