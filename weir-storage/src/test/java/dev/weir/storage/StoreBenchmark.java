@@ -201,7 +201,9 @@ public final class StoreBenchmark {
         });
   }
 
-  /** Returns the CPU time, kernel included, of the threads with each name. */
+  private static long readProcessNanos() { return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos(); }
+
+/** Returns the CPU time, kernel included, of the threads with each name. */
   private static Map<String, Long> readThreadNanos() throws IOException {
     var nanosByName = new TreeMap<String, Long>();
     for (Path task : DurableFiles.listFiles(Path.of("/proc/self/task"))) {
@@ -222,7 +224,9 @@ public final class StoreBenchmark {
               return store.getStatus().syncCount();
             });
     Map<String, Long> firstNanos = readThreadNanos();
-    Thread.sleep(1000 * durationSeconds);
+    long firstCpuNanos = readProcessNanos();
+ Thread.sleep(1000 * durationSeconds);
+ long cpuNanos = readProcessNanos() - firstCpuNanos;
     Map<String, Long> threadNanos = readThreadNanos();
     threadNanos.replaceAll((name, nanos) -> nanos - firstNanos.getOrDefault(name, 0L));
     Histogram writes = loop.get(writeLatencies::copy);
@@ -231,7 +235,7 @@ public final class StoreBenchmark {
     System.out.printf(
         "%.0f writes/s, %.2f us CPU/write, %d syncs/s, write %s, read %s, %d failures, %d keys, %d MiB on disk, %s%n ",
         writeCount / durationSeconds,
-        threadNanos.values().stream().mapToLong(Long::longValue).sum() / writeCount / 1000,
+        cpuNanos / writeCount / 1000,
         (status.syncCount() - firstSyncCount) / durationSeconds,
         formatLatencies(writes),
         formatLatencies(loop.get(readLatencies::copy)),
