@@ -164,7 +164,7 @@ final class Checkpointer {
             dataLoss.isLossRecent(),
             retainedSegments);
 
-    writeUntilDurable(new Checkpoint(generation, partitions, manifest), false)
+    writeUntilDurable(new Checkpoint(generation, partitions, manifest))
         .thenCompose(
             unused -> {
               error = null;
@@ -184,7 +184,7 @@ final class Checkpointer {
     return completion;
   }
 
-  private CompletableFuture<Void> writeUntilDurable(Checkpoint checkpoint, boolean isRetry) {
+  private CompletableFuture<Void> writeUntilDurable(Checkpoint checkpoint) {
     return CompletableFuture.allOf(
             awaitCommits(resources.logWriter), awaitCommits(resources.valueWriter))
         .thenCompose(
@@ -196,7 +196,7 @@ final class Checkpointer {
                                 resources.filters,
                                 checkpoint,
                                 createPacer(ROWS_PER_SLICE))
-                            .writeCheckpoint(isRetry, resources.faults::awaitSyncDelay)))
+                            .writeCheckpoint(resources.faults::awaitSyncDelay)))
         .exceptionallyCompose(
             failure -> {
               String message = resources.translateFailure(failure).getMessage();
@@ -207,7 +207,7 @@ final class Checkpointer {
               return resources
                   .loop
                   .delayMillis(RETRY_DELAY_MS)
-                  .thenCompose(unused -> writeUntilDurable(checkpoint, true));
+                  .thenCompose(unused -> writeUntilDurable(checkpoint));
             });
   }
 

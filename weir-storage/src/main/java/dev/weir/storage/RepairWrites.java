@@ -11,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * The append queue of repair, handoff and transfer. It looks keys up first, and appends one bounded
- * batch per commit, so that a client write shares its sync with little else. Event loop only.
+ * The append queue of repair, handoff and transfer. It looks keys up first, and bounds its unsynced
+ * bytes, so that a client write shares its sync with little else. Event loop only.
  */
 final class RepairWrites {
-  /** Adds about 0.1 ms to a commit. */
+  /** About 0.5 ms on the event loop. */
   private static final long MAX_BATCH_BYTES = 256 << 10;
+
+  /** Together they add about 0.5 ms to a commit. */
+  private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
 
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 256;
@@ -40,6 +43,10 @@ final class RepairWrites {
   private final DeltaWriter writer;
   private final ArrayDeque<Write> queue = new ArrayDeque<>();
   private final OperationQueue<Write> unfinishedWrites = new OperationQueue<>();
+
+  /** The commits of the latest batches, some of which may be durable. */
+  private final ArrayDeque<Long> unsyncedSequences = new ArrayDeque<>();
+
   private long queuedBytes;
   private boolean isRunning;
 
@@ -87,9 +94,17 @@ final class RepairWrites {
                 queuedBytes -= write.byteCount;
                 unfinishedWrites.finishOperation(write);
               }
-              resources.logWriter.awaitDurable(
-                  resources.logWriter.getLastSequence(), isDurable -> runBatch());
+              scheduleNextBatch();
             });
+  }
+
+  private void scheduleNextBatch() {
+    unsyncedSequences.add(resources.logWriter.getLastSequence());
+    if (unsyncedSequences.size() < MAX_UNSYNCED_BATCH_COUNT) {
+      resources.mailbox.post(this::runBatch);
+    } else {
+      resources.logWriter.awaitDurable(unsyncedSequences.remove(), isDurable -> runBatch());
+    }
   }
 
   private void applyQueuedWrite(Write write, KeyState current) {

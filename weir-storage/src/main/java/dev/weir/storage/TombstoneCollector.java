@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * only the keys in collection rows that are due. Event loop only; one step at a time.
  */
 final class TombstoneCollector {
-  /** What a key costs the scheduler: an index block is read for it. */
-  static final int BYTES_PER_KEY = 4096;
+  /** What a key costs the scheduler: an index block, unless it is cached. */
+  static final int BYTES_PER_KEY = 2048;
 
   private static final int MAX_ROWS_PER_STEP = 256;
 

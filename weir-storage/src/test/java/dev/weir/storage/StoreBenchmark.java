@@ -201,9 +201,11 @@ public final class StoreBenchmark {
         });
   }
 
-  private static long readProcessNanos() { return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos(); }
+  private static long readProcessNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
 
-/** Returns the CPU time, kernel included, of the threads with each name. */
+  /** Returns the CPU time, kernel included, of the threads with each name. */
   private static Map<String, Long> readThreadNanos() throws IOException {
     var nanosByName = new TreeMap<String, Long>();
     for (Path task : DurableFiles.listFiles(Path.of("/proc/self/task"))) {
@@ -225,8 +227,8 @@ public final class StoreBenchmark {
             });
     Map<String, Long> firstNanos = readThreadNanos();
     long firstCpuNanos = readProcessNanos();
- Thread.sleep(1000 * durationSeconds);
- long cpuNanos = readProcessNanos() - firstCpuNanos;
+    Thread.sleep(1000 * durationSeconds);
+    long cpuNanos = readProcessNanos() - firstCpuNanos;
     Map<String, Long> threadNanos = readThreadNanos();
     threadNanos.replaceAll((name, nanos) -> nanos - firstNanos.getOrDefault(name, 0L));
     Histogram writes = loop.get(writeLatencies::copy);

@@ -10,7 +10,6 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -44,8 +43,6 @@ public final class CheckpointWriter {
   /** The rows that sort after all state rows. An empty value is a deletion. */
   private final NavigableMap<byte[], byte[]> laterRows = new TreeMap<>(Arrays::compareUnsigned);
 
-  private final ByteBuffer rowKey = ByteBuffer.allocateDirect(128 << 10);
-  private final ByteBuffer rowValue = ByteBuffer.allocateDirect(16 << 10);
   private int rowNumber;
 
   /**
@@ -61,10 +58,8 @@ public final class CheckpointWriter {
     this.pacer = pacer;
   }
 
-  public void writeCheckpoint(boolean isRetry, Runnable beforeSync) throws IOException {
-    if (isRetry) {
-      database.reopen();
-    }
+  public void writeCheckpoint(Runnable beforeSync) throws IOException {
+    database.openIfClosed();
     for (Snapshot partition : checkpoint.partitions()) {
       removeObsoleteRows(partition);
     }
@@ -158,12 +153,7 @@ public final class CheckpointWriter {
                 return;
               }
               filter.accept(entry.key().getHash());
-              if (entry.state().length <= rowValue.capacity()) { // Direct buffers save two mallocs.
-                writer.put(
-                    rowKey.clear().put(key).flip(), rowValue.clear().put(entry.state()).flip());
-              } else {
-                writer.put(key, entry.state());
-              }
+              database.putRow(writer, key, entry.state());
               if ((entry.flags() & Generation.NEW_VERSION) != 0) {
                 for (Version version : state.versions()) {
                   long bucket = Rows.getBucket(version.timestampMs());

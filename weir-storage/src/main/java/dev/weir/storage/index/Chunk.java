@@ -85,6 +85,11 @@ final class Chunk {
     return buffer.getInt(offset);
   }
 
+  /** Reads the first cache lines of an entry. The result has no meaning. */
+  int touchEntry(int offset) {
+    return buffer.get(offset) + buffer.get(Math.min(offset + 88, getCapacity() - 1));
+  }
+
   int getSlotHash(int offset) {
     return buffer.getInt(offset + SLOT_HASH_OFFSET);
   }

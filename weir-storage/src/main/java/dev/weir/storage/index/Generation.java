@@ -26,6 +26,8 @@ public final class Generation {
   /** The entry needs a collection row, because it has none that is due early enough. */
   public static final int NEW_COLLECTION_TIME = 4;
 
+  private static final int PREFETCH_COUNT = 32;
+
   /** A dirty entry with its encoded state. */
   record Entry(Key key, byte[] state, int flags) {}
 
@@ -41,6 +43,10 @@ public final class Generation {
   final List<Chunk> chunks = new ArrayList<>();
   long byteCount;
   private final Int2ObjectMap<DirtyList> dirtyLists = new Int2ObjectOpenHashMap<>();
+
+  /** Keeps the JIT compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   Generation(long number) {
     this.number = number;
@@ -93,6 +99,18 @@ public final class Generation {
     }
   }
 
+  /** Key order is random in memory; these independent loads overlap their cache misses. */
+  private void prefetchItems(long[] items, int firstIndex) {
+    int sum = 0;
+    for (int i = firstIndex; i < Math.min(items.length, firstIndex + PREFETCH_COUNT); i++) {
+      sum +=
+          chunks
+              .get(Chunk.getChunkNumber((int) items[i]))
+              .touchEntry(Chunk.getOffset((int) items[i]));
+    }
+    prefetchSum = sum;
+  }
+
   /** Receives entries; may do I/O. */
   interface EntryVisitor<E extends Exception> {
     void visit(Entry entry) throws E;
@@ -105,6 +123,9 @@ public final class Generation {
     Arrays.sort(items);
     var ties = new ArrayList<Entry>();
     for (int i = 0; i < items.length; i++) {
+      if (i % PREFETCH_COUNT == 0) {
+        prefetchItems(items, i);
+      }
       readItem(items[i], ties::add);
       if (i + 1 == items.length || items[i + 1] >>> 32 != items[i] >>> 32) {
         ties.sort(Comparator.comparing(Entry::key));

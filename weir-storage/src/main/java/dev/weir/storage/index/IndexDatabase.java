@@ -4,6 +4,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.Rows.Row;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ import org.rocksdb.Status;
  */
 public final class IndexDatabase implements AutoCloseable {
   private static final int SYNC_BYTES = 1 << 20;
+  private static final int ROW_BUFFER_BYTES = 4096;
   private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
   private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
   private static final long RATE_REFILL_MICROS = 5_000;
@@ -74,6 +76,11 @@ public final class IndexDatabase implements AutoCloseable {
 
   private @Nullable RocksDB database;
   private boolean isClosed;
+
+  // Checkpoint thread only.
+  private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(ROW_BUFFER_BYTES);
+  private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(ROW_BUFFER_BYTES);
+  private boolean hasIngestionFailed;
 
   public IndexDatabase(Path directory, long blockCacheBytes) throws IOException {
     loadNativeLibrary();
@@ -127,8 +134,15 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  /** Tries again if the last attempt to reopen the database failed. Checkpoint thread only. */
+  void openIfClosed() throws IOException {
+    if (database == null) {
+      reopen();
+    }
+  }
+
   /** Opens the database anew, which clears the error state that a failed write leaves. */
-  void reopen() throws IOException {
+  private void reopen() throws IOException {
     lock.writeLock().lock();
     try {
       closeDatabase();
@@ -203,6 +217,15 @@ public final class IndexDatabase implements AutoCloseable {
         });
   }
 
+  /** Adds a row to a checkpoint file. Direct buffers save the JNI call two allocations. */
+  void putRow(SstFileWriter writer, byte[] key, byte[] value) throws RocksDBException {
+    if (Math.max(key.length, value.length) <= ROW_BUFFER_BYTES) {
+      writer.put(keyBuffer.clear().put(key).flip(), valueBuffer.clear().put(value).flip());
+    } else {
+      writer.put(key, value);
+    }
+  }
+
   /** Atomically and durably applies the rows of {@code source}. One thread at a time. */
   void ingestRows(RowSource source, Runnable beforeSync) throws IOException {
     Path file = directory.resolveSibling("checkpoint.sst");
@@ -217,6 +240,10 @@ public final class IndexDatabase implements AutoCloseable {
     } catch (RocksDBException e) {
       throw translateException(e);
     }
+    if (hasIngestionFailed) {
+      reopen(); // Only now that the disk accepts writes: until then, the old instance serves reads.
+    }
+    hasIngestionFailed = true;
     try (var ingestion = new IngestExternalFileOptions()) {
       ingestion.setMoveFiles(true).setWriteGlobalSeqno(false);
       runOperation(
@@ -225,6 +252,7 @@ public final class IndexDatabase implements AutoCloseable {
             return true;
           });
     }
+    hasIngestionFailed = false;
   }
 
   /** Doubles the compaction rate for each uncompacted checkpoint, and returns the index's size. */

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segment files of a store and the spare files that become log segments. Overwriting a spare
@@ -49,6 +50,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
   private final IntList initialSegmentIds = new IntArrayList();
+  private @Nullable ByteBuffer zeros;
 
   public SegmentFiles(Path directory, ChannelOpener opener, DiskFaults faults) throws IOException {
     this.directory = directory;
@@ -198,9 +200,12 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /** Creates a zero-filled spare, with a sync after each MiB so that commits never queue long. */
-  public void prewriteSpare(int segmentBytes, BooleanSupplier isCancelled) throws IOException {
+  public synchronized void prewriteSpare(int segmentBytes, BooleanSupplier isCancelled)
+      throws IOException {
     Path file = createSparePath();
-    ByteBuffer zeros = allocateAligned(Math.min(PREWRITE_BYTES, segmentBytes));
+    if (zeros == null) {
+      zeros = allocateAligned(Math.min(PREWRITE_BYTES, segmentBytes));
+    }
     try (FileChannel channel = openFile(file, CREATE, WRITE)) {
       for (int position = 0;
           position < segmentBytes && !isCancelled.getAsBoolean();
