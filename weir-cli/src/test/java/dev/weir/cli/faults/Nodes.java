@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /** The node processes of a scenario, by name, and their operator API. */
 final class Nodes {
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(180);
+  private static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(3);
   private static final long MAX_RSS_BYTES = 2L << 30;
 
   final LocalCluster cluster;
