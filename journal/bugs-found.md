@@ -8,3 +8,4 @@
 - `HandoffTest`: while one replica was down, each retry offered a page of hints to the live replicas again. Fix: retry with an empty offer (`HandoffTest.offersEachHintOnceToLiveReplicasDuringOutage`).
 - Random simulation, 2 of 3,000 seeds: a retry of a deleted write was stamped after the delete and stored as a hint. The watermark stopped at the hint, which is past the tombstone, so the value returned on some replicas and never on the others. Fix: the watermark stays a grace period behind the oldest hint (`WatermarkTest.hintOfRetriedWriteDoesNotOutliveItsDelete`).
 - Random simulation, 1 of 3,000 seeds: a `STALE` read on a node with an unconfirmed fast clock hid a live value that its context covered, so the next write replaced that value unseen. Fix: such a read hides nothing (`ClockSkewTest`).
+- Random simulation, 1 of 16,000 seeds: a new replica copied a deleted value from a rolled-back disk, and kept it because that same disk confirmed it. Fix: only a replica that has reached the source's watermark can confirm a version (`WatermarkTest.oldDiskDoesNotPassDeletedValueToNewCopy`).

@@ -44,6 +44,10 @@ final class FaultInjector {
   private final Operator operator;
   private final List<Fault> enabledFaults;
   private final int minDurationBits;
+
+  /** Runs when a fault ends and when the view changes. */
+  private final Runnable onChange;
+
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
   private final Map<NodeId, DiskImage> backups = new HashMap<>();
@@ -55,7 +59,11 @@ final class FaultInjector {
   private boolean hasSkewedClock;
 
   FaultInjector(
-      SimulatedCluster cluster, Counters counters, DataLossLog dataLosses, List<Fault> faults) {
+      SimulatedCluster cluster,
+      Counters counters,
+      DataLossLog dataLosses,
+      List<Fault> faults,
+      Runnable onChange) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.networkFaults = new NetworkFaults(cluster);
@@ -64,6 +72,7 @@ final class FaultInjector {
     this.dataLosses = dataLosses;
     this.operator = new Operator(cluster, counters);
     this.enabledFaults = faults;
+    this.onChange = onChange;
     this.minDurationBits = random.nextInt(5, 13);
     cluster.addViewListener(this::disturbTransfers);
   }
@@ -138,6 +147,9 @@ final class FaultInjector {
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
   private void disturbTransfers(ClusterView view) {
+    if (isActive) {
+      onChange.run();
+    }
     for (Placement placement : view.getPlacements()) {
       Transfer transfer = placement.transfer();
       if (transfer == null || !seenTransferSteps.add(transfer)) {
@@ -150,7 +162,13 @@ final class FaultInjector {
         Fault fault = random.nextInt(4) > 0 ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
         simulator.schedule(
             random.nextLong(1L << random.nextInt(16, 27)),
-            () -> injectFault(fault, cluster.getHost(node)));
+            () -> {
+              if (isActive && fault == Fault.ABORT_TRANSFER) {
+                operator.endTransfer(transfer.id(), false);
+              } else {
+                injectFault(fault, cluster.getHost(node));
+              }
+            });
       }
     }
   }
@@ -336,6 +354,9 @@ final class FaultInjector {
   private void runUndo(Runnable undo) {
     if (pendingUndos.remove(undo)) {
       undo.run();
+      if (isActive) {
+        onChange.run();
+      }
     }
   }
 

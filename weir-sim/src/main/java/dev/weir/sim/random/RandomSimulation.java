@@ -59,7 +59,8 @@ public final class RandomSimulation {
     var healingWorkload = new Workload(cluster, counters, dataLosses, "load");
     List<Fault> faults = selectFaults(random);
     simulator.trace(() -> "faults " + faults + " on " + cluster.getView().getPlacements());
-    var injector = new FaultInjector(cluster, counters, dataLosses, faults);
+    var injector =
+        new FaultInjector(cluster, counters, dataLosses, faults, workload::readRecentKeys);
     for (int round = random.nextInt(1, 3); round > 0; round--) {
       workload.start(random.nextLong(5, 40));
       injector.runRound(Duration.ofSeconds(random.nextLong(2, 16)), random.nextLong(100, 1_500));

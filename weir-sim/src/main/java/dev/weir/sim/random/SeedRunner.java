@@ -54,7 +54,8 @@ public final class SeedRunner {
     }
     long number = Long.parseLong(arguments[1]);
     if (arguments[0].equals("--trace")) {
-      System.out.print(RandomSimulation.runSeed(number, System.out::println).counters());
+      RandomSimulation.Result result = RandomSimulation.runSeed(number, System.out::println);
+      System.out.printf("%strace hash %016x%n", result.counters(), result.traceHash());
       return;
     }
     Summary summary =

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Workload {
   private static final int WRITER_COUNT = 2;
+  private static final int HOT_KEY_COUNT = 8;
   private static final int MAX_RETRY_COUNT = 2;
 
   /** A key with its history. */
@@ -80,6 +81,13 @@ final class Workload {
     generation++;
   }
 
+  /** Reads within 100 ms, before repair can hide that a node answers from incomplete data. */
+  void readRecentKeys() {
+    for (TrackedKey tracked : keys.subList(Math.max(0, keys.size() - HOT_KEY_COUNT), keys.size())) {
+      scheduleWhileRunning(random.nextInt(100), () -> sendRead(tracked));
+    }
+  }
+
   boolean usesKey(Key key) {
     return key.toString().startsWith(keyPrefix);
   }
@@ -117,7 +125,7 @@ final class Workload {
 
   private void runClients(long meanIntervalMs) {
     // New keys keep arriving and old ones cool off, so that later writes do not hide a loss.
-    int age = Math.min(random.nextInt(keys.size()), random.nextInt(8));
+    int age = Math.min(random.nextInt(keys.size()), random.nextInt(HOT_KEY_COUNT));
     TrackedKey tracked =
         random.nextInt(20) == 0
             ? addKey()

@@ -101,6 +101,26 @@ class WatermarkTest {
   }
 
   @Test
+  void oldDiskDoesNotPassDeletedValueToNewCopy() {
+    fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    deleteAndCollectKey();
+    SimulatedHost emptied = replicas.get(2);
+    cluster.isolate(survivor);
+    returning.replaceDisk(oldImage);
+    emptied.replaceDisk(new DiskImage());
+    returning.start();
+    emptied.start();
+    fixture.waitUntil(() -> !fixture.getValues(emptied, KEY).isEmpty(), Duration.ofSeconds(10));
+    cluster.getNetwork().unblockLink(emptied.getId(), survivor.getId());
+    cluster.getNetwork().unblockLink(survivor.getId(), emptied.getId());
+    fixture.waitUntil(() -> fixture.isCaughtUp(emptied, KEY), Duration.ofSeconds(20));
+
+    assertThat(fixture.getValues(emptied, KEY)).isEmpty();
+  }
+
+  @Test
   void oldDiskDoesNotReplaceWriteWithRestartedSequence() {
     fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
     fixture.runSeconds(1);

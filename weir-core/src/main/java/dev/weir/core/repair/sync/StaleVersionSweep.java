@@ -17,7 +17,8 @@ import java.util.function.Function;
 /**
  * Discards the local versions that are stamped below a source's watermark and absent from it. The
  * source once held each of them or its successor, so they were replaced, and the record of that has
- * been collected. A version is kept if another usable replica holds it below its own watermark.
+ * been collected. A version is kept if another usable replica holds it and has reached that
+ * watermark; one that is behind may not have seen the replacement.
  */
 final class StaleVersionSweep {
   private final SyncSession session;
@@ -76,16 +77,22 @@ final class StaleVersionSweep {
                 });
     for (NodeId replica : session.context.getOtherReplicas(partitionIndex)) {
       if (!replica.equals(sourceId)) {
-        stale = stale.thenCompose(entries -> consultReplica(replica, entries));
+        stale = stale.thenCompose(entries -> consultReplica(replica, entries, watermarkMs));
       }
     }
     return stale.thenCompose(entries -> discardVersions(entries, watermarkMs));
   }
 
-  private CompletableFuture<List<KeyEntry>> consultReplica(NodeId replica, List<KeyEntry> stale) {
+  private CompletableFuture<List<KeyEntry>> consultReplica(
+      NodeId replica, List<KeyEntry> stale, long watermarkMs) {
     return stale.isEmpty() || !session.context.isPeerUsable().test(replica)
         ? CompletableFuture.completedFuture(stale)
-        : lookUpKeys(replica, stale).thenApply(response -> dropConfirmedVersions(stale, response));
+        : lookUpKeys(replica, stale)
+            .thenApply(
+                response ->
+                    response.state().watermarkMs() < watermarkMs
+                        ? stale
+                        : dropConfirmedVersions(stale, response));
   }
 
   private CompletableFuture<LookupResponse> lookUpKeys(NodeId replica, List<KeyEntry> entries) {

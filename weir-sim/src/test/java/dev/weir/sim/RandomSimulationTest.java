@@ -1,0 +1,48 @@
+package dev.weir.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.random.Fault;
+import dev.weir.sim.random.RandomSimulation;
+import dev.weir.sim.random.SeedRunner;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RandomSimulationTest {
+  private static final int SEED_COUNT = 300;
+
+  @Test
+  void keepsPromisesUnderEveryFault() {
+    SeedRunner.Summary summary = SeedRunner.runSeeds(0, SEED_COUNT, Throwable::printStackTrace);
+    assertThat(summary.failures()).extracting(Throwable::getMessage).isEmpty();
+    for (Fault fault : Fault.values()) {
+      assertThat(summary.counters().get("fault " + fault)).as(fault.name()).isPositive();
+    }
+    for (String outcome :
+        List.of(
+            "write OK",
+            "write HINTED",
+            "read QUORUM",
+            "read STALE",
+            "error UNAVAILABLE",
+            "transfer FENCED",
+            "accepted abort transfer",
+            "accepted force transfer")) {
+      assertThat(summary.counters().get(outcome)).as(outcome).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void replaysSeedExactly(long seed) {
+    List<String> trace = new ArrayList<>();
+    List<String> replayedTrace = new ArrayList<>();
+    long traceHash = RandomSimulation.runSeed(seed, trace::add).traceHash();
+    RandomSimulation.runSeed(seed, replayedTrace::add);
+    assertThat(replayedTrace).isEqualTo(trace);
+    assertThat(RandomSimulation.runSeed(seed, null).traceHash()).isEqualTo(traceHash);
+  }
+}
