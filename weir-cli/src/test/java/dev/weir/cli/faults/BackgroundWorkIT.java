@@ -85,7 +85,7 @@ class BackgroundWorkIT extends Scenario {
   void throughputRecoversAfterOverload() throws IOException {
     enableDiskFaults();
     settings.put("admission.max_requests", "128");
-    loadConfig.convergenceShare = 0.25;
+    loadConfig.convergenceShare = 0.125;
     startClusterWithLoad();
 
     load.beginPhase("overload");

@@ -46,7 +46,9 @@ final class Load implements AutoCloseable {
     config.readRate = Parameters.WRITE_RATE / 4;
     config.vehicleCount = (int) (Parameters.WRITE_RATE * 5);
     config.sharedShare = 0.05;
-    config.convergenceRate = Parameters.WRITE_RATE * 25;
+    // A full sweep within the limit would be ten times the load whose latency is being checked.
+    config.convergenceShare = Parameters.CHECKS_TIMING ? 0.125 : 1;
+    config.convergenceRate = Parameters.WRITE_RATE * (Parameters.CHECKS_TIMING ? 3 : 25);
     return config;
   }
 

@@ -69,6 +69,8 @@ abstract class Scenario {
     System.setProperty(
         "weir.launcher", project.resolve("weir-cli/src/test/scripts/start-faulty-node").toString());
     environment.put("WEIR_LAUNCHER", project.resolve("bin/weir"));
+    // The optimizing compilers of six new processes would saturate eight cores for a minute.
+    environment.put("WEIR_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     settings.put("fault_injection.enabled", "true");
     disks = new Disks(directory, nodes);
   }
