@@ -112,8 +112,20 @@ final class Checkpointer {
     startIfLarge();
   }
 
-  private boolean hasChanges() {
+  /** Needs no checkpoint, so it also frees a disk that is too full to write one. */
+  void removeExpiredSegments() {
     index.valueLog.closeExpiringSegments(expiryTimeMs);
+    List<Segment> expired =
+        resources.segments.listReclaimable(ReplayPosition.FIRST).stream()
+            .filter(segment -> segment.lastExpiryMs() <= expiryTimeMs)
+            .filter(segment -> !resources.valueWriter.hasPendingCommit(segment.id()))
+            .toList();
+    if (!expired.isEmpty()) {
+      diskSpace.removeSegments(expired);
+    }
+  }
+
+  private boolean hasChanges() {
     return log.getAppendedBytes() > snapshotLogBytes
         || durableManifest.hasDataLoss() != dataLoss.isLossRecent()
         || index.summaries.values().stream().anyMatch(PartitionSummary::isDirty)

@@ -77,6 +77,9 @@ final class ClientWrites {
   private long unmergedBytes;
   private int answeredUnmergedCount;
   private boolean isTimerSet;
+  private boolean isTaskQueued;
+  private final long[] queuedHashes = new long[16];
+  private final List<Runnable> queuedWrites = new ArrayList<>();
 
   ClientWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
     this.resources = resources;
@@ -87,7 +90,31 @@ final class ClientWrites {
         TimeUnit.MILLISECONDS.toNanos(resources.settings.get(StorageSettings.LOOKUP_TIMEOUT_MS));
   }
 
-  void applyWrite(PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+  /** Queues a write for a later task, so that the cache misses of several writes overlap. */
+  void queueWrite(PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
+    queuedHashes[queuedWrites.size()] = key.key().getHash();
+    queuedWrites.add(() -> applyWrite(key, delta, origin, callback));
+    if (queuedWrites.size() == queuedHashes.length) {
+      applyQueuedWrites();
+    } else if (!isTaskQueued) {
+      isTaskQueued = true;
+      resources.loop.execute(
+          () -> {
+            isTaskQueued = false;
+            applyQueuedWrites();
+          });
+    }
+  }
+
+  /** Keeps call order: reads, scans, removals, syncs and watermark changes call this first. */
+  void applyQueuedWrites() {
+    index.cache.prefetchEntries(queuedHashes, queuedWrites.size());
+    queuedWrites.forEach(Runnable::run);
+    queuedWrites.clear();
+  }
+
+  private void applyWrite(
+      PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
     if (!writer.canAccept(delta, origin)) {
       writer.refuseWrite(callback);
       return;

@@ -76,6 +76,7 @@ final class DeltaWriter {
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
+    diskSpace.chargeAppend(delta.getValueBytes());
     return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
   }
 

@@ -22,8 +22,11 @@ final class DiskSpace {
   private final FileStore fileStore;
   private final long reservedBytes;
   private final long maxSpareCount;
-  private volatile long freeBytes;
-  private volatile long indexBytes;
+
+  /** The last measurement, less what has been appended since. */
+  private long freeBytes;
+
+  private long indexBytes;
   private boolean isRefreshing;
   private boolean isPrewriting;
 
@@ -44,19 +47,25 @@ final class DiskSpace {
     if (origin != Origin.CLIENT) {
       return !isLow();
     }
-    return freeBytes >= (valueBytes == 0 ? reservedBytes / 2 : reservedBytes);
+    return freeBytes >= getReservedBytes() - (valueBytes == 0 ? reservedBytes / 2 : 0);
+  }
+
+  /** Charges an append, whose values may be written twice, until the next measurement. */
+  void chargeAppend(long valueBytes) {
+    freeBytes -= 2 * valueBytes;
   }
 
   boolean isLow() {
-    return freeBytes < 2 * reservedBytes;
+    return freeBytes < getReservedBytes() + reservedBytes;
   }
 
   long getFreeBytes() {
     return freeBytes;
   }
 
+  /** Includes room for a compaction that rewrites the whole index. */
   long getReservedBytes() {
-    return reservedBytes;
+    return reservedBytes + indexBytes;
   }
 
   long getUsedBytes() {
@@ -67,26 +76,36 @@ final class DiskSpace {
 
   /** Measures the free space and the index, and adjusts the index's compaction rate. */
   void refreshUsage() {
-    if (!isRefreshing) {
-      isRefreshing = true;
-      resources
-          .fileThread
-          .run(
-              () -> {
-                freeBytes = fileStore.getUsableSpace();
-                indexBytes = resources.database.adjustCompactionRate();
-              })
-          .whenComplete((unused, failure) -> isRefreshing = false);
+    if (isRefreshing) {
+      return;
     }
+    isRefreshing = true;
+    boolean shouldDeleteSpares = !hasQuota(Origin.CLIENT, 1);
+    resources
+        .fileThread
+        .call(
+            () -> {
+              if (shouldDeleteSpares) {
+                resources.files.deleteSpares();
+              }
+              return fileStore.getUsableSpace();
+            })
+        .thenAccept(usableBytes -> freeBytes = usableBytes)
+        .thenCompose(unused -> resources.fileThread.call(resources.database::adjustCompactionRate))
+        .thenAccept(byteCount -> indexBytes = byteCount)
+        .whenComplete((unused, failure) -> isRefreshing = false);
   }
 
   /** Prewrites the next log segment, unless a spare exists. */
   void prepareSpare() {
-    if (isPrewriting || isLow() || resources.files.getSpareCount() > 0) {
+    int segmentBytes = resources.segments.getSegmentBytes();
+    if (isPrewriting
+        || resources.files.getSpareCount() > 0
+        || freeBytes - segmentBytes < getReservedBytes() + reservedBytes) {
       return;
     }
     isPrewriting = true;
-    int segmentBytes = resources.segments.getSegmentBytes();
+    freeBytes -= segmentBytes;
     resources
         .fileThread
         .run(() -> resources.files.prewriteSpare(segmentBytes, resources.fileThread::isClosed))
@@ -98,9 +117,10 @@ final class DiskSpace {
         .thenRun(() -> isPrewriting = false);
   }
 
-  /** Removes segments that the durable index no longer refers to. */
+  /** Removes segments that the durable index no longer refers to, or whose values have expired. */
   CompletableFuture<Void> removeSegments(List<Segment> segments) {
     segments.forEach(segment -> resources.segments.removeSegment(segment.id()));
+    boolean mayRecycle = !isLow();
     long minSpareBytes = resources.segments.getSegmentBytes() * 3L / 4;
     return resources
         .fileThread
@@ -112,7 +132,7 @@ final class DiskSpace {
                     Addresses.isLogSegment(segment.id())
                         && segment.fileBytes() >= minSpareBytes
                         && resources.files.getSpareCount() < maxSpareCount
-                        && !isLow());
+                        && mayRecycle);
               }
             })
         .exceptionally(

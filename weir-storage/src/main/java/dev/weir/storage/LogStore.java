@@ -135,6 +135,7 @@ public final class LogStore implements Store, AutoCloseable {
   private void runTick() {
     if (!isClosed) {
       diskSpace.refreshUsage();
+      checkpointer.removeExpiredSegments();
       checkpointer.startIfDue();
       maintenance.refreshBacklog();
       resources.loop.scheduleMillis(
@@ -160,6 +161,7 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   private CompletableFuture<Void> awaitAnsweredWrites() {
+    clientWrites.applyQueuedWrites();
     return clientWrites.hasUnmergedAnswers() ? clientWrites.awaitMerged() : COMPLETED;
   }
 
@@ -176,7 +178,7 @@ public final class LogStore implements Store, AutoCloseable {
     if (origin == Origin.REPAIR) {
       repairWrites.applyWrite(owner, delta, callback);
     } else {
-      clientWrites.applyWrite(owner, delta, origin, callback);
+      clientWrites.queueWrite(owner, delta, origin, callback);
     }
   }
 
@@ -186,6 +188,7 @@ public final class LogStore implements Store, AutoCloseable {
       resources.mailbox.post(() -> callback.accept(null));
       return;
     }
+    clientWrites.applyQueuedWrites();
     pendingReadCount++;
     var owner = new PartitionKey(partitionIndex, key);
     (clientWrites.hasUnmergedAnswers(owner) ? clientWrites.awaitMerged() : COMPLETED)
@@ -218,6 +221,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> sync() {
+    clientWrites.applyQueuedWrites();
     return runAfter(
         CompletableFuture.allOf(clientWrites.awaitMerged(), repairWrites.awaitLogged()),
         () -> appendDurably(() -> resources.records.appendSync(log)));
@@ -308,6 +312,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs) {
+    clientWrites.applyQueuedWrites();
     PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
     summary.setWatermarkMs(watermarkMs);
     return runAfter(

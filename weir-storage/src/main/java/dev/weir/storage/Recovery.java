@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.ClusterClock;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -100,9 +101,13 @@ final class Recovery {
 
   /** Fills the segment table, removes unreferenced files and returns the ids to replay. */
   private IntList loadSegments() throws IOException {
+    long nowMs = System.currentTimeMillis() + ClusterClock.MAX_SKEW_MS;
     var fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     for (Segment segment : manifest.segments()) {
       boolean exists = fileIds.contains(segment.id());
+      if (!exists && !Addresses.isLogSegment(segment.id()) && segment.lastExpiryMs() <= nowMs) {
+        continue; // Removed after the checkpoint, when its last value expired.
+      }
       long fileBytes = exists ? resources.files.getFileBytes(segment.id()) : 0;
       if (segment.liveBytes() > 0 && fileBytes < segment.fileBytes()) {
         LOG.error(

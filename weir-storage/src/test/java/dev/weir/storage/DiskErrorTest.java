@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,23 @@ class DiskErrorTest extends StoreTestBase {
     fixture.writeKeys(10, 20, StoreTestBase::createFirstPut);
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(0, 20, StoreTestBase::createFirstPut);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @Test
+  void freesExpiredSegmentsWhileDiskIsTooFullForCheckpoint() throws IOException {
+    long expiresAtMs = System.currentTimeMillis() - 1;
+    fixture.writeKeys(
+        0, 300, number -> Writes.createPut(Writes.createDot("writer", 1), 1, expiresAtMs, 1000));
+    fixture.writeCheckpoint();
+    List<Path> segments = fixture.listSegments(".values");
+    assertThat(segments).hasSize(3);
+    fixture.disk.isFull = true;
+    assertThat(fixture.apply(getKey(300), createFirstPut(300))).isEqualTo(ApplyResult.FAILED);
+    fixture.advanceExpiryTime(expiresAtMs);
+    waitUntil(() -> segments.stream().noneMatch(Files::exists));
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY).versions().get(0).kind()).isEqualTo(Version.Kind.EXPIRED);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
   }
 

@@ -173,7 +173,9 @@ public final class StoreBenchmark {
           } else {
             failureCount++;
           }
-          if (rate == 0) {
+          if (rate == 0 && result.status() == ApplyResult.Status.FAILED) {
+            loop.scheduleMillis(10, () -> startWrite(System.nanoTime()));
+          } else if (rate == 0) {
             startWrite(nowNanos);
           }
         });

@@ -25,6 +25,12 @@ final class SlotTable {
     return (int) (slot >>> 32);
   }
 
+  /** Returns the reference in the first slot that {@code hash} probes, whatever its own hash. */
+  int peekReference(int hash) {
+    long[] slots = shards[getShardIndex(hash)];
+    return (int) slots[hash & (slots.length - 1)];
+  }
+
   /** Returns the first reference under {@code hash} that {@code filter} accepts. */
   int findReference(int hash, IntPredicate filter) {
     long[] slots = shards[getShardIndex(hash)];

@@ -37,6 +37,10 @@ public final class StateCache {
   private long evictedGeneration;
   private long allocatedBytes;
 
+  /** Keeps the JIT compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
   public StateCache(long capacityBytes, long durableGeneration) {
     this.capacityBytes = capacityBytes;
     this.durableGeneration = durableGeneration;
@@ -56,6 +60,27 @@ public final class StateCache {
     return table.findReference(
         computeSlotHash(key),
         reference -> getChunk(reference).hasKey(Chunk.getOffset(reference), partitionIndex, key));
+  }
+
+  /**
+   * Loads the memory that lookups of {@code keyHashes[0, count)} will read. The loads of one pass
+   * are independent, so their cache misses overlap. Overwrites {@code keyHashes}.
+   */
+  public void prefetchEntries(long[] keyHashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += table.peekReference((int) keyHashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      keyHashes[i] = table.findReference((int) keyHashes[i], reference -> true);
+    }
+    for (int i = 0; i < count; i++) {
+      int reference = (int) keyHashes[i];
+      if (reference != SlotTable.NO_REFERENCE) {
+        sum += getChunk(reference).touchEntry(Chunk.getOffset(reference));
+      }
+    }
+    prefetchSum = sum;
   }
 
   /** Returns the key's current state, or null if it is not cached. */

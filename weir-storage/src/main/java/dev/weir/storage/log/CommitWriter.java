@@ -31,6 +31,7 @@ public final class CommitWriter {
     final long sequence;
     final long startNanos = System.nanoTime();
     List<Waiter> waiters = new ArrayList<>();
+    int segmentId;
 
     PendingCommit(long sequence) {
       this.sequence = sequence;
@@ -65,13 +66,14 @@ public final class CommitWriter {
     completionListener = listener;
   }
 
-  /** Reserves the next sequence. Commits must be submitted in the order of their sequences. */
+  /** Reserves the next sequence. Its commit must be submitted before another is reserved. */
   long reserveSequence() {
     pendingCommits.add(new PendingCommit(++lastSequence));
     return lastSequence;
   }
 
   void submit(Commit commit) {
+    pendingCommits.getLast().segmentId = Addresses.getSegmentId(commit.address());
     submittedBytes += commit.byteCount();
     thread.execute(() -> writeUntilDurable(commit));
   }
@@ -136,6 +138,10 @@ public final class CommitWriter {
       }
       throw new IllegalArgumentException("unknown commit: sequence=" + sequence);
     }
+  }
+
+  public boolean hasPendingCommit(int segmentId) {
+    return pendingCommits.stream().anyMatch(pending -> pending.segmentId == segmentId);
   }
 
   public long getLastSequence() {

@@ -221,6 +221,12 @@ public final class SegmentFiles implements AutoCloseable {
     spareFiles.add(file);
   }
 
+  public void deleteSpares() throws IOException {
+    for (Path spare; (spare = spareFiles.poll()) != null; ) {
+      Files.deleteIfExists(spare);
+    }
+  }
+
   private Path createSparePath() {
     return directory.resolve(UUID.randomUUID() + SPARE_SUFFIX);
   }

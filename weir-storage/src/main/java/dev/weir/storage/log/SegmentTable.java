@@ -64,7 +64,8 @@ public final class SegmentTable {
   }
 
   public void removeSegment(int segmentId) {
-    totalFileBytes -= usages.remove(segmentId).fileBytes;
+    totalFileBytes -= getFileBytes(segmentId);
+    usages.remove(segmentId);
   }
 
   public boolean hasSegment(int segmentId) {
