@@ -3,6 +3,7 @@ package dev.weir.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.core.scheduler.Scheduler;
 import dev.weir.storage.StorageSettings;
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
 final class NodeLauncher {
   private static final int MAX_SEED_COUNT = 5;
   private static final int LOG_TAIL_BYTES = 2_000;
+
+  /** A quarter of the default, which is sized for a node that has its cores to itself. */
+  private static final int SMALL_FLOOR_BYTES_PER_SECOND = 128 << 10;
 
   private final Path directory;
   private final boolean detached;
@@ -59,8 +63,11 @@ final class NodeLauncher {
     command.addAll(List.of(getLauncher(), "server", "--data-dir", dataDirectory, "--name", name));
     command.addAll(List.of("--listen", LocalNode.HOST + ":" + port));
     command.addAll(List.of("--seeds", selectSeeds(nodeIndex, state)));
-    Map<String, String> settings =
-        new TreeMap<>(options.small() ? StorageSettings.SMALL_FOOTPRINT : Map.of());
+    Map<String, String> settings = new TreeMap<>();
+    if (options.small()) {
+      settings.putAll(StorageSettings.SMALL_FOOTPRINT);
+      settings.put(Scheduler.FLOOR_RATE.name(), Integer.toString(SMALL_FLOOR_BYTES_PER_SECOND));
+    }
     settings.putAll(options.settings());
     settings.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
     if (!detached) {
