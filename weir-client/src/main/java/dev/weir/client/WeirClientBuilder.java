@@ -38,8 +38,8 @@ public final class WeirClientBuilder {
     return seeds(Stream.of(seeds.split(",", -1)).map(seed -> parseSeed(seed.strip())).toList());
   }
 
-  /** Sets the password to send with {@code AUTH}. By default none is sent. */
-  public WeirClientBuilder password(String password) {
+  /** Sets the password to send with {@code AUTH}. By default, and for null, none is sent. */
+  public WeirClientBuilder password(@Nullable String password) {
     this.password = password;
     return this;
   }
