@@ -77,3 +77,8 @@ them in finding the difference:
 
 The first run also showed healthy replicas listing the half-filled buckets of the returning node, which
 handoff fills in hash order. They now wait while it reports that it is pulling.
+
+After the scheduler gave handoff and catch-up their own rate, one run on a private 8-core VM (3 nodes
+of 2 cores, so no hints; 10,000 new keys a second; 120 s outage) repaired 1,006,000 keys in the first
+43 s after the start command, at a steady 34,000 a second with one core idle. It compared 1.09 keys for
+each one repaired. Client p99 rose from 15.4 to 21.5 ms. That run still had limit 3.
