@@ -74,7 +74,12 @@ final class Checkpointer {
     this.diskSpace = diskSpace;
     this.replayStartSupplier = replayStartSupplier;
     maxLogBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
-    maxCacheBytes = (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4;
+    // A replay may look up each changed key, so their number bounds its time as the log's size
+    // does.
+    maxCacheBytes =
+        Math.min(
+            (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4,
+            Math.max(1 << 20, maxLogBytes / 20));
     intervalNanos =
         TimeUnit.MILLISECONDS.toNanos(
             resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS));

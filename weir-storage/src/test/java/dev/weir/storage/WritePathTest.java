@@ -15,6 +15,7 @@ import dev.weir.protocol.Limits;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,26 @@ class WritePathTest extends StoreTestBase {
     assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).containsExactly(0);
     assertThat(fixture.loop.get(() -> fixture.store.getKeyCount(0))).isEqualTo(1);
     release.complete(null);
+  }
+
+  @Test
+  void repeatsLookupWhoseKeyWasOverwrittenAndEvictedMeanwhile() throws IOException {
+    fixture.writeKeys(0, 1, number -> createPut("writer", 1));
+    emptyCaches();
+    var delayedResults = new Mailbox();
+    var key = new PartitionKey(0, KEY);
+    KeyIndex index = fixture.store.index;
+    try (var reader = new IoExecutor("delayed", 1, delayedResults, fixture.loop::fail)) {
+      var lookup = fixture.loop.get(() -> index.loadStates(List.of(key), reader));
+      CompletableFuture.runAsync(() -> {}, reader::execute).join();
+      fixture.writeKeys(0, 1, number -> createPut("writer", 2));
+      for (int first = 1; fixture.loop.get(() -> index.getCachedState(key)) != null; first += 100) {
+        fixture.writeKeys(first, first + 100, number -> createPut("large-state".repeat(400), 1));
+        fixture.writeCheckpoint();
+      }
+      delayedResults.attach(fixture.loop);
+      assertThat(fixture.loop.await(lookup)).containsExactly(createPut("writer", 2));
+    }
   }
 
   @Test
