@@ -9,3 +9,5 @@
 - Random simulation, 2 of 3,000 seeds: a retry of a deleted write was stamped after the delete and stored as a hint. The watermark stopped at the hint, which is past the tombstone, so the value returned on some replicas and never on the others. Fix: the watermark stays a grace period behind the oldest hint (`WatermarkTest.hintOfRetriedWriteDoesNotOutliveItsDelete`).
 - Random simulation, 1 of 3,000 seeds: a `STALE` read on a node with an unconfirmed fast clock hid a live value that its context covered, so the next write replaced that value unseen. Fix: such a read hides nothing (`ClockSkewTest`).
 - Random simulation, 1 of 16,000 seeds: a new replica copied a deleted value from a rolled-back disk, and kept it because that same disk confirmed it. Fix: only a replica that has reached the source's watermark can confirm a version (`WatermarkTest.oldDiskDoesNotPassDeletedValueToNewCopy`).
+- Random simulation, 1 of 50,000 seeds: a leaving node that had not learned of its ban counted its own disk as the second copy. The other disk was rolled back, and the acknowledged write was lost. Fix: a leaving node takes no hints (`HandoffTest.leavingNodeDoesNotCountAsCopy`).
+- Random simulation, 2 of 50,000 seeds: a context held vector entries below the watermark, from a write that was later lost. They replaced live versions on the replicas that the new write reached, and repair does not carry such entries, so the replicas differed for good. Fix: the coordinator drops context entries older than half the grace period (`WatermarkTest.oldContextFromLostWriteLeavesReplicasEqual`).

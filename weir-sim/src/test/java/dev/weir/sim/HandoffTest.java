@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.net.NodeId;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
@@ -125,6 +126,18 @@ class HandoffTest {
         .setFrameFilter((from, to, id) -> id < 20 || id > 49 || !to.equals(fallback.getId()));
     cluster.runFor(Duration.ofSeconds(20));
     assertThat(cluster.readValues(replicas.get(0), KEY)).isEmpty();
+  }
+
+  @Test
+  void leavingNodeDoesNotCountAsCopy() {
+    cluster.callNode(
+        fallback, node -> node.getOperations().removeNode(fallback.getId(), false, false));
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.isolate(fallback);
+    cluster.getNetwork().unblockLink(fallback.getId(), replicas.get(0).getId());
+    cluster.getNetwork().unblockLink(replicas.get(0).getId(), fallback.getId());
+    assertThat(cluster.waitForResponse(cluster.submitWrite(fallback, KEY, "a")).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private boolean isReplica(NodeId node) {

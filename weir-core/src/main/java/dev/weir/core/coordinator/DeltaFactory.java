@@ -1,5 +1,6 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
@@ -21,9 +22,11 @@ final class DeltaFactory {
 
   private final NodeContext context;
   private final DotGenerator dotGenerator;
+  private final long maxContextEntryAgeMs;
 
   DeltaFactory(NodeContext context) {
     this.context = context;
+    this.maxContextEntryAgeMs = context.settings().get(Watermarks.GRACE) / 2;
     this.dotGenerator = new DotGenerator(context.loop().getRandom());
   }
 
@@ -43,13 +46,23 @@ final class DeltaFactory {
       throw new RefusedException(ErrorCode.SUPERSEDED, describeSuperseded(dot, seenSequence));
     }
     if (value == null) {
-      return KeyState.ofWrite(Version.ofTombstone(dot, timestampMs), replaced);
+      return createState(Version.ofTombstone(dot, timestampMs), replaced);
     }
     long expiresAtMs =
         request.ttlSeconds() == 0
             ? Version.NEVER_EXPIRES
             : timestampMs + TimeUnit.SECONDS.toMillis(request.ttlSeconds());
-    return KeyState.ofWrite(Version.ofValue(dot, timestampMs, expiresAtMs, value), replaced);
+    return createState(Version.ofValue(dot, timestampMs, expiresAtMs, value), replaced);
+  }
+
+  /**
+   * Drops the context entries that the watermark may pass before this write has spread. Repair does
+   * not carry those, so they would replace a version only on the replicas that the write reached.
+   * They describe replacements that the read saw, never the siblings that it returned.
+   */
+  private KeyState createState(Version version, VersionVector replaced) {
+    return KeyState.ofWrite(version, replaced)
+        .collect(version.timestampMs() - maxContextEntryAgeMs);
   }
 
   static String describeSuperseded(Dot dot, long currentSequence) {

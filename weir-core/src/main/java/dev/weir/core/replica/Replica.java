@@ -8,6 +8,7 @@ import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.replica.ReplicaProtocol.Write;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.NodeContext;
@@ -78,6 +79,10 @@ public final class Replica {
     }
     boolean isOwner =
         placement.isReplica(context.selfId()) || placement.isTransferTarget(context.selfId());
+    if (!isOwner && !isActiveMember()) {
+      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
+      return;
+    }
     writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
     Key key = write.key();
@@ -94,6 +99,12 @@ public final class Replica {
               handoff.recordHint(partitionIndex, key);
               sendWriteReply(coordinator, requestId, partitionIndex, result);
             });
+  }
+
+  /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
+  private boolean isActiveMember() {
+    ClusterView view = topology.getView();
+    return view != null && view.getRoster().hasState(context.selfId(), MemberState.ACTIVE);
   }
 
   private void sendWriteReply(

@@ -16,6 +16,8 @@ public enum Fault {
   STALE_VIEW,
   /** Some message types are lost on the way to some nodes, which stops single protocols. */
   MESSAGE_TYPE_LOSS,
+  /** Repair and handoff make no progress, so replicas stay divergent while other faults occur. */
+  BLOCKED_REPAIR,
   /** Frames are lost, duplicated, delayed and reordered. */
   UNRELIABLE_NETWORK,
   SLOW_DISK,
@@ -31,6 +33,10 @@ public enum Fault {
   REMOVE_NODE,
   HANG_TRANSFER,
   ABORT_TRANSFER,
+  /**
+   * A fenced transfer is aborted while its target, which has not learned that, retries a commit.
+   */
+  LATE_COMMIT,
   FORCE_TRANSFER,
   /** This and the following faults destroy data. A round has at most one of them. */
   EMPTY_DISK,

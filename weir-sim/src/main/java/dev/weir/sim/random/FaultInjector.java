@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
@@ -205,6 +206,7 @@ final class FaultInjector {
       case STALE_VIEW -> scheduleUndo("end " + fault, networkFaults.blockViews(host.getId()));
       case MESSAGE_TYPE_LOSS ->
           scheduleUndo("end " + fault, networkFaults.dropRandomMessageTypes());
+      case BLOCKED_REPAIR -> scheduleUndo("end " + fault, networkFaults.blockRepair());
       case UNRELIABLE_NETWORK -> scheduleUndo("end " + fault, networkFaults.degradeLinks());
       case SLOW_DISK -> {
         host.getDisk().setSyncLatency(Duration.ofMillis(random.nextLong(5, 200)));
@@ -237,6 +239,9 @@ final class FaultInjector {
         operator.removeNode(host.getId(), false);
       }
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
+      case LATE_COMMIT -> {
+        return abortBeforeCommit();
+      }
       case ABORT_TRANSFER, FORCE_TRANSFER -> {
         List<Transfer> transfers = new ArrayList<>();
         for (Placement placement : cluster.getView().getPlacements()) {
@@ -262,6 +267,24 @@ final class FaultInjector {
       }
     }
     return true;
+  }
+
+  /** The target repeats its lost command after about 4 s, and learns of the abort only later. */
+  private boolean abortBeforeCommit() {
+    for (Placement placement : cluster.getView().getPlacements()) {
+      Transfer transfer = placement.transfer();
+      if (transfer != null && transfer.state() == TransferState.FENCED) {
+        simulator.scheduleMillis(200, networkFaults.blockRingCommands(transfer.target()));
+        simulator.scheduleMillis(
+            50,
+            () -> {
+              simulator.scheduleMillis(6_000, networkFaults.blockViews(transfer.target()));
+              operator.endTransfer(transfer.id(), false);
+            });
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean destroyData(Fault fault, SimulatedHost host) {

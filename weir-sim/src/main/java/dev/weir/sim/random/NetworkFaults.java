@@ -16,6 +16,11 @@ final class NetworkFaults {
   /** Ring announcements, ring pulls and Raft. */
   private static final List<Integer> VIEW_MESSAGE_IDS = List.of(20, 21 + 128, 25);
 
+  private static final int RING_COMMAND_ID = 28;
+
+  /** Requests for values, and offers of hints. */
+  private static final List<Integer> REPAIR_MESSAGE_IDS = List.of(54, 80);
+
   private final SimulatedCluster cluster;
   private final SimulatedNetwork network;
   private final SplittableRandom random;
@@ -49,6 +54,14 @@ final class NetworkFaults {
     return dropMessages(receivers, VIEW_MESSAGE_IDS);
   }
 
+  Runnable blockRepair() {
+    return dropMessages(cluster.getNodeIds(), REPAIR_MESSAGE_IDS);
+  }
+
+  Runnable blockRingCommands(NodeId node) {
+    return addFilter((sender, receiver, id) -> id != RING_COMMAND_ID || !sender.equals(node));
+  }
+
   Runnable dropRandomMessageTypes() {
     return dropMessages(
         drawNodes(2),
@@ -67,8 +80,11 @@ final class NetworkFaults {
 
   private Runnable dropMessages(List<NodeId> receivers, List<Integer> messageIds) {
     cluster.getSimulator().trace(() -> "drop messages " + messageIds + " to " + receivers);
-    FrameFilter filter =
-        (sender, receiver, id) -> !receivers.contains(receiver) || !messageIds.contains(id);
+    return addFilter(
+        (sender, receiver, id) -> !receivers.contains(receiver) || !messageIds.contains(id));
+  }
+
+  private Runnable addFilter(FrameFilter filter) {
     filters.add(filter);
     network.setFrameFilter(
         (sender, receiver, id) ->

@@ -22,6 +22,8 @@ public final class RandomSimulation {
   private static final List<List<Fault>> EMPHASES =
       List.of(
           List.of(Fault.CRASH),
+          List.of(Fault.BLOCKED_REPAIR, Fault.PARTIAL_PARTITION, Fault.ISOLATION, Fault.EMPTY_DISK),
+          List.of(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.LATE_COMMIT, Fault.BLOCKED_REPAIR),
           List.of(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION),
           List.of(Fault.ADD_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION, Fault.EMPTY_DISK),
           List.of(Fault.REMOVE_NODE, Fault.HANG_TRANSFER, Fault.FORCE_TRANSFER, Fault.ISOLATION),

@@ -5,8 +5,12 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -118,6 +122,24 @@ class WatermarkTest {
     fixture.waitUntil(() -> fixture.isCaughtUp(emptied, KEY), Duration.ofSeconds(20));
 
     assertThat(fixture.getValues(emptied, KEY)).isEmpty();
+  }
+
+  @Test
+  void oldContextFromLostWriteLeavesReplicasEqual() {
+    fixture.storeState(KEY, createWrite("first", 1, fixture.getNowMs()), allReplicas);
+    VersionVector seen = createWrite("first", 1, fixture.getNowMs()).vector();
+    KeyState lostWrite = createWrite("second", 1, fixture.getNowMs(), seen);
+    byte[] token = ContextToken.encode(cluster.getView().getClusterId(), Key.of(KEY), lostWrite);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id >= 20 || !to.equals(returning.getId()));
+    var request = new WriteRequest(Key.of(KEY), new byte[] {'a'}, null, 0, token, 0);
+    cluster.waitForResponse(cluster.submitWrite(survivor, request)).getResult();
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(returning, KEY)).containsExactly("a", "first:1");
   }
 
   @Test
