@@ -29,7 +29,7 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
   private static final int WRITE_RATE_PER_SHARED_CORE = 500;
 
   /** At a rate too low for batching, each write wakes about a dozen threads; journal/demo.md. */
-  private static final int WRITE_RATE_PER_SCARCE_CORE = 150;
+  private static final int WRITE_RATE_PER_SCARCE_CORE = 75;
 
   private static final Pattern CPU_RANGE = Pattern.compile("Cpus_allowed_list:\\s*(\\d+)-(\\d+)\n");
 
