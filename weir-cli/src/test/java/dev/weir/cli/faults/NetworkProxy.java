@@ -122,7 +122,8 @@ final class NetworkProxy implements AutoCloseable {
     boolean isBackground = isPeerPort && readTrafficClass(fields) == TrafficClass.BACKGROUND;
     Direction forward = new Direction(source, name);
     waitForLink(forward, hello.length);
-    acceptor.connect(new InetSocketAddress("127.0.0.1", dialler.getLocalPort()));
+    acceptor.connect(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), dialler.getLocalPort()));
     acceptor.getOutputStream().write(hello);
     startTask(
         List.of(dialler, acceptor),
