@@ -13,6 +13,7 @@ import dev.weir.client.WeirException;
 import dev.weir.client.WriteOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -111,7 +112,9 @@ final class Keys implements AutoCloseable {
   }
 
   List<ReadResult> readLocal(String name, List<String> keys) {
-    var address = new InetSocketAddress("127.0.0.1", nodes.cluster.getNode(name).clientPort());
+    var address =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), nodes.cluster.getNode(name).clientPort());
     return callAll(keys, key -> client.getLocal(address, encode(key)));
   }
 

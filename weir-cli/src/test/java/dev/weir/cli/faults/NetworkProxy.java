@@ -99,6 +99,7 @@ final class NetworkProxy implements AutoCloseable {
     backgroundByteLimits.clear();
   }
 
+  @SuppressWarnings("AddressSelection") // HOST is a literal, which has one address.
   private void startListener(String name, int port, boolean isPeerPort) throws IOException {
     ServerSocket listener = new ServerSocket(port, 256, InetAddress.getByName(HOST));
     startTask(

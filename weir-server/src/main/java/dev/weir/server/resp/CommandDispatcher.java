@@ -75,6 +75,7 @@ record CommandDispatcher(
       case READONLY, READWRITE -> ReplyWriter.OK;
       case KV_UNORDERED -> {
         session.replies.enableUnorderedMode();
+        session.sequencer.allowWritesToPassReads();
         yield ReplyWriter.OK;
       }
       case QUIT -> {

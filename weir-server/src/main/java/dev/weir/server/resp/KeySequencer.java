@@ -17,6 +17,7 @@ final class KeySequencer {
   abstract static class Operation {
     private final long keyHash;
     private final boolean isWrite;
+    private boolean holdsLock;
 
     Operation(long keyHash, boolean isWrite) {
       this.keyHash = keyHash;
@@ -46,9 +47,18 @@ final class KeySequencer {
   private int runningReadCount;
   private int operationCount;
   private boolean isStarting;
+  private boolean doReadsHoldLocks = true;
 
   KeySequencer(BooleanSupplier isOutputFull) {
     this.isOutputFull = isOutputFull;
+  }
+
+  /**
+   * Lets writes pass the reads submitted from now on. A read without a quorum takes its whole
+   * deadline, and on a shared connection it would use up the deadline of another caller's write.
+   */
+  void allowWritesToPassReads() {
+    doReadsHoldLocks = false;
   }
 
   /** Returns the number of waiting and running operations. */
@@ -65,6 +75,7 @@ final class KeySequencer {
     }
     if ((lock.waiters == null || lock.waiters.isEmpty()) && canGrant(lock, operation)) {
       grantLock(lock, operation);
+      removeIfFree(lock, operation.keyHash);
       startReadyOperations();
     } else {
       if (lock.waiters == null) {
@@ -80,17 +91,27 @@ final class KeySequencer {
       runningReadCount--;
       expectedResultBytes = Math.max(resultBytes, expectedResultBytes - expectedResultBytes / 8);
     }
-    KeyLock lock = locks.get(operation.keyHash);
+    if (operation.holdsLock) {
+      releaseLock(operation.keyHash);
+    }
+    startReadyOperations();
+  }
+
+  private void releaseLock(long keyHash) {
+    KeyLock lock = locks.get(keyHash);
     lock.holderCount--;
     while (lock.waiters != null
         && !lock.waiters.isEmpty()
         && canGrant(lock, lock.waiters.element())) {
       grantLock(lock, lock.waiters.remove());
     }
+    removeIfFree(lock, keyHash);
+  }
+
+  private void removeIfFree(KeyLock lock, long keyHash) {
     if (lock.holderCount == 0) {
-      locks.remove(operation.keyHash);
+      locks.remove(keyHash);
     }
-    startReadyOperations();
   }
 
   /** Iterates, so that operations that finish at once do not recurse. */
@@ -124,8 +145,11 @@ final class KeySequencer {
   }
 
   private void grantLock(KeyLock lock, Operation operation) {
-    lock.isWrite = operation.isWrite;
-    lock.holderCount++;
+    operation.holdsLock = operation.isWrite || doReadsHoldLocks;
+    if (operation.holdsLock) {
+      lock.isWrite = operation.isWrite;
+      lock.holderCount++;
+    }
     (operation.isWrite ? readyWrites : readyReads).add(operation);
   }
 }

@@ -13,6 +13,7 @@ class KeySequencerTest {
   private final List<TestOperation> running = new ArrayList<>();
   private final List<TestOperation> unfinished = new ArrayList<>();
   private final KeySequencer sequencer = new KeySequencer(() -> false);
+  private boolean mayWritesPassReads;
 
   private final class TestOperation extends KeySequencer.Operation {
     final long keyHash;
@@ -26,8 +27,9 @@ class KeySequencerTest {
     }
 
     boolean isBlocked() {
-      return unfinished.subList(0, unfinished.indexOf(this)).stream()
-          .anyMatch(earlier -> earlier.keyHash == keyHash && earlier.isWrite != isWrite);
+      return !(isWrite && mayWritesPassReads)
+          && unfinished.subList(0, unfinished.indexOf(this)).stream()
+              .anyMatch(earlier -> earlier.keyHash == keyHash && earlier.isWrite != isWrite);
     }
 
     @Override
@@ -57,6 +59,27 @@ class KeySequencerTest {
           .allMatch(running::contains);
     }
     assertThat(unfinished).isEmpty();
+    assertThat(sequencer.getOperationCount()).isZero();
+  }
+
+  @Test
+  void writePassesRunningReadButReadWaitsForWriteInUnorderedMode() {
+    mayWritesPassReads = true;
+    sequencer.allowWritesToPassReads();
+    List<TestOperation> operations = new ArrayList<>();
+    for (boolean isWrite : List.of(false, true, false, true)) {
+      var operation = new TestOperation(0, isWrite);
+      operations.add(operation);
+      sequencer.submitOperation(operation);
+    }
+    assertThat(running).isEqualTo(operations.subList(0, 2));
+
+    finishOperation(1, 0);
+    assertThat(running)
+        .containsExactlyInAnyOrder(operations.get(0), operations.get(2), operations.get(3));
+    while (!running.isEmpty()) {
+      finishOperation(0, 0);
+    }
     assertThat(sequencer.getOperationCount()).isZero();
   }
 
