@@ -158,7 +158,12 @@ final class FaultInjector {
       }
       simulator.trace(() -> "view " + view.getEpoch() + ": " + placement);
       counters.increment("transfer " + transfer.state());
-      if (isActive && random.nextInt(2) == 0) {
+      if (isActive
+          && transfer.state() == TransferState.FENCED
+          && enabledFaults.contains(Fault.LATE_COMMIT)
+          && random.nextInt(4) == 0) {
+        abortBeforeCommit(transfer);
+      } else if (isActive && random.nextInt(2) == 0) {
         NodeId node = random.nextInt(3) == 0 ? transfer.target() : pickRandom(placement.replicas());
         Fault fault = random.nextInt(4) > 0 ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
         simulator.schedule(
@@ -240,7 +245,8 @@ final class FaultInjector {
       }
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
       case LATE_COMMIT -> {
-        return abortBeforeCommit();
+        // It needs the instant of a fence, so only disturbTransfers injects it.
+        return false;
       }
       case ABORT_TRANSFER, FORCE_TRANSFER -> {
         List<Transfer> transfers = new ArrayList<>();
@@ -270,21 +276,16 @@ final class FaultInjector {
   }
 
   /** The target repeats its lost command after about 4 s, and learns of the abort only later. */
-  private boolean abortBeforeCommit() {
-    for (Placement placement : cluster.getView().getPlacements()) {
-      Transfer transfer = placement.transfer();
-      if (transfer != null && transfer.state() == TransferState.FENCED) {
-        simulator.scheduleMillis(200, networkFaults.blockRingCommands(transfer.target()));
-        simulator.scheduleMillis(
-            50,
-            () -> {
-              simulator.scheduleMillis(6_000, networkFaults.blockViews(transfer.target()));
-              operator.endTransfer(transfer.id(), false);
-            });
-        return true;
-      }
-    }
-    return false;
+  private void abortBeforeCommit(Transfer transfer) {
+    simulator.trace(() -> "fault " + Fault.LATE_COMMIT + " " + transfer);
+    counters.increment("fault " + Fault.LATE_COMMIT);
+    simulator.scheduleMillis(200, networkFaults.blockRingCommands(transfer.target()));
+    simulator.scheduleMillis(
+        50,
+        () -> {
+          simulator.scheduleMillis(6_000, networkFaults.blockViews(transfer.target()));
+          operator.endTransfer(transfer.id(), false);
+        });
   }
 
   private boolean destroyData(Fault fault, SimulatedHost host) {
