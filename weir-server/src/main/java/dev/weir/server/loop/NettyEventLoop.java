@@ -87,7 +87,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Returns the time from which the next interval counts. */
   private long runPass(long previousStartNanos) {
     long startNanos = System.nanoTime();
-    intervalNanos = batchingPolicy.getIntervalNanos(startNanos);
+    intervalNanos = batchingPolicy.getIntervalNanos(startNanos, getWallClockMillis());
     long sleepNanos = previousStartNanos + intervalNanos - startNanos;
     if (!deferredTasks.isEmpty()) {
       netty.runNow(NO_TASKS);

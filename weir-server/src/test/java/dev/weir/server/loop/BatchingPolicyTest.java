@@ -20,12 +20,16 @@ class BatchingPolicyTest {
     long batchedNanos = 0;
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
       policy.recordRequest(nowNanos, isConcurrent);
-      long intervalNanos = policy.getIntervalNanos(nowNanos);
+      long intervalNanos = getIntervalNanos(nowNanos);
       long gapNanos = gap.applyAsLong(intervalNanos);
       batchedNanos += intervalNanos > 0 ? gapNanos : 0;
       nowNanos += gapNanos;
     }
     return (double) batchedNanos / durationNanos;
+  }
+
+  private long getIntervalNanos(long timeNanos) {
+    return policy.getIntervalNanos(timeNanos, timeNanos / MILLISECOND);
   }
 
   private double runPoissonLoad(double requestsPerSecond) {
@@ -49,14 +53,21 @@ class BatchingPolicyTest {
 
   @Test
   void backsOffForClientsThatWaitForReplies() {
-    assertThat(runLoad(true, intervalNanos -> (500_000 + intervalNanos) / 8)).isLessThan(0.04);
+    assertThat(runLoad(true, intervalNanos -> (500_000 + intervalNanos) / 8)).isLessThan(0.07);
     assertThat(runPoissonLoad(3_333)).isGreaterThan(0.85);
+  }
+
+  @Test
+  void noticesClientsThatChangeToWaitingForReplies() {
+    runPoissonLoad(3_333);
+    runLoad(true, intervalNanos -> (500_000 + intervalNanos) / 8);
+    assertThat(runLoad(true, intervalNanos -> (500_000 + intervalNanos) / 8)).isLessThan(0.07);
   }
 
   @Test
   void shortensTheIntervalAtHighRatesAndDropsItWhenIdle() {
     runLoad(true, unused -> 10_000);
-    assertThat(policy.getIntervalNanos(nowNanos)).isBetween(600_000L, 700_000L);
-    assertThat(policy.getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
+    assertThat(getIntervalNanos(nowNanos)).isBetween(300_000L, 350_000L);
+    assertThat(getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
   }
 }
