@@ -43,7 +43,7 @@ final class Node {
     return connection == null && lastFailure != null
         ? lastFailure
         : new RefusedException(
-            ErrorCode.UNAVAILABLE, this + ": the connection accepts no requests");
+            ErrorCode.OVERLOADED, this + ": the connection is full or closing");
   }
 
   @Nullable Connection getConnection() {

@@ -22,8 +22,11 @@ import java.net.InetSocketAddress;
 
 /** Creates event loops and channels: epoll where it is available, NIO elsewhere. */
 final class Transport {
-  /** A connection with more unwritten bytes than this receives no further requests. */
-  private static final int MAX_UNWRITTEN_BYTES = 64 << 20;
+  /**
+   * A connection with more unwritten bytes than this receives no further requests. A longer queue
+   * would outlast the deadline under overload (journal/network-batching.md).
+   */
+  private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
 
   private Transport() {}
 
