@@ -5,26 +5,55 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking client of one node's operator HTTP API. Thread-safe. */
-public record AdminClient(NodeAddress address, Duration timeout, @Nullable String password) {
+public record AdminClient(
+    NodeAddress address,
+    Duration timeout,
+    @Nullable String password,
+    @Nullable SSLSocketFactory tlsSockets) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  public AdminClient(NodeAddress address, Duration timeout, @Nullable String password) {
+    this(address, timeout, password, null);
+  }
+
+  /** Returns a client that uses HTTPS and trusts the PEM certificates in {@code trustFile}. */
+  public AdminClient withTrustFile(Path trustFile) {
+    try {
+      var context =
+          (JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .trustManager(trustFile.toFile())
+                  .build();
+      return new AdminClient(address, timeout, password, context.context().getSocketFactory());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new CommandException("cannot read certificates from --trust-file " + trustFile, e);
+    }
+  }
+
   public AdminClient withTimeout(Duration newTimeout) {
-    return new AdminClient(address, newTimeout, password);
+    return new AdminClient(address, newTimeout, password, tlsSockets);
   }
 
   public JsonNode get(String path) {
@@ -68,7 +97,13 @@ public record AdminClient(NodeAddress address, Duration timeout, @Nullable Strin
     try {
       HttpURLConnection connection =
           (HttpURLConnection)
-              address.toHttpUri(path + query).toURL().openConnection(Proxy.NO_PROXY);
+              address
+                  .toHttpUri(tlsSockets == null ? "http" : "https", path + query)
+                  .toURL()
+                  .openConnection(Proxy.NO_PROXY);
+      if (connection instanceof HttpsURLConnection https) {
+        https.setSSLSocketFactory(tlsSockets);
+      }
       connection.setRequestMethod(method);
       connection.setInstanceFollowRedirects(false);
       connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));

@@ -28,8 +28,8 @@ public record NodeAddress(String host, int clientPort) {
     return clientPort + 1;
   }
 
-  URI toHttpUri(String pathAndQuery) {
-    return URI.create("http://" + host + ":" + getHttpPort() + pathAndQuery);
+  URI toHttpUri(String scheme, String pathAndQuery) {
+    return URI.create(scheme + "://" + host + ":" + getHttpPort() + pathAndQuery);
   }
 
   @Override

@@ -57,6 +57,9 @@ public final class DataCommands {
       if (password != null) {
         builder.password(password);
       }
+      if (options.trustFile != null) {
+        builder.trustFile(options.trustFile);
+      }
       try (WeirClient client = builder.build()) {
         return execute(client, key.getBytes(UTF_8));
       } catch (IOException e) {

@@ -2,7 +2,9 @@ package dev.weir.cli.command;
 
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.NodeAddress;
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of a command that talks to the cluster through one node. */
@@ -20,6 +22,13 @@ final class HostOptions extends CommonOptions {
       description = "Any node's client address. Default: ${DEFAULT-VALUE}.")
   NodeAddress host;
 
+  @Option(
+      names = "--trust-file",
+      defaultValue = "${env:WEIR_TRUST_FILE}",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust; turns TLS on. Default: WEIR_TRUST_FILE.")
+  @Nullable Path trustFile;
+
   AdminClient createQueryClient() {
     return createClient(QUERY_TIMEOUT);
   }
@@ -30,7 +39,8 @@ final class HostOptions extends CommonOptions {
   }
 
   AdminClient createClient(Duration defaultTimeout) {
-    return new AdminClient(
-        host, getTimeout(defaultTimeout), readPassword(OPERATOR_PASSWORD_VARIABLE));
+    var client =
+        new AdminClient(host, getTimeout(defaultTimeout), readPassword(OPERATOR_PASSWORD_VARIABLE));
+    return trustFile == null ? client : client.withTrustFile(trustFile);
   }
 }
