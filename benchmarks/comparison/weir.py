@@ -10,7 +10,7 @@ from pathlib import Path
 from . import common
 from .common import Measurement, Phase, Trial, log_progress, run_command
 
-TRIAL_WARMUP_SECONDS = 15
+TRIAL_WARMUP_SECONDS = 30
 TIMELINE_WARMUP_SECONDS = 40
 # These phases of the demo test other promises, and have no counterpart in the Cassandra run.
 OMITTED_PHASES = ("warmup", "destroyed")
