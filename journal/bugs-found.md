@@ -4,7 +4,7 @@
 - Review: a paused coordinator could answer `OK` after its deadline, which catch-up relies on (`WriteQuorumTest`).
 - Random simulation, 2 of the first 600 seeds: a node with fewer than two replication peers, or one that had just started, trusted a wrong host clock. Reads hid live values, and writes were acknowledged already expired or stamped in the future. Fix: sample ring neighbours too, by round trip. Requests wait for a confirmed clock (`ClockSkewTest`).
 - Reading the code for the bug above: peer times came in one-way heartbeats, so after a pause the queued ones set the clock back. Fix: a sample with a round trip over 1 s is dropped (`ClockSkewTest.ignoresPeerTimesThatWaitedDuringPause`).
-- Random simulation, 1 of 800 seeds: a node removed by force handed off a hint older than one replica's watermark. Two replicas took it, and the third never did. Fix: offers from banned nodes are refused (`HandoffTest.refusesHintsOfNodeRemovedByForce`).
+- Random simulation, 1 of 800 seeds: a node removed by force handed off a hint older than one replica's watermark. Two replicas took it, and the third never did. Refusing its offers was not enough: 1 of 10,000 later seeds showed the same through an exchange correction. Fix: nothing fetched from a banned node is applied (`HandoffTest.refusesHintsOfNodeRemovedByForce`).
 - `HandoffTest`: while one replica was down, each retry offered a page of hints to the live replicas again. Fix: retry with an empty offer (`HandoffTest.offersEachHintOnceToLiveReplicasDuringOutage`).
 - Random simulation, 2 of 3,000 seeds: a retry of a deleted write was stamped after the delete and stored as a hint. The watermark stopped at the hint, which is past the tombstone, so the value returned on some replicas and never on the others. Fix: the watermark stays a grace period behind the oldest hint (`WatermarkTest.hintOfRetriedWriteDoesNotOutliveItsDelete`).
 - Random simulation, 1 of 3,000 seeds: a `STALE` read on a node with an unconfirmed fast clock hid a live value that its context covered, so the next write replaced that value unseen. Fix: such a read hides nothing (`ClockSkewTest`).

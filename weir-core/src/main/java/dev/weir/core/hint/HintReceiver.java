@@ -5,7 +5,6 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.NodeContext;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,13 +41,6 @@ public final class HintReceiver {
   }
 
   private CompletableFuture<Long> acceptOffer(NodeId sender, HintOffer offer) {
-    // The watermark does not wait for a banned node's hints, so they may lie below another
-    // replica's.
-    ClusterView view = topology.getView();
-    if (view != null && view.isBanned(sender)) {
-      topology.onEpochMismatch(sender);
-      throw new OperationException("node " + sender + " was removed from the cluster");
-    }
     long epoch = getOwnedEpoch(offer.partitionIndex());
     if (epoch == HintOffer.NOT_AN_OWNER) {
       return CompletableFuture.completedFuture(epoch);

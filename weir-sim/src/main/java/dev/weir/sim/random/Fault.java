@@ -33,9 +33,7 @@ public enum Fault {
   REMOVE_NODE,
   HANG_TRANSFER,
   ABORT_TRANSFER,
-  /**
-   * A fenced transfer is aborted while its target, which has not learned that, retries a commit.
-   */
+  /** A fenced transfer is aborted while its target's commit is delayed in the network. */
   LATE_COMMIT,
   FORCE_TRANSFER,
   /** This and the following faults destroy data. A round has at most one of them. */

@@ -275,17 +275,11 @@ final class FaultInjector {
     return true;
   }
 
-  /** The target repeats its lost command after about 4 s, and learns of the abort only later. */
   private void abortBeforeCommit(Transfer transfer) {
     simulator.trace(() -> "fault " + Fault.LATE_COMMIT + " " + transfer);
     counters.increment("fault " + Fault.LATE_COMMIT);
-    simulator.scheduleMillis(200, networkFaults.blockRingCommands(transfer.target()));
-    simulator.scheduleMillis(
-        50,
-        () -> {
-          simulator.scheduleMillis(6_000, networkFaults.blockViews(transfer.target()));
-          operator.endTransfer(transfer.id(), false);
-        });
+    simulator.scheduleMillis(100, networkFaults.delayRingCommands(transfer.target(), 300));
+    simulator.scheduleMillis(100, () -> operator.endTransfer(transfer.id(), false));
   }
 
   private boolean destroyData(Fault fault, SimulatedHost host) {

@@ -58,8 +58,9 @@ final class NetworkFaults {
     return dropMessages(cluster.getNodeIds(), REPAIR_MESSAGE_IDS);
   }
 
-  Runnable blockRingCommands(NodeId node) {
-    return addFilter((sender, receiver, id) -> id != RING_COMMAND_ID || !sender.equals(node));
+  Runnable delayRingCommands(NodeId node, long delayMs) {
+    network.delayFrames(node, RING_COMMAND_ID, delayMs);
+    return () -> network.delayFrames(node, RING_COMMAND_ID, 0);
   }
 
   Runnable dropRandomMessageTypes() {

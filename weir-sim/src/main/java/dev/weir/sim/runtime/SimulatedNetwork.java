@@ -46,6 +46,8 @@ public final class SimulatedNetwork {
 
   private record Link(NodeId sender, NodeId receiver) {}
 
+  private record Source(NodeId sender, int messageId) {}
+
   private static final long MIN_LATENCY_NANOS = 50_000;
   private static final long MAX_LATENCY_NANOS = 250_000;
   private static final long RECONNECT_DELAY_MS = 100;
@@ -55,6 +57,7 @@ public final class SimulatedNetwork {
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final Set<NodeId> poweredOffNodes = new HashSet<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<Source, Long> extraDelaysMs = new HashMap<>();
   private final ByteBuf encodeBuffer = Unpooled.buffer();
   private final long[] sentBytesByClass = new long[TrafficClass.values().length];
   private final long[] frameCountByMessageId = new long[256];
@@ -88,8 +91,14 @@ public final class SimulatedNetwork {
     blockedLinks.remove(new Link(sender, receiver));
   }
 
-  /** Removes blocked links, the frame filter and the conditions. */
+  /** Holds each such frame of {@code sender} for {@code delayMs}, while its other frames pass. */
+  public void delayFrames(NodeId sender, int messageId, long delayMs) {
+    extraDelaysMs.put(new Source(sender, messageId), delayMs);
+  }
+
+  /** Removes blocked links, delays, the frame filter and the conditions. */
   public void heal() {
+    extraDelaysMs.clear();
     blockedLinks.clear();
     filter = null;
     conditions = Conditions.HEALTHY;
@@ -205,6 +214,10 @@ public final class SimulatedNetwork {
                   route.lastArrivalNanos[trafficClass.ordinal()])
               + frame.length;
       route.lastArrivalNanos[trafficClass.ordinal()] = arrivalNanos;
+      if (!extraDelaysMs.isEmpty()) {
+        var source = new Source(self.id(), Byte.toUnsignedInt(frame[0]));
+        arrivalNanos += extraDelaysMs.getOrDefault(source, 0L) * 1_000_000;
+      }
       if (drawEvent(conditions.delayProbability())) {
         arrivalNanos += random.nextLong(conditions.maxDelayMs() * 1_000_000);
       }

@@ -108,6 +108,7 @@ class WatermarkTest {
   void oldDiskDoesNotPassDeletedValueToNewCopy() {
     fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
     waitUntilWatermarkPasses(fixture.getNowMs());
+    fixture.runSeconds(2);
     DiskImage oldImage = returning.getDisk().getImage().copy();
     deleteAndCollectKey();
     SimulatedHost emptied = replicas.get(2);
@@ -117,6 +118,7 @@ class WatermarkTest {
     returning.start();
     emptied.start();
     fixture.waitUntil(() -> !fixture.getValues(emptied, KEY).isEmpty(), Duration.ofSeconds(10));
+    fixture.runSeconds(3);
     cluster.getNetwork().unblockLink(emptied.getId(), survivor.getId());
     cluster.getNetwork().unblockLink(survivor.getId(), emptied.getId());
     fixture.waitUntil(() -> fixture.isCaughtUp(emptied, KEY), Duration.ofSeconds(20));

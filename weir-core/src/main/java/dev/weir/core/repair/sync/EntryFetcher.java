@@ -2,7 +2,10 @@ package dev.weir.core.repair.sync;
 
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
@@ -232,6 +235,12 @@ final class EntryFetcher {
 
   private CompletableFuture<Void> applyStates(
       Target target, List<KeyEntry> batch, List<KeyState> states) {
+    // The watermark does not wait for a banned node's data, which may lie below another replica's.
+    ClusterView view = context.topology().getView();
+    NodeId sourceId = target.source().getSourceId();
+    if (view != null && view.isBanned(sourceId)) {
+      throw new OperationException("node " + sourceId + " was removed from the cluster");
+    }
     long watermarkMs = store.getWatermarkMs(target.partitionIndex());
     List<KeyEntry> deltas = new ArrayList<>();
     for (int i = 0; i < states.size(); i++) {
