@@ -15,6 +15,7 @@ import dev.weir.storage.log.ValueLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * cache, the partition summaries and the segment table consistent with each other. Event loop only.
  */
 final class KeyIndex {
+  /** Splits a batch over the reader threads, since a cold lookup waits for the disk. */
+  private static final int KEYS_PER_TASK = 64;
+
   /** A tree under reconstruction. It covers the keys whose unsigned hash is below nextHash. */
   static final class TreeRebuild {
     final HashTree tree = new HashTree();
@@ -133,16 +137,28 @@ final class KeyIndex {
       return CompletableFuture.completedFuture(states);
     }
     long generation = cache.getDurableGeneration();
-    return readers
-        .call(() -> resources.database.readStates(missingKeys))
+    var lookups = new ArrayList<CompletableFuture<Void>>();
+    for (int first = 0; first < missingKeys.size(); first += KEYS_PER_TASK) {
+      int end = Math.min(missingKeys.size(), first + KEYS_PER_TASK);
+      List<PartitionKey> part = missingKeys.subList(first, end);
+      IntList indexes = missingIndexes.subList(first, end);
+      lookups.add(
+          readers
+              .call(() -> resources.database.readStates(part))
+              .thenAccept(
+                  stored -> {
+                    for (int i = 0; i < stored.size(); i++) {
+                      states.set(indexes.getInt(i), stored.get(i));
+                    }
+                  }));
+    }
+    return CompletableFuture.allOf(lookups.toArray(CompletableFuture[]::new))
         .thenCompose(
-            storedStates -> {
+            unused -> {
               if (!cache.isReadCurrent(generation)) {
                 return loadStates(keys, readers);
               }
-              for (int i = 0; i < storedStates.size(); i++) {
-                states.set(missingIndexes.getInt(i), storedStates.get(i));
-              }
+
               for (int i = 0; i < states.size(); i++) {
                 states.set(i, getCurrentState(keys.get(i), states.get(i)));
               }
