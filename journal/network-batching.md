@@ -32,7 +32,7 @@ only neighbouring rows. With 3 nodes each has 2 peers; the effect with 8 to 16 p
 | 2,000 | 112 | 0.18 | 0.42 | 7.4 | 11.8 |
 | 0 | 122 | 1.11 | 1.02 | 2.4 | 5.2 |
 
-2 ms saves 10-17% of the CPU and adds 3-5 ms to the median. I expected far more. A slow loop batches by itself, and in a
+2 ms saves 10-18% of the CPU and adds 3-5 ms to the median. I expected far more. A slow loop batches by itself, and in a
 profile with batching on, system calls were a fifth of the loop's time while cache misses in the store led. The default
 stays at 2 ms because the number of packets grows with the number of peers and p99 stays within its 20 ms target on a quiet
 host. A small cluster that cares about latency should set 0.

@@ -42,8 +42,7 @@ final class Node {
   RefusedException getRefusal() {
     return connection == null && lastFailure != null
         ? lastFailure
-        : new RefusedException(
-            ErrorCode.OVERLOADED, this + ": the connection is full or closing");
+        : new RefusedException(ErrorCode.OVERLOADED, this + ": the connection is full or closing");
   }
 
   @Nullable Connection getConnection() {
