@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +34,7 @@ final class NetworkProxy implements AutoCloseable {
   static final String HOST = "127.0.0.2";
   private static final String CLIENT = "client";
   private static final int HANDSHAKE_HEADER_BYTES = 8;
+  private static final int POLL_INTERVAL_MS = 20;
   private static final int LIMITED_CHUNK_BYTES = 1_500;
 
   private record Direction(String source, String destination) {}
@@ -122,6 +124,9 @@ final class NetworkProxy implements AutoCloseable {
     String source = isPeerPort ? Wire.readString(fields.skipBytes(HANDSHAKE_HEADER_BYTES)) : CLIENT;
     boolean isBackground = isPeerPort && readTrafficClass(fields) == TrafficClass.BACKGROUND;
     Direction forward = new Direction(source, name);
+    if (!waitUntilDialPasses(dialler, forward)) {
+      return;
+    }
     waitForLink(forward, hello.length);
     acceptor.connect(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), dialler.getLocalPort()));
@@ -130,6 +135,26 @@ final class NetworkProxy implements AutoCloseable {
         List.of(dialler, acceptor),
         () -> copyBytes(acceptor, dialler, new Direction(name, source), isBackground));
     copyBytes(dialler, acceptor, forward, isBackground);
+  }
+
+  /**
+   * Returns false if the dialler closes while {@code direction} is blocked. A real network would
+   * not have accepted that connection, so it must not arrive after healing.
+   */
+  private boolean waitUntilDialPasses(Socket dialler, Direction direction) throws IOException {
+    dialler.setSoTimeout(POLL_INTERVAL_MS);
+    while (blockedDirections.contains(direction)) {
+      try {
+        // The dialler sends nothing more before it has a reply.
+        if (dialler.getInputStream().read() < 0) {
+          return false;
+        }
+      } catch (SocketTimeoutException expected) {
+        // It is still waiting.
+      }
+    }
+    dialler.setSoTimeout(0);
+    return true;
   }
 
   /** The first message of a peer connection, which names the dialling node. */
@@ -180,7 +205,7 @@ final class NetworkProxy implements AutoCloseable {
 
   private void waitForLink(Direction direction, int byteCount) throws InterruptedException {
     while (blockedDirections.contains(direction)) {
-      Thread.sleep(20);
+      Thread.sleep(POLL_INTERVAL_MS);
     }
     Bottleneck limit =
         outboundLimits.getOrDefault(direction.source, inboundLimits.get(direction.destination));
