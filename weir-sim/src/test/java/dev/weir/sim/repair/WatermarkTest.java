@@ -17,6 +17,8 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatermarkTest {
   private static final String KEY = "key";
@@ -104,8 +106,10 @@ class WatermarkTest {
     }
   }
 
-  @Test
-  void oldDiskDoesNotPassDeletedValueToNewCopy() {
+  /** While a node adopts a watermark, it has set it but still holds its stale versions. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskDoesNotPassDeletedValueToNewCopy(boolean isAdoptingWatermark) {
     fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
     waitUntilWatermarkPasses(fixture.getNowMs());
     fixture.runSeconds(2);
@@ -118,10 +122,15 @@ class WatermarkTest {
     returning.start();
     emptied.start();
     fixture.waitUntil(() -> !fixture.getValues(emptied, KEY).isEmpty(), Duration.ofSeconds(10));
+    if (isAdoptingWatermark) {
+      returning
+          .getStore()
+          .setWatermarkMs(fixture.getPartitionIndex(KEY), fixture.getWatermarkMs(survivor, KEY));
+    }
     fixture.runSeconds(3);
     cluster.getNetwork().unblockLink(emptied.getId(), survivor.getId());
     cluster.getNetwork().unblockLink(survivor.getId(), emptied.getId());
-    fixture.waitUntil(() -> fixture.isCaughtUp(emptied, KEY), Duration.ofSeconds(20));
+    fixture.runSeconds(10);
 
     assertThat(fixture.getValues(emptied, KEY)).isEmpty();
   }

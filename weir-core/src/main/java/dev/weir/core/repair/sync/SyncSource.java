@@ -128,7 +128,21 @@ public final class SyncSource {
             request.workClass(),
             request.costBytes(),
             () -> store.readMetadata(request.partitionIndex(), request.keys()))
-        .thenApply(states -> new LookupResponse(getState(request.partitionIndex()), states));
+        .thenApply(states -> new LookupResponse(getSweptState(request.partitionIndex()), states));
+  }
+
+  /**
+   * A version that a lookup returns below the watermark counts as live. That holds only below the
+   * complete time, which lags while this node adopts a watermark and still has stale versions.
+   */
+  private SourceState getSweptState(int partitionIndex) {
+    SourceState state = getState(partitionIndex);
+    long completeTimeMs = context.partitions().getCompleteTimeMs(partitionIndex);
+    return new SourceState(
+        state.generation(),
+        state.placementEpoch(),
+        state.caughtUp(),
+        Math.min(state.watermarkMs(), completeTimeMs));
   }
 
   /** Serves any partition, because a holder of hints is a source too. */
