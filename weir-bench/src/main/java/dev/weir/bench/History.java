@@ -94,7 +94,7 @@ final class History {
     long writeIndex = log.append(KeyKind.SHARED, vehicleIndex, nowMs);
     log.update(writeIndex, WriteLog.SENT, nowMs);
     byte[] key = keySpace.getKey(KeyKind.SHARED, vehicleIndex, writeIndex);
-    long[] seenIndexes = decodeWriteIndexes(key, basis == null ? List.of() : basis.siblings());
+    long[] seenIndexes = basis == null ? null : decodeWriteIndexes(key, basis.siblings());
     getSharedKey(vehicleIndex).addWrite(writeIndex, writer, seenIndexes, delete);
     return new Store.Write(
         key,

@@ -57,13 +57,22 @@ final class SharedKeyModel {
   private final List<TrackedWrite> writes = new ArrayList<>();
 
   private long clock;
+  private long lastContextWriteIndex = -1;
   private transient int activeReadCount;
 
-  void addWrite(long writeIndex, @Nullable String writer, long[] seenWriteIndexes, boolean delete) {
+  /** {@code seenWriteIndexes} is null for a write without a context. */
+  void addWrite(
+      long writeIndex,
+      @Nullable String writer,
+      long @Nullable [] seenWriteIndexes,
+      boolean delete) {
     TrackedWrite write = new TrackedWrite();
     write.writeIndex = writeIndex;
     write.writer = writer;
-    write.seenWriteIndexes = seenWriteIndexes;
+    if (seenWriteIndexes != null) {
+      write.seenWriteIndexes = seenWriteIndexes;
+      lastContextWriteIndex = writeIndex;
+    }
     write.delete = delete;
     writes.add(write);
   }
@@ -83,7 +92,9 @@ final class SharedKeyModel {
     for (int index = writes.size() - 1; index >= 0; index--) {
       TrackedWrite write = writes.get(index);
       if (write.writeIndex == writeIndex) {
-        return write.optional || coverage.covers(write);
+        // A read does not list the deletes that its context covers.
+        boolean mayBeSeen = write.delete && lastContextWriteIndex > writeIndex;
+        return mayBeSeen || write.optional || coverage.covers(write);
       }
       coverage.add(write);
     }

@@ -87,6 +87,20 @@ class HistoryTest {
   }
 
   @Test
+  void laterContextMaySupersedeDeleteButNotValueThatItsReadLacked() {
+    Write delete = history.sendSharedWrite(0, "cab", null, true, nowMs);
+    Write value = history.sendSharedWrite(0, "trailer", null, false, nowMs);
+    history.recordWriteReply(delete.sequence(), Store.SUPERSEDED, nowMs);
+    assertThat(takeViolations()).containsExactly(UNJUSTIFIED_SUPERSEDED);
+
+    sendShared("dispatcher", false, Store.OK);
+    history.recordWriteReply(delete.sequence(), Store.SUPERSEDED, nowMs);
+    assertThat(takeViolations()).isEmpty();
+    history.recordWriteReply(value.sequence(), Store.SUPERSEDED, nowMs);
+    assertThat(takeViolations()).containsExactly(UNJUSTIFIED_SUPERSEDED);
+  }
+
+  @Test
   void historyKeyIsRequiredBeforeExpiryAndForbiddenAfter() {
     Write write = sendReport(KeyKind.HISTORY, Store.OK);
     nowMs = TTL_SECONDS * 1000 - History.CLOCK_TOLERANCE_MS - 1;

@@ -52,6 +52,12 @@ final class Load implements AutoCloseable {
     return config;
   }
 
+  /** Lets the convergence check of a long run finish, where no latency is checked meanwhile. */
+  static void configureFastSweep(BenchConfig config) {
+    config.convergenceShare = 0.125;
+    config.convergenceRate = Parameters.WRITE_RATE * 25;
+  }
+
   /** Begins a phase in which writes may fail. */
   void beginPhase(String name) {
     phaseName = name;

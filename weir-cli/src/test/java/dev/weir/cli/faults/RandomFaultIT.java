@@ -55,6 +55,7 @@ class RandomFaultIT extends Scenario {
     loadConfig.distribution = BenchConfig.Distribution.ZIPF;
     loadConfig.sharedShare = 0.2;
     loadConfig.seed = Parameters.SEED;
+    Load.configureFastSweep(loadConfig);
     enableDiskFaults();
     enableNetworkFaults();
     startClusterWithLoad();

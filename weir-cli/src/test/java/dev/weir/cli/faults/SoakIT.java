@@ -50,7 +50,7 @@ class SoakIT extends Scenario {
   void resourceUseLevelsOff() throws IOException {
     settings.put("tombstone.grace_ms", "30000");
     loadConfig.ttlSeconds = 60;
-    loadConfig.convergenceShare = 1 / 16.0;
+    Load.configureFastSweep(loadConfig);
     enableDiskFaults();
     startClusterWithLoad();
 
