@@ -77,6 +77,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !closed && (!isReady() || channel.isWritable());
   }
 
+  /** A channel that has just closed is not writable either, before this object learns of it. */
+  boolean isFull() {
+    return !closed && channel.isActive() && !channel.isWritable();
+  }
+
   boolean isAwaitingReply() {
     return !isReady() || !inFlight.isEmpty();
   }

@@ -40,9 +40,12 @@ final class Node {
 
   /** Returns the reason why {@link #canAccept} is false. */
   RefusedException getRefusal() {
-    return connection == null && lastFailure != null
-        ? lastFailure
-        : new RefusedException(ErrorCode.OVERLOADED, this + ": the connection is full or closing");
+    if (connection == null && lastFailure != null) {
+      return lastFailure;
+    }
+    return connection != null && connection.isFull()
+        ? new RefusedException(ErrorCode.OVERLOADED, this + ": the send queue is full")
+        : new RefusedException(ErrorCode.UNAVAILABLE, this + ": the connection is closing");
   }
 
   @Nullable Connection getConnection() {
