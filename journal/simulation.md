@@ -1,0 +1,74 @@
+# Deterministic simulation
+
+## Problem
+
+The dangerous bugs need several faults in one order, within milliseconds. A test on real processes covers a few orders a minute
+and cannot replay the one that failed.
+
+## Design
+
+| Question | Chosen | Rejected (reasoned, not measured) |
+|---|---|---|
+| What runs | The production `Node`, with MicroRaft and the codecs | A model of the protocol: it would have shown none of the bugs in the code |
+| Storage | An in-memory `Store` with separate durable and unsynced state | The real engine: its threads and RocksDB are not deterministic |
+| Oracle | The interface's replacement rule, applied to the client history | A reference merge of dotted vectors, which would share the product's mistakes. Linearizability, which the store does not promise |
+| Fault choice | A random subset per seed, plus one group of faults that interact | All faults in every seed, where the cluster is mostly down |
+
+A seed takes about 0.16 CPU-seconds and simulates 29 s. The profile is flat; JSON for control messages, at 15%, is the largest
+item. 60 seeds gave identical trace hashes in three JVMs, on JDK 17 and 25.
+
+## Runs
+
+| Build | Seeds | Failed | Causes |
+|---|---|---|---|
+| First with transfers | 800 | 16 | Unconfirmed clocks, a banned node's hints, and the two limits below |
+| With stale views and partial partitions | 3,000 | 3 | A hinted retry outliving its delete; a stale read hiding a value |
+| Next | 16,000 | 2 | Two flaws in the sweep of an old disk |
+| Five successive builds, fixed as failures appeared | 100,000 | 7 | Old context entries (3), data from a banned node (2), a leaving node as a copy, a half-adopted watermark |
+| With all of those fixes | 30,000 | 2 | The open race with a restored disk, below |
+
+`bugs-found.md` describes each fix. Most late bugs were in the collection of tombstones, and appeared only because three
+quarters of the seeds shorten `tombstone.grace_ms` from 10 minutes to 5 s.
+
+## Planted bugs
+
+Each was compiled over the product alone, and run from seed 0 until 5 seeds had failed.
+
+| Planted bug | First failing seed | Failing seeds | Caught by |
+|---|---|---|---|
+| Acknowledge before the sync | 0 | 5 of 5 | Disks inspected at the acknowledgement |
+| Count one node twice | 0 | 5 of 6 | The same |
+| Delete a hint after one confirmation | 24 | 5 of 123 | Acknowledged write missing after convergence |
+| Reuse a dot after a restart | 7 | 5 of 45 | Disks inspected at the acknowledgement |
+| Commit after an abort | 31 | 5 of 67 | Ownership history |
+| Read from a replica that has not caught up | 49 | 5 of 272 | Quorum read missing a write |
+| Collect tombstones by age alone | 0 | 5 of 7 | Quorum read missing a write |
+| Let the watermark ignore hints | 10 | 5 of 124 | Acknowledged write missing after convergence |
+| Skip the fence: commit straight from copying | 0 | 5 of 10 | Ownership history |
+| Ignore the fence: count replies from any epoch | 1,379 | 1 of about 1,400 (3 of 300 with an earlier fault mix) | Quorum read missing a write |
+
+## Wrong guesses
+
+- **That random timing would reach stale reads.** Repair closes a gap within milliseconds, so the replica that had not caught up
+  was caught in 1 of 300 seeds. A fault that blocks repair raised that to 5 of 272.
+- **That the simulator was missing the commit after an abort.** Three versions of a directed fault caught nothing. The planted
+  code kept its state in an object that is created for each command, so it never ran. Check that a planted bug executes first.
+- **That the simulator would find what the model check found.** SPIN's four stale reads each need an empty disk and two stale
+  views during one fenced transfer. The first 2,000 seeds, which had no stale-view fault yet, hit none. The fence is still the
+  least sensitive area.
+
+## Limits that the simulation exposed
+
+- **A very recent rollback is undetectable.** If no peer recorded a later log position, the node cannot tell it from a crash.
+  While the other holder is unreachable, a quorum read can then miss an `OK` write. Nothing is lost. Closing this would make reads
+  wait for both other replicas after every restart.
+- **With 3 voters, a restarted voter waits for both others.** If one is destroyed, the simulated operator starts an empty node
+  under its name after 15 s.
+- **Open: one replica can lack a live version for good** (1 of 16,000 seeds, not seen in the next 100,000). An old disk holds a
+  writer's sequence 30, which the other replicas never saw or have collected, beside another live sibling. The sweep discards the
+  version but not its vector entry, which then covers the live sequence 25 when it is fetched. The other two replicas keep the
+  value. A fix needs a store operation that durably collects one key at the source's watermark.
+- **Open: a restored disk can leave replicas differing in one extra version** (2 of 30,000 seeds). The backup holds a write that
+  no other node has, and offers it just as the watermark passes its timestamp. A replica whose watermark is one round behind takes
+  it, and the others refuse it. A possible fix is to refuse such versions below the complete time when they come from a node that
+  has not caught up.
