@@ -13,5 +13,5 @@
 - Random simulation, 2 of 50,000 seeds: a context held vector entries below the watermark, from a write that was later lost. They replaced live versions on the replicas that the new write reached, and repair does not carry such entries, so the replicas differed for good. Fix: the coordinator drops context entries older than half the grace period (`WatermarkTest.oldContextFromLostWriteLeavesReplicasEqual`).
 - Fault tests, with reads blocked on two replicas: a write waited behind an earlier read of its key on the Java client's shared connection. A read without a quorum takes 1.5 s, so the write p99.9 was 1,483 ms and 0.017% of writes timed out. Fix: after `KV.UNORDERED` a write passes earlier reads (`KeySequencerTest`).
 - Fault tests: a handoff that kept failing to a node that answers did not appear in `weir status`. Fix: `HANDOFF_FAILING`, with its age and last error (`HealthRulesTest`, `ClusterOperationIT`).
-- Random simulation, 1 of 100,000 seeds: a rolled-back replica that had set its new watermark, but not yet swept, confirmed a deleted value. Fix: a lookup reports the watermark only up to the complete time (`WatermarkTest.oldDiskDoesNotPassDeletedValueToNewCopy`).
+- Random simulation, 1 of 100,000 seeds: a rolled-back replica that had set its new watermark, but not yet swept, confirmed a deleted value. Fix: a lookup reports the watermark only up to the complete time, and each sweep begins with one (`WatermarkTest.oldDiskDoesNotPassDeletedValueToNewCopy`).
 - The build, on a loaded machine: the Java client reported `OVERLOADED` for a connection that had just closed, because a closed channel is not writable. It now reports `UNAVAILABLE` (`ClientOperationsTest.readsLocalCopyFromTheNamedNodeOnly`).

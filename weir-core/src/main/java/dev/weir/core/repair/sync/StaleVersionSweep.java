@@ -37,8 +37,13 @@ final class StaleVersionSweep {
   }
 
   CompletableFuture<Void> discardStaleVersions(long watermarkMs) {
-    return session
-        .describeSource(ScanRange.Dimension.KEY_HASH)
+    // Equal leaves confirm versions without a lookup, so the source must have swept its own first.
+    return lookUpKeys(session.target.source().getSourceId(), List.of())
+        .thenCompose(
+            response -> {
+              checkSource(response, watermarkMs);
+              return session.describeSource(ScanRange.Dimension.KEY_HASH);
+            })
         .thenCompose(
             description ->
                 session
@@ -69,10 +74,7 @@ final class StaleVersionSweep {
         lookUpKeys(sourceId, candidates)
             .thenApply(
                 response -> {
-                  session.checkSourceState(response.state());
-                  if (response.state().watermarkMs() < watermarkMs) {
-                    throw session.createFailure("the source lowered its watermark");
-                  }
+                  checkSource(response, watermarkMs);
                   return dropConfirmedVersions(candidates, response);
                 });
     for (NodeId replica : session.context.getOtherReplicas(partitionIndex)) {
@@ -81,6 +83,13 @@ final class StaleVersionSweep {
       }
     }
     return stale.thenCompose(entries -> discardVersions(entries, watermarkMs));
+  }
+
+  private void checkSource(LookupResponse response, long watermarkMs) {
+    session.checkSourceState(response.state());
+    if (response.state().watermarkMs() < watermarkMs) {
+      throw session.createFailure("the source is not complete up to watermarkMs=" + watermarkMs);
+    }
   }
 
   private CompletableFuture<List<KeyEntry>> consultReplica(
