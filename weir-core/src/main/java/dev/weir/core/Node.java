@@ -1,6 +1,7 @@
 package dev.weir.core;
 
 import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.admin.NodeActivity;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.ClockSampler;
 import dev.weir.core.health.PeerHealth;
@@ -69,7 +70,15 @@ public final class Node {
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
-    admin = new ClusterAdmin(context, topology, operations, health, repair, handoff);
+    admin =
+        new ClusterAdmin(
+            context,
+            topology,
+            operations,
+            health,
+            repair,
+            handoff,
+            () -> NodeActivity.of(coordinator.getStatus(), scheduler.getStatus()));
   }
 
   public void start() {

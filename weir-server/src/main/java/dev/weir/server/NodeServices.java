@@ -5,6 +5,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.server.admin.AdminRoutes;
+import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.data.DataService;
 import dev.weir.server.http.Access;
@@ -13,6 +14,7 @@ import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
 import dev.weir.server.http.Router;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.metrics.ClusterMetricsRoute;
 import dev.weir.server.metrics.MetricsRoute;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
@@ -58,12 +60,15 @@ final class NodeServices {
             worker);
     DataRoutes.register(router, service);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
+    DashboardRoutes.registerRoutes(router);
     router
         .addRoute(
             "GET",
             "/metrics",
             Access.OPERATOR,
             new MetricsRoute(node, loop, network, respServer, registry))
+        .addRoute(
+            "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()))
         .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
         .addRoute("GET", "/readyz", Access.PUBLIC, call -> checkReadiness());
   }

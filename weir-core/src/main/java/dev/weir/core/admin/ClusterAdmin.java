@@ -14,6 +14,7 @@ import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Cluster-wide status and repair commands. Any node fans a command out to all members; a member
@@ -61,12 +62,13 @@ public final class ClusterAdmin {
       ClusterOperations operations,
       PeerHealth health,
       Repair repair,
-      Handoff handoff) {
+      Handoff handoff,
+      Supplier<NodeActivity> activity) {
     this.context = context;
     this.topology = membership;
     this.operations = operations;
     this.repair = repair;
-    this.inspector = new NodeInspector(context, membership, health, repair, handoff);
+    this.inspector = new NodeInspector(context, membership, health, repair, handoff, activity);
   }
 
   public void start() {

@@ -11,6 +11,7 @@ import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,16 @@ final class NodeInspector {
   private final PeerHealth health;
   private final Repair repair;
   private final Handoff handoff;
+  private final Supplier<NodeActivity> activity;
 
   NodeInspector(
       NodeContext context,
       Membership membership,
       PeerHealth health,
       Repair repair,
-      Handoff handoff) {
+      Handoff handoff,
+      Supplier<NodeActivity> activity) {
+    this.activity = activity;
     this.handoff = handoff;
     this.context = context;
     this.membership = membership;
@@ -61,7 +65,8 @@ final class NodeInspector {
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
         context.store().getStatus(),
-        repair.getStatus());
+        repair.getStatus(),
+        activity.get());
   }
 
   /**

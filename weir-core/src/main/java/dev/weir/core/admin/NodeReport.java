@@ -25,4 +25,5 @@ public record NodeReport(
     List<String> cooledPeers,
     long clockOffsetMs,
     StoreStatus store,
-    RepairStatus repair) {}
+    RepairStatus repair,
+    NodeActivity activity) {}

@@ -44,7 +44,18 @@ class HealthRulesTest {
     var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0);
     reports.put(
         new NodeId(name),
-        new NodeReport(name, 1, null, 0, handoffFailures, diskSlow, cooled, 0, store, repair));
+        new NodeReport(
+            name,
+            1,
+            null,
+            0,
+            handoffFailures,
+            diskSlow,
+            cooled,
+            0,
+            store,
+            repair,
+            new NodeActivity(0, 0, 0, 0, 0, 0, 0)));
   }
 
   private ClusterStatus evaluate() {

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the HTTP thread. Only {@link Route#handle} runs on the node's event loop.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none';"
+          + " object-src 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** Fits a percent-encoded key and writer, and a context that covers many siblings. */
@@ -195,7 +198,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .set(HttpHeaderNames.CONTENT_LENGTH, bytes.length)
         .set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close")
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
         .set("x-content-type-options", "nosniff");
     if (reply.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"weir\"");

@@ -11,7 +11,10 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.scheduler.SchedulerStatus;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.protocol.ErrorCode;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +67,11 @@ record CoreMetrics(
         requests.inFlightCount(),
         "operation",
         operation);
-    for (var outcome : requests.outcomeCounts().entrySet()) {
+    // These start at 0, because rate() misses the increase that creates a series.
+    Map<String, Long> outcomeCounts =
+        new HashMap<>(Map.of(ErrorCode.UNAVAILABLE.name(), 0L, ErrorCode.OVERLOADED.name(), 0L));
+    outcomeCounts.putAll(requests.outcomeCounts());
+    for (var outcome : outcomeCounts.entrySet()) {
       String[] labels = {"operation", operation, "result", formatLabel(outcome.getKey())};
       metrics.addCounter("weir_requests", "Coordinated requests.", outcome.getValue(), labels);
     }

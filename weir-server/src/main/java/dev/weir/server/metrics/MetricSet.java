@@ -1,9 +1,13 @@
 package dev.weir.server.metrics;
 
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -30,7 +34,18 @@ final class MetricSet {
     return this;
   }
 
-  MetricSnapshots toSnapshots(MetricSnapshots others) {
+  /** Returns these samples and {@code others} in the Prometheus text format. */
+  byte[] encodeText(MetricSnapshots others) {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, toSnapshots(others));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private MetricSnapshots toSnapshots(MetricSnapshots others) {
     MetricSnapshots.Builder all = MetricSnapshots.builder();
     others.forEach(all::metricSnapshot);
     counters.values().forEach(counter -> all.metricSnapshot(counter.build()));

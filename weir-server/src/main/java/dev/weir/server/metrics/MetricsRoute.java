@@ -9,9 +9,6 @@ import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
@@ -42,18 +39,8 @@ public record MetricsRoute(
               addNetworkMetrics(metrics, networkStatus);
               addClientMetrics(metrics, clientStatus);
               addProcessMetrics(metrics);
-              return encodeText(metrics);
+              return metrics.encodeText(registry.scrape());
             }));
-  }
-
-  private byte[] encodeText(MetricSet metrics) {
-    var text = new ByteArrayOutputStream();
-    try {
-      PrometheusTextFormatWriter.create().write(text, metrics.toSnapshots(registry.scrape()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return text.toByteArray();
   }
 
   private static void addLoopMetrics(MetricSet metrics, NettyEventLoop.Status loop) {

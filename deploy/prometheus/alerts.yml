@@ -1,0 +1,114 @@
+# The rules assume one Weir cluster per Prometheus, and the jobs of prometheus.yml.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirRequestsFailing
+        expr: |
+          sum by (operation) (rate(weir_requests_total{result=~"unavailable|overloaded"}[2m]))
+            / sum by (operation) (rate(weir_requests_total[2m])) > 0.001
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 0.1% of {{ $labels.operation }} requests fail."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirRequestsShed
+        expr: rate(weir_client_shed_requests_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} sheds requests for lack of CPU."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirWriteLatencyHigh
+        expr: |
+          histogram_quantile(0.99,
+            sum by (le) (rate(weir_request_duration_seconds_bucket{operation="write"}[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of writes is above 50 ms."
+          runbook: docs/runbook.md#slow-disk
+      - alert: WeirPartitionsUnavailable
+        # The minimum ignores a scraped node that is itself cut off.
+        expr: min(weir_cluster_failed_checks{code="PARTITIONS_UNAVAILABLE"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some partitions have fewer than 2 reachable replicas."
+          runbook: docs/runbook.md#lost-node
+      - alert: WeirNodeDown
+        expr: max by (node) (weir_cluster_node_state{state="down"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer its peers."
+          runbook: docs/runbook.md#lost-node
+      - alert: WeirNodeSlow
+        expr: max by (node) (weir_cluster_node_state{state="slow"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes avoid {{ $labels.node }}, because it is slow."
+          runbook: docs/runbook.md#slow-disk
+      - alert: WeirDiskFailing
+        expr: weir_store_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk."
+          runbook: docs/runbook.md#full-disk
+      - alert: WeirDiskFilling
+        expr: weir_store_free_disk_bytes / (weir_store_free_disk_bytes + weir_store_disk_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk space left."
+          runbook: docs/runbook.md#full-disk
+      - alert: WeirCorruptionDetected
+        expr: increase(weir_store_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has detected corrupt data on its disk."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirMetadataQuorumLost
+        expr: min(weir_cluster_failed_checks{code="METADATA_QUORUM_LOST"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ring cannot change. Reads and writes continue."
+          runbook: docs/runbook.md#lost-metadata-quorum
+      - alert: WeirTransferStalled
+        # The automatic abort clears the check every 30 s, so a repeated stall is not continuous.
+        expr: max(avg_over_time(weir_cluster_failed_checks{code="TRANSFER_STALLED"}[5m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Ownership transfers make no progress."
+          runbook: docs/runbook.md#stuck-transfer
+      - alert: WeirHintsAccumulating
+        expr: sum(min_over_time(weir_hints[10m])) > 0 and sum(deriv(weir_hints[10m])) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The hint backlog does not shrink."
+          runbook: docs/runbook.md#lost-node
+      - alert: WeirHealthCheckFailing
+        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|HANDOFF_FAILING|CLOCK_SKEW"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The health check {{ $labels.code }} fails."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirScrapeFailing
+        expr: up{job="weir"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/runbook.md#lost-node
+      - alert: WeirClusterStatusMissing
+        expr: absent(weir_cluster_failed_checks)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports the health checks."
+          runbook: docs/runbook.md#first-steps

@@ -1,0 +1,41 @@
+package dev.weir.server.metrics;
+
+import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.admin.ClusterStatus;
+import dev.weir.core.admin.HealthCode;
+import dev.weir.server.http.HttpCall;
+import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.Route;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * {@code /metrics/cluster}: the health checks of {@code weir status}. Each scrape asks every
+ * member, so it is separate from {@code /metrics}, which is scraped on every node.
+ */
+public record ClusterMetricsRoute(ClusterAdmin admin) implements Route {
+  @Override
+  public CompletableFuture<HttpReply> handle(HttpCall call) {
+    return admin
+        .getClusterStatus()
+        .thenApply(
+            status ->
+                new HttpReply(
+                    200, PrometheusTextFormatWriter.CONTENT_TYPE, () -> encodeStatus(status)));
+  }
+
+  private static byte[] encodeStatus(ClusterStatus status) {
+    var metrics = new MetricSet();
+    for (HealthCode code : HealthCode.values()) {
+      long count = status.health().stream().filter(check -> check.code() == code).count();
+      metrics.addGauge(
+          "weir_cluster_failed_checks", "Failed health checks.", count, "code", code.name());
+    }
+    for (ClusterStatus.NodeRow node : status.nodes()) {
+      String[] labels = {"node", node.name(), "state", node.state().getLabel()};
+      metrics.addGauge("weir_cluster_node_state", "1 for each member's state.", 1, labels);
+    }
+    return metrics.encodeText(MetricSnapshots.of());
+  }
+}

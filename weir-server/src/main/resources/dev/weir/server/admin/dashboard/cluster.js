@@ -1,0 +1,150 @@
+import { createElement, createTable, formatBytes, formatDuration, formatMillis, formatNumber, getElement } from "./common.js";
+
+const MAX_DETAILED_NODE_COUNT = 24;
+const MAX_TRANSFER_ROW_COUNT = 8;
+/** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
+const STALLED_TRANSFER_IDLE_MS = 5_000;
+const CRITICAL_CODES = new Set(["NOT_JOINED", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL"]);
+const STATE_SEVERITIES = { healthy: "ok", slow: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
+const SEVERITY_ORDER = ["critical", "warning", "info", "ok"];
+const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
+
+const expandedCodes = new Set();
+let selectedNodeName = null;
+
+function groupBy(items, getKey) {
+  const groups = new Map();
+  for (const item of items) groups.set(getKey(item), [...(groups.get(getKey(item)) ?? []), item]);
+  return groups;
+}
+
+export function renderSummary(text, severity) {
+  getElement("summary").textContent = text;
+  getElement("summary").className = `badge ${severity}`;
+  document.title = `${text} · Weir`;
+}
+
+/** Health messages enclose commands in backticks. */
+const formatMessage = (message) =>
+  message.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+
+function createCheckGroup([code, [firstCheck, ...otherChecks]]) {
+  const severity = CRITICAL_CODES.has(code) ? "critical" : "warning";
+  const group = createElement("div", `check ${severity}`, createElement("strong", "", code), ...formatMessage(firstCheck.message));
+  if (otherChecks.length > 0) {
+    const messages = otherChecks.map((check) => createElement("p", "", ...formatMessage(check.message)));
+    const details = createElement("details", "", createElement("summary", "", `${otherChecks.length} more`), ...messages);
+    details.open = expandedCodes.has(code);
+    details.addEventListener("toggle", () => (details.open ? expandedCodes.add(code) : expandedCodes.delete(code)));
+    group.append(details);
+  }
+  return group;
+}
+
+function renderHealth(checks) {
+  const groups = groupBy(checks, (check) => check.code);
+  if (checks.length === 0) renderSummary("Healthy", "ok");
+  else {
+    const isCritical = checks.some((check) => CRITICAL_CODES.has(check.code));
+    renderSummary(`${checks.length} failed check${checks.length > 1 ? "s" : ""}`, isCritical ? "critical" : "warning");
+  }
+  // Replacing the elements would clear the selection of a command that is being copied.
+  const selection = getSelection();
+  if (selection.isCollapsed || !getElement("health").contains(selection.anchorNode)) {
+    getElement("health").replaceChildren(...[...groups].map(createCheckGroup));
+  }
+}
+
+function describeNode({ name, state, address, zone, partition_count, report, coolingPeers }) {
+  const facts = [`${name}: ${state}`, address, zone && `zone ${zone}`, `${partition_count} partitions`];
+  if (report) {
+    facts.push(
+      `${formatNumber(report.store.key_count)} keys`,
+      `${formatNumber(report.hint_key_count)} hints`,
+      `${formatBytes(report.store.disk_bytes)} used, ${formatBytes(report.store.free_disk_bytes)} free`,
+      `local write ${formatMillis(report.activity.local_write_latency_ms)}`,
+      `background limit ${formatBytes(report.activity.background_limit_bytes_per_second)}/s`,
+    );
+  }
+  if (coolingPeers.length > 0) facts.push(`cooled down by ${coolingPeers.join(", ")}`);
+  return facts.filter(Boolean).join(" · ");
+}
+
+function createNodeTile(node, onSelect) {
+  const coolingCount = node.coolingPeers.length;
+  const tile = createElement("button", `node ${node.severity}`, createElement("strong", "", node.name));
+  const addLine = (className, text) => tile.append(createElement("span", className, text));
+  if (node.state !== "healthy") addLine("", node.state.replace("_", " "));
+  if (coolingCount > 0) addLine("", `cooled by ${coolingCount}`);
+  if (node.report) {
+    const { writes_per_second, write_p99_ms } = node.report.activity;
+    if (writes_per_second > 0) addLine("load", `${formatNumber(writes_per_second)} writes/s`);
+    addLine("", writes_per_second > 0 ? `p99 ${formatMillis(write_p99_ms)}` : "no client writes");
+  }
+  tile.value = node.name;
+  tile.ariaPressed = node.name === selectedNodeName;
+  tile.addEventListener("click", () => {
+    selectedNodeName = node.name;
+    onSelect();
+  });
+  return tile;
+}
+
+/** Unhealthy nodes come first, so that they are visible without scrolling in a large cluster. */
+function renderNodes(rows) {
+  const coolDowns = groupBy(
+    rows.flatMap((row) => (row.report?.cooled_peers ?? []).map((target) => ({ target, source: row.name }))),
+    (coolDown) => coolDown.target,
+  );
+  const nodes = rows.map((row) => ({
+    ...row,
+    severity: STATE_SEVERITIES[row.state] ?? "info",
+    coolingPeers: (coolDowns.get(row.name) ?? []).map((coolDown) => coolDown.source),
+  }));
+  nodes.sort((a, b) => SEVERITY_ORDER.indexOf(a.severity) - SEVERITY_ORDER.indexOf(b.severity) || NAME_COLLATOR.compare(a.name, b.name));
+
+  const grid = getElement("nodes");
+  const focusedName = grid.contains(document.activeElement) ? document.activeElement.value : null;
+  grid.classList.toggle("compact", nodes.length > MAX_DETAILED_NODE_COUNT);
+  grid.replaceChildren(...nodes.map((node) => createNodeTile(node, () => renderNodes(rows))));
+  [...grid.children].find((tile) => tile.value === focusedName)?.focus({ preventScroll: true });
+
+  const states = [...groupBy(nodes, (node) => node.state)];
+  getElement("node-summary").textContent = states.map(([state, group]) => `${group.length} ${state.replace("_", " ")}`).join(", ");
+  const selectedNode = nodes.find((node) => node.name === selectedNodeName);
+  getElement("node-detail").textContent = selectedNode ? describeNode(selectedNode) : "Select a node for details.";
+}
+
+export function renderCluster(status) {
+  const repairingCount = status.nodes.filter((node) => node.report?.repair.running).length;
+  getElement("overview").textContent = [
+    `${status.nodes.length} nodes`,
+    `${status.partition_count} partitions`,
+    `epoch ${status.epoch}`,
+    `metadata leader ${status.metadata?.leader ?? "unknown"}`,
+    repairingCount > 0 && `repair running on ${repairingCount}`,
+    status.unjoined_nodes.length > 0 && `not joined: ${status.unjoined_nodes.join(", ")}`,
+    `updated ${new Date().toLocaleTimeString("en-GB")}`,
+  ].filter(Boolean).join(" · ");
+  renderHealth(status.health);
+  renderNodes(status.nodes);
+}
+
+/** `reply` is the body of /v1/transfers, which is an error on a node without a ring. */
+export function renderTransfers(reply, metadata) {
+  const transfers = [...(reply.transfers ?? [])].sort((a, b) => b.idle_ms - a.idle_ms);
+  getElement("transfer-summary").textContent = reply.message ?? [
+    `${transfers.length} unfinished`,
+    metadata?.pending_move_count > 0 && `${metadata.pending_move_count} moves left`,
+    transfers.length > MAX_TRANSFER_ROW_COUNT && `showing the ${MAX_TRANSFER_ROW_COUNT} longest idle`,
+  ].filter(Boolean).join(", ");
+  const rows = transfers.slice(0, MAX_TRANSFER_ROW_COUNT).map((transfer) => [
+    transfer.id,
+    transfer.partition,
+    `${transfer.source} → ${transfer.target}`,
+    transfer.state + (transfer.forced ? ", forced" : ""),
+    formatNumber(transfer.copied_key_count),
+    createElement("span", transfer.idle_ms >= STALLED_TRANSFER_IDLE_MS ? "warning" : "", formatDuration(transfer.idle_ms / 1000)),
+  ]);
+  getElement("transfers").replaceChildren(rows.length > 0 ? createTable(["Id", "Partition", "Move", "State", "Keys", "Idle"], rows) : "");
+}
