@@ -2,6 +2,8 @@ package dev.weir.cli.faults;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The {@code faults.*} system properties; docs/fault-tests.md describes them. */
 final class Parameters {
@@ -23,6 +25,14 @@ final class Parameters {
   static final Path PROJECT_DIRECTORY = Path.of("..").toAbsolutePath().normalize();
 
   private Parameters() {}
+
+  /** The server settings given as {@code faults.set.<name>}. */
+  static Map<String, String> getSettingOverrides() {
+    String prefix = "faults.set.";
+    return System.getProperties().stringPropertyNames().stream()
+        .filter(name -> name.startsWith(prefix))
+        .collect(Collectors.toMap(name -> name.substring(prefix.length()), System::getProperty));
+  }
 
   static Duration scaleSeconds(int seconds) {
     return Duration.ofMillis((long) (seconds * SCALE * 1000));

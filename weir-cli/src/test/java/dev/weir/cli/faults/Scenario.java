@@ -104,6 +104,7 @@ abstract class Scenario {
     Files.write(
         directory.resolve("node.env"),
         environment.entrySet().stream().map(e -> e.getKey() + "='" + e.getValue() + "'").toList());
+    settings.putAll(Parameters.getSettingOverrides());
     boolean isSmall = !Parameters.CHECKS_TIMING;
     nodes.startAll(
         new ClusterOptions(nodeCount, getClientPort(0), partitionCount, settings, 0, 0, isSmall));
