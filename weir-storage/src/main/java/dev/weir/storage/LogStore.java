@@ -206,7 +206,7 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
     List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return runQuery(() -> reader.readStates(owners, resources.backgroundReaders));
+    return runQuery(() -> reader.readStates(owners, ValueReader.Purpose.REPAIR));
   }
 
   @Override

@@ -82,7 +82,7 @@ final class Scrubber {
                       .toList();
               return reader
                   .readStates(
-                      KeyIndex.toPartitionKeys(partitionIndex, keys), resources.backgroundReaders)
+                      KeyIndex.toPartitionKeys(partitionIndex, keys), ValueReader.Purpose.SCRUB)
                   .thenApply(
                       unused -> {
                         sweepHash = page.lastHash() + 1;

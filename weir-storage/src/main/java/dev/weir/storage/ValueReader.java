@@ -5,6 +5,7 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.ReadAhead;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,14 @@ final class ValueReader {
   /** One value's frame; the first {@code missingBytes} are still to be read from disk. */
   private record FrameRead(int keyIndex, Version version, byte[] frame, int missingBytes) {}
 
+  /** Who reads. Only repair reads ahead: a scrub must see the disk, and a client must not wait. */
+  enum Purpose {
+    CLIENT,
+    REPAIR,
+    SCRUB
+  }
+
+  private final ReadAhead readAhead;
   private final StoreResources resources;
   private final KeyIndex index;
   private final DataLoss dataLoss;
@@ -31,6 +40,7 @@ final class ValueReader {
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;
+    this.readAhead = new ReadAhead(resources.files, resources.format);
   }
 
   /** Reads for a client, and caches the state for the next time. */
@@ -38,23 +48,25 @@ final class ValueReader {
     List<PartitionKey> keys = List.of(key);
     KeyState known = index.getKnownState(key);
     if (known != null) {
-      return loadValues(keys, List.of(known), resources.clientReaders);
+      return loadValues(keys, List.of(known), Purpose.CLIENT);
     }
     return index
         .loadStates(keys, resources.clientReaders)
         .thenCompose(
             states -> {
               index.cacheLoadedState(key, states.get(0));
-              return loadValues(keys, states, resources.clientReaders);
+              return loadValues(keys, states, Purpose.CLIENT);
             });
   }
 
-  CompletableFuture<List<KeyState>> readStates(List<PartitionKey> keys, IoExecutor readers) {
-    return index.loadStates(keys, readers).thenCompose(states -> loadValues(keys, states, readers));
+  CompletableFuture<List<KeyState>> readStates(List<PartitionKey> keys, Purpose purpose) {
+    return index
+        .loadStates(keys, getReaders(purpose))
+        .thenCompose(states -> loadValues(keys, states, purpose));
   }
 
   private CompletableFuture<List<KeyState>> loadValues(
-      List<PartitionKey> keys, List<KeyState> currentStates, IoExecutor readers) {
+      List<PartitionKey> keys, List<KeyState> currentStates, Purpose purpose) {
     var states = new ArrayList<KeyState>(keys.size());
     var reads = new ArrayList<FrameRead>(keys.size());
     var diskReads = new ArrayList<FrameRead>();
@@ -74,20 +86,29 @@ final class ValueReader {
       }
     }
     if (diskReads.isEmpty()) {
-      return attachValues(keys, states, reads, readers);
+      return attachValues(keys, states, reads, purpose);
     }
     var tasks = new ArrayList<CompletableFuture<Void>>();
     for (int first = 0; first < diskReads.size(); first += FRAMES_PER_TASK) {
       List<FrameRead> part =
           diskReads.subList(first, Math.min(diskReads.size(), first + FRAMES_PER_TASK));
-      tasks.add(readers.run(() -> readFrames(part)));
+      tasks.add(getReaders(purpose).run(() -> readFrames(part, purpose)));
     }
     return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
-        .thenCompose(unused -> attachValues(keys, states, reads, readers));
+        .thenCompose(unused -> attachValues(keys, states, reads, purpose));
   }
 
-  private void readFrames(List<FrameRead> reads) throws IOException {
+  private IoExecutor getReaders(Purpose purpose) {
+    return purpose == Purpose.CLIENT ? resources.clientReaders : resources.backgroundReaders;
+  }
+
+  private void readFrames(List<FrameRead> reads, Purpose purpose) throws IOException {
     for (FrameRead read : reads) {
+      if (purpose == Purpose.REPAIR
+          && read.missingBytes() == read.frame().length
+          && readAhead.tryReadFrame(read.version().location(), read.frame())) {
+        continue;
+      }
       try {
         resources.files.readBytes(read.version().location(), read.frame(), read.missingBytes());
       } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
@@ -98,7 +119,7 @@ final class ValueReader {
   }
 
   private CompletableFuture<List<KeyState>> attachValues(
-      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, IoExecutor readers) {
+      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, Purpose purpose) {
     var invalidReads = new ArrayList<FrameRead>();
     for (FrameRead read : reads) {
       long location = read.version().location();
@@ -129,7 +150,7 @@ final class ValueReader {
                 dataLoss.dropKey(retryKeys.get(i), current, Addresses.getSegmentId(location));
               }
             })
-        .thenCompose(unused -> readStates(retryKeys, readers))
+        .thenCompose(unused -> readStates(retryKeys, purpose))
         .thenApply(
             retriedStates -> {
               for (int i = 0; i < retriedStates.size(); i++) {

@@ -12,6 +12,9 @@ final class RateController {
   private static final double MAX_BYTES_PER_SECOND = 16.0 * (1 << 30);
   private static final double DECREASE_FACTOR = 0.5;
 
+  /** One garbage collection pause or slow sync spoils at most two consecutive intervals. */
+  private static final int OVER_LIMIT_INTERVAL_COUNT = 3;
+
   final LatencySignal writeLatency;
   final LatencySignal loopLag;
 
@@ -19,6 +22,7 @@ final class RateController {
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double recoveryBytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private long backoffCount;
+  private int overLimitIntervalCount;
 
   RateController(long floorBytesPerSecond, long latencyLimitMs) {
     long limitNanos = TimeUnit.MILLISECONDS.toNanos(latencyLimitMs);
@@ -47,10 +51,14 @@ final class RateController {
         isCongested
             ? decreaseRate(bytesPerSecond, usedBytesPerSecond)
             : Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * growthFactor + increase);
+    overLimitIntervalCount =
+        isOverLimit ? Math.min(OVER_LIMIT_INTERVAL_COUNT, overLimitIntervalCount + 1) : 0;
+    double recoveryIncrease = isOverLimit ? 0 : increase;
     recoveryBytesPerSecond =
-        isOverLimit
+        overLimitIntervalCount == OVER_LIMIT_INTERVAL_COUNT
             ? decreaseRate(recoveryBytesPerSecond, usedBytesPerSecond)
-            : Math.min(MAX_BYTES_PER_SECOND, recoveryBytesPerSecond * growthFactor + increase);
+            : Math.min(
+                MAX_BYTES_PER_SECOND, recoveryBytesPerSecond * growthFactor + recoveryIncrease);
     backoffCount += isCongested && !wasQuiet ? 1 : 0;
   }
 

@@ -4,7 +4,7 @@ package dev.weir.core.scheduler;
 public enum WorkClass {
   /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
   HANDOFF,
-  /** Sync of a partition that does not count for reads yet. */
+  /** Fetch of the writes that a replica missed, after a restart or when the exchange finds any. */
   CATCH_UP,
   TRANSFER,
   READ_REPAIR,

@@ -16,7 +16,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -34,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFiles implements AutoCloseable {
   private static final Pattern SEGMENT_NAME = Pattern.compile("([0-9]{10})\\.(log|values)");
+  private static final int SEGMENT_ID_DIGIT_COUNT = 10;
   private static final String SPARE_SUFFIX = ".spare";
   private static final int PREWRITE_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 64 << 10;
@@ -85,9 +85,11 @@ public final class SegmentFiles implements AutoCloseable {
     return Files.size(getPath(segmentId));
   }
 
-  private Path getPath(int segmentId) {
+  Path getPath(int segmentId) {
     String suffix = Addresses.isLogSegment(segmentId) ? "log" : "values";
-    return directory.resolve(String.format(Locale.ROOT, "%010d.%s", segmentId, suffix));
+    String digits = Integer.toString(segmentId);
+    return directory.resolve(
+        "0".repeat(SEGMENT_ID_DIGIT_COUNT - digits.length()) + digits + "." + suffix);
   }
 
   private FileChannel openFile(Path file, OpenOption... options) throws IOException {

@@ -81,7 +81,7 @@ public final class PartitionSync {
     fetcher.checkStoreAccepts();
     var session =
         new SyncSession(
-            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
+            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.CATCH_UP));
     return trackSession(
         session,
         () ->
