@@ -93,6 +93,17 @@ class SchedulerTest {
   }
 
   @Test
+  void keepsCatchUpRateAfterOneSlowInterval() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(10));
+    scheduler.recordForegroundLatency(Duration.ofSeconds(100).toNanos());
+    measureFor(Duration.ofSeconds(1));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(380 * MIB);
+  }
+
+  @Test
   void givesEveryClassItsFloorOnSlowDisk() {
     startScheduler(Map.of());
     syncLatencyNanos = 30_000_000;

@@ -4,11 +4,11 @@ package dev.weir.core.scheduler;
 public enum WorkClass {
   /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
   HANDOFF,
-  /** Fetch of the writes that a replica missed, after a restart or when the exchange finds any. */
+  /** Finding and fetching the writes that a replica missed, by exchange or after a restart. */
   CATCH_UP,
   TRANSFER,
   READ_REPAIR,
-  /** Periodic hash tree comparison. */
+  /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */
   EXCHANGE,
   /** Hash tree rebuild from the stored data. */
   REBUILD,
@@ -16,7 +16,7 @@ public enum WorkClass {
   MAINTENANCE;
 
   /** Returns whether the work restores missing copies, and so must finish soon after a fault. */
-  boolean isRecovery() {
+  public boolean isRecovery() {
     return this == HANDOFF || this == CATCH_UP;
   }
 }

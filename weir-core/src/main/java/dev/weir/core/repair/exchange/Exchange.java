@@ -128,7 +128,7 @@ public final class Exchange {
                 context
                     .scheduler()
                     .submit(
-                        WorkClass.EXCHANGE,
+                        WorkClass.CATCH_UP,
                         0,
                         () -> compareSummaries(peer, summaries, askingTrackers)));
   }

@@ -54,7 +54,7 @@ final class ExchangeSource {
     return context
         .scheduler()
         .submit(
-            WorkClass.EXCHANGE,
+            WorkClass.CATCH_UP,
             0,
             () ->
                 AsyncLoops.collectResults(

@@ -27,14 +27,28 @@ public final class PartitionSync {
   /** A session that is idle for longer no longer keeps other sources from its partition. */
   private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The windows and key claims of one priority. If recovery shared them with work that the
+   * scheduler holds at its floor, it would wait for that work's keys, in a window that it shrank.
+   */
+  private final class Puller {
+    final EntryFetcher fetcher = new EntryFetcher(context);
+    private final Map<NodeId, SourceClient> sources = new HashMap<>();
+
+    SourceClient getSource(NodeId source) {
+      return sources.computeIfAbsent(source, id -> new SourceClient(context.node(), id));
+    }
+  }
+
   private final RepairContext context;
-  private final EntryFetcher fetcher;
-  private final Map<NodeId, SourceClient> sources = new HashMap<>();
+  private final Puller recoveryPuller;
+  private final Puller routinePuller;
   private final List<SyncSession> runningSessions = new ArrayList<>();
 
   public PartitionSync(RepairContext context) {
     this.context = context;
-    this.fetcher = new EntryFetcher(context);
+    this.recoveryPuller = new Puller();
+    this.routinePuller = new Puller();
   }
 
   /**
@@ -44,9 +58,10 @@ public final class PartitionSync {
    */
   public CompletableFuture<SyncResult> syncFrom(
       int partitionIndex, NodeId source, SyncOptions options) {
-    var session = new SyncSession(context, getSource(source), partitionIndex, options);
-    var run =
-        new SyncRun(session, fetcher, new StaleVersionSweep(session, fetcher, this::getSource));
+    Puller puller = getPuller(options.workClass());
+    var session = new SyncSession(context, puller.getSource(source), partitionIndex, options);
+    var sweep = new StaleVersionSweep(session, puller.fetcher, puller::getSource);
+    var run = new SyncRun(session, puller.fetcher, sweep);
     // A comparison by leaves can take long, and must not hold up the exchange.
     return options.comparesLeaves() ? run.runSync() : trackSession(session, run::runSync);
   }
@@ -57,12 +72,13 @@ public final class PartitionSync {
    */
   public CompletableFuture<Void> fetchMissing(
       int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
-    var target = new EntryFetcher.Target(getSource(source), partitionIndex, workClass);
+    Puller puller = getPuller(workClass);
+    var target = new EntryFetcher.Target(puller.getSource(source), partitionIndex, workClass);
     return AsyncLoops.forEachItem(
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> fetcher.fetchMissing(target, page, (entry, local) -> {}))
+            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
         .thenCompose(result -> context.scheduler().submit(workClass, 0, context.store()::sync));
   }
 
@@ -78,10 +94,14 @@ public final class PartitionSync {
       NodeId source,
       List<BucketDigest> buckets,
       BiConsumer<KeyEntry, KeyState> observer) {
+    EntryFetcher fetcher = recoveryPuller.fetcher;
     fetcher.checkStoreAccepts();
     var session =
         new SyncSession(
-            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.CATCH_UP));
+            context,
+            recoveryPuller.getSource(source),
+            partitionIndex,
+            SyncOptions.of(WorkClass.CATCH_UP));
     return trackSession(
         session,
         () ->
@@ -101,8 +121,11 @@ public final class PartitionSync {
   public CompletableFuture<Void> verifyAgainst(int partitionIndex, NodeId source, SyncQueue queue) {
     var session =
         new SyncSession(
-            context, getSource(source), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
-    var run = new VerifyRun(session, fetcher);
+            context,
+            routinePuller.getSource(source),
+            partitionIndex,
+            SyncOptions.of(WorkClass.EXCHANGE));
+    var run = new VerifyRun(session, routinePuller.fetcher);
     return queue
         .submitSync(partitionIndex, source, run::listSuspects)
         .thenCompose(result -> run.recheckSuspects());
@@ -129,7 +152,7 @@ public final class PartitionSync {
         .whenComplete((result, failure) -> runningSessions.remove(session));
   }
 
-  private SourceClient getSource(NodeId source) {
-    return sources.computeIfAbsent(source, id -> new SourceClient(context.node(), id));
+  private Puller getPuller(WorkClass workClass) {
+    return workClass.isRecovery() ? recoveryPuller : routinePuller;
   }
 }
