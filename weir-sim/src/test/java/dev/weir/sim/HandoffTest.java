@@ -19,7 +19,8 @@ class HandoffTest {
   private static final int OFFER_RESPONSE_ID = OFFER_ID + 128;
   private static final Duration ONE_SECOND = Duration.ofSeconds(1);
 
-  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.builder().nodeCount(5).setting("hint.spare_copy", "true").build();
   private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
   private final SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
 

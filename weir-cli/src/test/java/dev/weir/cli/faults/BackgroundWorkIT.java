@@ -68,6 +68,7 @@ class BackgroundWorkIT extends Scenario {
 
   @LongTest
   void hintsOfAnOutageDoNotSlowWrites() throws IOException {
+    settings.put("hint.spare_copy", "true");
     startClusterWithLoad();
 
     load.beginCheckedPhase("outage");

@@ -31,7 +31,15 @@ public final class Coordinator {
       Setting.ofInt("admission.max_requests", 8_192, 1, 1_000_000);
   public static final Setting<Long> MAX_WRITE_BYTES =
       Setting.ofLong("admission.max_write_bytes", 32L << 20, 1 << 20, Long.MAX_VALUE);
-  public static final Setting<Boolean> SPARE_COPY = Setting.ofBoolean("hint.spare_copy", true);
+
+  /**
+   * Gives a fallback the copy of a skipped replica, so that a write made during an outage survives
+   * the loss of both other replicas. It is off because the extra write and its handoff take CPU
+   * from every node, and make no replica converge sooner. Turn it on where outages are long and CPU
+   * is plentiful (journal/hints.md).
+   */
+  public static final Setting<Boolean> SPARE_COPY = Setting.ofBoolean("hint.spare_copy", false);
+
   public static final List<Setting<?>> SETTINGS =
       List.of(TIMEOUT_MS, MAX_REQUEST_COUNT, MAX_WRITE_BYTES, SPARE_COPY);
 

@@ -52,6 +52,7 @@ public final class RandomSimulation {
             .partitionCount(1 << random.nextInt(1, 4))
             .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
             .setting("tombstone.grace_ms", random.nextInt(4) == 0 ? "600000" : "5000")
+            .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
             .traceOutput(traceOutput)
             .build();
     Simulator simulator = cluster.getSimulator();
