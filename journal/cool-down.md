@@ -4,7 +4,7 @@
 
 | Signal | Limit | Catches |
 |---|---|---|
-| Lowest durable-write latency in each 100 ms interval | Over 15 ms and 4x the median of the peers, 3 intervals in a row | A slow disk |
+| Lowest durable-write latency in each 100 ms interval | Over 15 ms and 3x the median of the peers' means, 3 intervals in a row | A slow disk |
 | Age of the oldest unanswered request, or of the peer's oldest pending sync | Over 200 ms and 8x the median | A stalled disk, a paused process |
 | Closed connection, or 1 s of silence | | A dead or partitioned node |
 | The peer's report of an append error | | A full or failed disk |
@@ -17,7 +17,7 @@ not evaluated, because every peer looks stalled until its replies have been read
 
 With all three replicas usable, a late quorum needs two slow nodes or a slow coordinator. A short
 delay there would answer `HINTED`, which a quorum read may not see, on every cold start. So the delay
-is 200 ms. With one replica out, either of the others can hold up the write, and the delay is 4x the
+is 200 ms. With one replica out, either of the others can hold up the write, and the delay is 3x the
 median latency, at least 8 ms.
 
 Reads go to the two replicas whose oldest unanswered request is youngest, so they leave a stalled
