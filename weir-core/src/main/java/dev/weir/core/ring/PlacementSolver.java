@@ -148,9 +148,9 @@ public final class PlacementSolver {
       return replicas.stream().mapToInt(layout::getNumber).toArray();
     }
     int nodeCount = layout.getActiveCount();
-    int round = partitionIndex / nodeCount;
-    int roundSize = Math.min(nodeCount, partitionCount - round * nodeCount);
-    int first = partitionIndex % nodeCount * nodeCount / roundSize;
+    // Consecutive partitions share a first replica, so a client of one slot range needs few nodes.
+    int first = partitionIndex * nodeCount / partitionCount;
+    int round = partitionIndex * nodeCount % partitionCount / nodeCount;
     for (int i = 0; i < OFFSET_PATTERNS.length; i++) {
       int[] offsets =
           OFFSET_PATTERNS[i < PREFERRED_PATTERN_COUNT ? (round + i) % PREFERRED_PATTERN_COUNT : i];

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -56,6 +57,14 @@ class PlacementSolverTest {
     assertSpread(ring, NodeDescriptor::host);
     assertSpread(ring, NodeDescriptor::zone);
     assertThat(ring.countOccurrences(Placement::replicas).getMin()).isGreaterThanOrEqualTo(64);
+  }
+
+  @Test
+  void slotRangeOfNewRingHasFewFirstReplicas() {
+    List<Placement> placements = createRing(120, 3, 1).getView().getPlacements();
+
+    assertThat(placements.stream().limit(placements.size() / 12).map(it -> it.replicas().get(0)))
+        .satisfies(firstReplicas -> assertThat(Set.copyOf(firstReplicas)).hasSizeLessThan(20));
   }
 
   /** A negative change removes a node; another adds up to 3. */
