@@ -60,13 +60,17 @@ final class Router {
   }
 
   /**
-   * Returns the healthiest node that {@code operation} has not tried, a replica if there is a tie,
-   * or null if no node accepts requests.
+   * Returns the healthiest replica that {@code operation} has not tried, a healthier member if that
+   * replica is unresponsive, or null if no node accepts requests.
+   *
+   * <p>A cooling replica precedes a healthy member. That member would wait for the same replicas,
+   * over connections with too little traffic to batch, which deepens an overload.
    */
   @Nullable Node selectNode(Operation<?> operation, long nowNanos) {
     Node[] candidates = getCandidates(operation);
     Node best = selectBest(null, candidates, 0, operation, nowNanos);
-    if (operation.slot == Operation.NO_SLOT) {
+    if (operation.slot == Operation.NO_SLOT
+        || (best != null && best.health.getState() != NodeHealth.State.UNRESPONSIVE)) {
       return best;
     }
     // Any node accepts any key. The offset spreads the failed ranges over the members.

@@ -1,0 +1,51 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.Reply;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Slot 0 has replicas on ports 1 to 3, and port 4 is a further member. No socket is opened. */
+class RouterTest {
+  private final Dispatcher dispatcher = new Dispatcher(null, null, new Counters(), null, () -> {});
+  private final Router router = new Router(address -> new Node(address, dispatcher));
+  private final Operation<?> operation = new Operation<>(null, 0, List.of());
+
+  @BeforeEach
+  void silenceAllReplicas() {
+    List<InetSocketAddress> seeds =
+        List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 4));
+    Reply slots = new Reply.Array(List.of(createRange(1, 2, 3)));
+    router.installTopology(Topology.createFromSeeds(seeds).applyReply(slots, seeds));
+    for (Node replica : router.getReplicas(0)) {
+      replica.health.recordUnresponsive(0);
+    }
+  }
+
+  private static Reply createRange(int... ports) {
+    List<Reply> fields = new ArrayList<>(List.of(new Reply.Int(0), new Reply.Int(0)));
+    for (int port : ports) {
+      Reply host = new Reply.BulkString("127.0.0.1".getBytes(UTF_8));
+      fields.add(new Reply.Array(List.of(host, new Reply.Int(port))));
+    }
+    return new Reply.Array(fields);
+  }
+
+  @Test
+  void prefersHealthyMemberToUnresponsiveReplicas() {
+    assertThat(router.selectNode(operation, 0).address.getPort()).isEqualTo(4);
+  }
+
+  @Test
+  void prefersCoolingReplicaToHealthyMember() {
+    router.getReplicas(0)[1].health.recordBytesReceived();
+
+    assertThat(router.selectNode(operation, 0).address.getPort()).isEqualTo(2);
+  }
+}
