@@ -371,8 +371,9 @@ public final class LogStore implements Store, AutoCloseable {
       return writer.getDiskError();
     }
     if (!diskSpace.hasQuota(Origin.CLIENT, 1)) {
-      return "disk is full: freeBytes=%d, reservedBytes=%d"
-          .formatted(diskSpace.getFreeBytes(), diskSpace.getReservedBytes());
+      return "%s: freeBytes=%d, reservedBytes=%d"
+          .formatted(
+              StoreStatus.DISK_FULL_ERROR, diskSpace.getFreeBytes(), diskSpace.getReservedBytes());
     }
     return index.cache.isFull() ? describeFullCache() : null;
   }

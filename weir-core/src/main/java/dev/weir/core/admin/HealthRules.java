@@ -122,7 +122,8 @@ final class HealthRules {
           report.clockOffsetMs(),
           member.descriptor().host());
     }
-    if (report.store().freeDiskBytes() < MIN_FREE_DISK_BYTES) {
+    // The store's reserve grows with its index, so it can be full above MIN_FREE_DISK_BYTES.
+    if (report.store().hasFullDisk() || report.store().freeDiskBytes() < MIN_FREE_DISK_BYTES) {
       addCheck(
           HealthCode.DISK_FULL,
           "%s has %d MiB of disk space left. Next: free some, or `weir node add NAME`",
@@ -138,10 +139,13 @@ final class HealthRules {
           report.name(),
           report.repair().notCaughtUpPartitionCount());
     }
-    if (checkSpeed(member, report)) {
-      state = NodeState.SLOW;
-    }
-    if (report.store().error() != null) {
+    if (report.store().error() == null) {
+      if (checkSpeed(member, report)) {
+        state = NodeState.SLOW;
+      }
+    } else if (report.store().hasFullDisk()) {
+      state = NodeState.FAILING;
+    } else {
       state = NodeState.FAILING;
       addCheck(
           HealthCode.DISK_ERROR,

@@ -17,4 +17,11 @@ public record StoreStatus(
     long corruptionCount,
     long oldestPendingSyncMs,
     double maintenanceBacklog,
-    @Nullable String error) {}
+    @Nullable String error) {
+  /** Part of {@code error} while appends are refused for lack of space. */
+  public static final String DISK_FULL_ERROR = "disk is full";
+
+  public boolean hasFullDisk() {
+    return error != null && error.contains(DISK_FULL_ERROR);
+  }
+}

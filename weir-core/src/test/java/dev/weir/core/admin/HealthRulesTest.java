@@ -121,6 +121,13 @@ class HealthRulesTest {
   }
 
   @Test
+  void fullDiskIsNeitherAnErrorNorSlow() {
+    var store = new StoreStatus(0, 0, 3L << 30, 0, 0, 0, 0, StoreStatus.DISK_FULL_ERROR);
+    putReport("b", true, List.of(), store, 0);
+    assertOnlyCheck(HealthCode.DISK_FULL, NodeState.FAILING, "3072 MiB");
+  }
+
+  @Test
   void nodeThatIsCatchingUpIsNotHealthy() {
     putReport("b", false, List.of(), HEALTHY_STORE, 7);
     assertOnlyCheck(HealthCode.CATCHING_UP, NodeState.CATCHING_UP, "7 partitions");
