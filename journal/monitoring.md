@@ -1,0 +1,34 @@
+# Dashboard and alerts
+
+## Problem
+
+An on-call engineer must see the cause and the next command within seconds, at 120 nodes, without adding load to the write
+path. A lost metadata quorum and a stalled transfer are cluster-wide facts that no node's own metrics showed.
+
+## Options
+
+These were reasoned about, not measured against each other.
+
+| Option | Outcome |
+|---|---|
+| The browser polls every node's `/metrics` | Rejected. It needs CORS, which the HTTP port refuses by design, and 120 requests per refresh. |
+| Each node keeps a history | Rejected. It would survive a reload, but duplicates Prometheus and enlarges every status reply. |
+| The browser polls `/v1/status` and keeps the history | Chosen. Each report grows by seven numbers that the coordinator and the scheduler already compute. |
+| Alerts restate the health checks in PromQL | Rejected. Two definitions of "slow" would drift apart. |
+| `/metrics` includes the health checks | Rejected. 120 scrapes that each ask 120 members are 14,400 calls per interval. |
+| `/metrics/cluster`, scraped on three nodes | Chosen: 360 calls per interval. |
+
+The nodes' p99 values cannot be merged, so the dashboard shows the worst and the median node. The alert uses the histogram.
+
+The browser's Basic prompt was rejected for the login: the status needs the operator password and the key look-up the
+client password, and a browser keeps one per realm.
+
+## What running it found
+
+- `weir_requests_total` had no series for an error until the first such error, so `rate()` missed the first burst. The test
+  that compares the rules with a real node's metrics failed on it. The two error series now start at 0.
+- In the runbook's full-disk exercise, `weir status` led with `DISK_ERROR` ("repair the disk and restart the node") and added
+  `DISK_SLOW`. Both were wrong advice: freeing space is enough. `DISK_FULL` also had a fixed threshold of 1 GiB, which a node
+  with a large index never reaches, because it refuses writes earlier. A full disk is now reported as only that.
+- After three of six nodes restarted with empty directories, the metadata quorum returned and the status was `HEALTHY`,
+  although keys with all three replicas on those nodes were gone. The runbook warns of it.
