@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Decodes one connection's requests: arrays of bulk strings, and inline commands.
  *
  * <p>The decoder keeps partial frames itself and reads each byte once, so the caller needs no
- * cumulation buffer. A request past a limit is skipped without being buffered and yields {@link
- * Request.Refused}. Limits that depend on the command, such as the key length, are the caller's.
+ * cumulation buffer. A request past a limit yields {@link Request.Refused} at the header that
+ * exceeds it, and its remainder is skipped without being buffered. Limits that depend on the
+ * command, such as the key length, are the caller's.
  *
  * <p>Not thread-safe. Unusable after a {@link RespProtocolException}.
  */
@@ -32,7 +33,7 @@ public final class RequestDecoder {
   private byte[][] arguments = NO_ARGUMENTS;
   private long remainingArgumentCount;
   private long requestBytes;
-  private Request.@Nullable Refused refusal;
+  private boolean isSkipping;
 
   /** Sets the limit on a request's summed argument lengths, for example lower before AUTH. */
   public void setMaxRequestBytes(int maxRequestBytes) {
@@ -61,27 +62,28 @@ public final class RequestDecoder {
         if (!bulk.readPayload(input)) {
           return null;
         }
-        if (--remainingArgumentCount == 0) {
+        if (--remainingArgumentCount == 0 && !isSkipping) {
           return finishRequest();
         }
       }
       if (!line.readLine(input)) {
         return null;
       }
+      Request request;
       if (remainingArgumentCount > 0) {
-        startArgument();
+        request = startArgument();
       } else if (line.getLength() > 0 && line.getByte(0) == '*') {
-        startRequest();
+        request = startRequest();
       } else {
-        Request request = parseInlineCommand();
-        if (request != null) {
-          return request;
-        }
+        request = parseInlineCommand();
+      }
+      if (request != null) {
+        return request;
       }
     }
   }
 
-  private void startRequest() {
+  private Request.@Nullable Refused startRequest() {
     long argumentCount = parseHeader('*');
     if (argumentCount < -1) {
       throw line.createError("invalid array length");
@@ -89,19 +91,21 @@ public final class RequestDecoder {
     // As in Redis, an empty or null array is no request and gets no reply.
     remainingArgumentCount = Math.max(argumentCount, 0);
     requestBytes = 0;
-    if (argumentCount > MAX_ARGUMENT_COUNT) {
-      refusal = createCountRefusal(argumentCount);
-    } else {
-      arguments = new byte[(int) remainingArgumentCount][];
+    isSkipping = argumentCount > MAX_ARGUMENT_COUNT;
+    if (isSkipping) {
+      return createCountRefusal(argumentCount);
     }
+    arguments = new byte[(int) remainingArgumentCount][];
+    return null;
   }
 
-  private void startArgument() {
+  private Request.@Nullable Refused startArgument() {
     long length = parseHeader('$');
     if (length < 0) {
       throw line.createError("invalid bulk string length");
     }
-    if (refusal == null) {
+    Request.Refused refusal = null;
+    if (!isSkipping) {
       int index = arguments.length - (int) remainingArgumentCount;
       requestBytes += length;
       if (length > Limits.MAX_VALUE_BYTES) {
@@ -114,11 +118,13 @@ public final class RequestDecoder {
       } else {
         arguments[index] = new byte[(int) length];
         bulk.startPayload(length, arguments[index]);
-        return;
+        return null;
       }
     }
+    isSkipping = true;
     arguments = NO_ARGUMENTS;
     bulk.startPayload(length, null);
+    return refusal;
   }
 
   private long parseHeader(char expectedType) {
@@ -129,9 +135,8 @@ public final class RequestDecoder {
   }
 
   private Request finishRequest() {
-    Request request = refusal == null ? new Request.Command(arguments) : refusal;
+    Request request = new Request.Command(arguments);
     arguments = NO_ARGUMENTS;
-    refusal = null;
     return request;
   }
 

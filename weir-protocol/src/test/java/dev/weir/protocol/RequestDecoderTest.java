@@ -133,8 +133,8 @@ class RequestDecoderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"*9223372036854775807\r\n$1\r\na\r\n", "*1\r\n$9223372036854775807\r\nabc"})
-  void allocatesNothingForHugeDeclaredLengths(String stream) {
-    assertThat(decodeToText(stream)).isEmpty();
+  void refusesHugeDeclaredLengthsBeforeThePayloadArrives(String stream) {
+    assertThat(decodeToText(stream)).singleElement().asString().startsWith("TOOLARGE");
   }
 
   @ParameterizedTest
