@@ -185,6 +185,17 @@ class EndToEndIT {
     assertThat(runCommand("get kept")).isEqualTo("value");
   }
 
+  @Test
+  @Order(10)
+  void clusterStartsAfterDestroyedNodeWasRemoved() {
+    cluster.destroyNode("n1");
+    runCommand("node remove n1 --force");
+    runClusterCommand("stop");
+
+    runClusterCommand("start");
+    assertThat(runCommand("get kept")).isEqualTo("value");
+  }
+
   private static void waitUntil(String description, BooleanSupplier condition) {
     assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
   }

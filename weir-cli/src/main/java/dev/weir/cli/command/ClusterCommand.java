@@ -8,6 +8,7 @@ import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.LocalNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +100,10 @@ public final class ClusterCommand {
               requireNonNullElse(cpusPerNode, saved.cpusPerNode()),
               requireNonNullElse(firstCpu, saved.firstCpu()),
               requireNonNullElse(small, saved.small()));
-      cluster.start(merged);
+      List<LocalNode> members = cluster.start(merged);
       options.printResult(
           "%d nodes accept writes; next: weir status --host %s"
-              .formatted(merged.nodeCount(), cluster.getNodes().get(0).getAddress()));
+              .formatted(members.size(), members.get(0).getAddress()));
     }
   }
 

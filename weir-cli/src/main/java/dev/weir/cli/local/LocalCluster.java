@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,8 +78,10 @@ public final class LocalCluster {
   /**
    * Starts every stopped node, forms the ring if that was never done, and returns when the cluster
    * accepts writes. On failure, stops the nodes that this call started.
+   *
+   * @return the members, which exclude removed and spare nodes
    */
-  public void start(ClusterOptions options) {
+  public List<LocalNode> start(ClusterOptions options) {
     ServerSettings.validateOverrides(
         options.settings().entrySet().stream().map(e -> e.getKey() + "=" + e.getValue()).toList());
     try {
@@ -92,8 +96,13 @@ public final class LocalCluster {
       if (!state.initialized()) {
         formRing(state);
       }
-      waitForNodes(state.nodes(), launches, "accept writes", LocalCluster::hasRing);
-      Polling.waitUntil(SETTLE_TIMEOUT, () -> isHealthy(state.nodes().get(0)));
+      Polling.waitUntil(
+          timeout,
+          () -> state.nodes().stream().anyMatch(node -> testNode(node, LocalCluster::hasRing)));
+      List<LocalNode> members = findRunningMembers();
+      waitForNodes(members, launches, "accept writes", LocalCluster::hasRing);
+      Polling.waitUntil(SETTLE_TIMEOUT, () -> isHealthy(members.get(0)));
+      return members;
     } catch (RuntimeException e) {
       launches.forEach(launch -> launch.process().destroyForcibly().onExit().join());
       throw e;
@@ -140,11 +149,7 @@ public final class LocalCluster {
 
   /** Adds a spare node to the ring. Returns the API's reply once the transfers are scheduled. */
   public JsonNode joinNode(LocalNode node) {
-    LocalNode member =
-        getNodes().stream()
-            .filter(each -> each.isRunning() && testNode(each, LocalCluster::hasRing))
-            .findFirst()
-            .orElseThrow(() -> new CommandException("no member in " + directory + " answers"));
+    LocalNode member = findRunningMembers().get(0);
     return getAdminClient(member).post("/v1/nodes/" + node.name() + "/add");
   }
 
@@ -178,6 +183,31 @@ public final class LocalCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the running members of the newest ring that a node reports, newest ring first. */
+  private List<LocalNode> findRunningMembers() {
+    Map<LocalNode, Long> epochs = new LinkedHashMap<>();
+    for (LocalNode node : getNodes()) {
+      if (node.isRunning()) {
+        queryNode(node, "/v1/node").ifPresent(report -> epochs.put(node, getEpoch(report)));
+      }
+    }
+    List<LocalNode> nodes = new ArrayList<>(epochs.keySet());
+    nodes.sort(Comparator.comparing((LocalNode node) -> epochs.get(node)).reversed());
+    List<String> memberNames = new ArrayList<>();
+    if (!nodes.isEmpty()) {
+      for (JsonNode row : getAdminClient(nodes.get(0)).get("/v1/status").path("nodes")) {
+        if (!Set.of("lost", "unjoined").contains(row.path("state").asText())) {
+          memberNames.add(row.path("name").asText());
+        }
+      }
+    }
+    nodes.removeIf(node -> !memberNames.contains(node.name()));
+    if (nodes.isEmpty()) {
+      throw new CommandException("no running node in " + directory + " is a member of a ring");
+    }
+    return nodes;
   }
 
   private State launchStoppedNodes(ClusterOptions options, List<Launch> launches) {
@@ -291,22 +321,24 @@ public final class LocalCluster {
     }
   }
 
+  private Optional<JsonNode> queryNode(LocalNode node, String path) {
+    return getAdminClient(node).withTimeout(POLL_TIMEOUT).getIfAvailable(path);
+  }
+
   private boolean testNode(LocalNode node, Predicate<JsonNode> condition) {
-    return getAdminClient(node)
-        .withTimeout(POLL_TIMEOUT)
-        .getIfAvailable("/v1/node")
-        .filter(condition)
-        .isPresent();
+    return queryNode(node, "/v1/node").filter(condition).isPresent();
+  }
+
+  private static long getEpoch(JsonNode status) {
+    return status.path("epoch").asLong();
   }
 
   private static boolean hasRing(JsonNode status) {
-    return status.path("epoch").asLong() > 0;
+    return getEpoch(status) > 0;
   }
 
   private boolean isHealthy(LocalNode node) {
-    return getAdminClient(node)
-        .withTimeout(POLL_TIMEOUT)
-        .getIfAvailable("/v1/status")
+    return queryNode(node, "/v1/status")
         .filter(status -> status.path("health").isEmpty())
         .isPresent();
   }

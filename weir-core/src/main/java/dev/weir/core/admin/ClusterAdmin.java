@@ -1,5 +1,8 @@
 package dev.weir.core.admin;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.ClusterOperations;
@@ -25,6 +28,8 @@ import java.util.function.Supplier;
 public final class ClusterAdmin {
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long MAX_HINT_WAIT_MS = 20_000;
+  private static final long VIEW_SPREAD_MS = 1_000;
+  private static final long MIN_VERIFY_MS = 5_000;
 
   private record ReportRequest() {}
 
@@ -124,8 +129,35 @@ public final class ClusterAdmin {
         .thenApply(ClusterRepairStatus::sumReports);
   }
 
-  /** Checks that all replicas of {@code view} agree on everything written before this call. */
+  /**
+   * Checks that all replicas agree on everything written before this call. A ring change voids the
+   * comparisons of the partitions that it moves, so a failed check is repeated in the newer view.
+   */
   public CompletableFuture<Verification> verifyReplicas(ClusterView view, long timeoutMs) {
+    long startNanos = context.loop().getNanos();
+    return verifyView(view, timeoutMs)
+        .thenCompose(
+            verification ->
+                verification.consistent()
+                    ? CompletableFuture.completedFuture(verification)
+                    : context
+                        .loop()
+                        .delayMillis(VIEW_SPREAD_MS)
+                        .thenCompose(
+                            elapsed -> {
+                              ClusterView latest = requireNonNull(topology.getView());
+                              long remainingMs =
+                                  timeoutMs
+                                      - NANOSECONDS.toMillis(
+                                          context.loop().getNanos() - startNanos);
+                              return latest.getEpoch() > view.getEpoch()
+                                      && remainingMs > MIN_VERIFY_MS
+                                  ? verifyReplicas(latest, remainingMs)
+                                  : CompletableFuture.completedFuture(verification);
+                            }));
+  }
+
+  private CompletableFuture<Verification> verifyView(ClusterView view, long timeoutMs) {
     // A node that is down decides the result; asking first avoids waiting timeoutMs for it.
     return collectReports(view)
         .thenCompose(

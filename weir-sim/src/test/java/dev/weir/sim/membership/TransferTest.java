@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.OperationResult;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.transfer.TransferStatus;
 import dev.weir.sim.SimulatedCluster;
@@ -73,6 +74,25 @@ class TransferTest {
             plan.moves().stream().map(OperationResult.Move::partition).toList());
     driver.verifyKeys(KEY_COUNT, "first");
     cluster.runUntil(() -> driver.getVoters().size() == 5, ClusterDriver.TIMEOUT);
+  }
+
+  @Test
+  void verificationSucceedsWhileTheRingChanges() {
+    startCluster(4, "30000");
+    cluster.waitUntilConverged();
+    driver.joinNewHost();
+
+    do {
+      assertVerified(cluster.getView());
+    } while (!cluster.getView().getTransferringPlacements().isEmpty());
+  }
+
+  private void assertVerified(ClusterView view) {
+    assertThat(
+            cluster
+                .callNode(cluster.getHost(0), node -> node.getAdmin().verifyReplicas(view, 100_000))
+                .problems())
+        .isEmpty();
   }
 
   @Test
