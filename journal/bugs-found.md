@@ -15,3 +15,9 @@
 - Fault tests: a handoff that kept failing to a node that answers did not appear in `weir status`. Fix: `HANDOFF_FAILING`, with its age and last error (`HealthRulesTest`, `ClusterOperationIT`).
 - Random simulation, 1 of 100,000 seeds: a rolled-back replica that had set its new watermark, but not yet swept, confirmed a deleted value. Fix: a lookup reports the watermark only up to the complete time, and each sweep begins with one (`WatermarkTest.oldDiskDoesNotPassDeletedValueToNewCopy`).
 - The build, on a loaded machine: the Java client reported `OVERLOADED` for a connection that had just closed, because a closed channel is not writable. It now reports `UNAVAILABLE` (`ClientOperationsTest.readsLocalCopyFromTheNamedNodeOnly`).
+- Promise check: on a healthy cluster, a pipeline that alternated `KV.PUT` and `GET` on one key got `OVERLOADED` for 2,730 of 3,000 writes, and a cold node failed 2,313 keys of a 10,000-key `KV.MGET`. The wait behind earlier commands used up the deadline. Fix: time behind commands that succeed does not count (`PipelineTest`).
+- Promise check: a cold node shed part of a single bulk load, because its admission limit fell to 256 while the connection's window rose to 16,384. Fix: the window is at most half the admission limit, and rises only when no quorum is reached (`BackpressureTest`).
+- Promise check: a request that declared an oversized length got no error until the whole payload had arrived. Fix: `TOOLARGE` is sent at the header (`RequestDecoderTest`).
+- Promise check: `repair verify` exited with 1 on agreeing replicas when a transfer committed during the comparison. Fix: a check that fails across a ring change is repeated (`TransferTest.verificationSucceedsWhileTheRingChanges`).
+- Promise check: after `node remove --force`, `cluster start` waited 120 s for the removed node, then stopped the whole cluster. Fix: it waits for members only (`EndToEndIT`).
+- Promise check: `--set foo=1` was answered with "expected NAME=VALUE". Fix: the error names the unknown setting.

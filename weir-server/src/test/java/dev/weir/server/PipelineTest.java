@@ -16,14 +16,16 @@ import org.junit.jupiter.api.Test;
 class PipelineTest extends SharedCluster {
   private static final String REPLY_BYTES = "weir_client_reply_buffer_bytes";
 
+  /** Each command waits for the previous one, and the slow passes alone exceed one deadline. */
   @Test
-  void appliesPipelinedCommandsOnOneKeyInOrder() throws IOException {
-    for (int index = 0; index < 20; index++) {
+  void appliesPipelinedCommandsOnOneKeyInOrderBeyondOneDeadline() throws Exception {
+    for (int index = 0; index < 100; index++) {
       client.appendCommand("KV.PUT", "ordered", "v" + index, "WRITER", "w", "SEQ", "" + index);
       client.appendCommand("GET", "ordered").appendCommand("ECHO", "e" + index);
     }
+    cluster.getServer(0).queryNode(node -> slowDownLoop(node.getContext().loop(), 50));
     client.flush();
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 100; index++) {
       assertThat(List.of(client.readReply(), client.readReply(), client.readReply()))
           .containsExactly("+OK", "v" + index, "e" + index);
     }

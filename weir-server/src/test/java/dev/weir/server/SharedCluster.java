@@ -19,9 +19,13 @@ abstract class SharedCluster {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, Map.of(), "client.output_timeout_ms=1000");
+    cluster = new TestCluster(directory, Map.of(), getSettings());
     cluster.formRing();
     http = new HttpTestClient(cluster.getPort(0));
+  }
+
+  String[] getSettings() {
+    return new String[] {"client.output_timeout_ms=1000"};
   }
 
   @BeforeEach

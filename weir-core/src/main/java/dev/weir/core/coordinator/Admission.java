@@ -53,6 +53,10 @@ final class Admission {
     activeBytes -= sizeBytes;
   }
 
+  int getCountLimit() {
+    return countLimit;
+  }
+
   int getActiveCount() {
     return activeCount;
   }

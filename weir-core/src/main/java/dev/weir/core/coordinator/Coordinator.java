@@ -151,6 +151,11 @@ public final class Coordinator {
         .start(view.getPartitionIndex(key.getSlot()), timeoutNanos);
   }
 
+  /** Returns how many writes, or reads, can be in flight now without one being refused. */
+  public int getAdmissionLimit() {
+    return Math.min(writeAdmission.getCountLimit(), readAdmission.getCountLimit());
+  }
+
   public Status getStatus() {
     return new Status(
         writeMetrics.getStatus(writeAdmission.getActiveCount()),

@@ -16,8 +16,10 @@ import java.util.regex.Pattern;
  * would alter a password, and it refuses a repeated name. Errors never quote a value.
  */
 final class ConfigFile {
+  /** Errors quote the name, so a stray base64 secret, which can end in "=", must not match. */
   private static final Pattern ASSIGNMENT =
-      Pattern.compile("\\h*(\\w+(?:\\.\\w+)+)\\h*=\\h*(.*?)\\h*");
+      Pattern.compile("\\h*([\\w-]+(?:\\.[\\w-]+)+|[a-z_-]+)\\h*=\\h*(.*?)\\h*");
+
   private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|.*\\s#.*");
   private static final int MAX_FILE_BYTES = 1024 * 1024;
 

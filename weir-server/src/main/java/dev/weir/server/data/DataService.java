@@ -66,6 +66,10 @@ public final class DataService {
     coordinator.readLocal(key, callback);
   }
 
+  public int getAdmissionLimit() {
+    return coordinator.getAdmissionLimit();
+  }
+
   public void startDrain() {
     isDraining = true;
   }

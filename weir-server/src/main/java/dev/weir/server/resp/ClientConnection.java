@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int BLOCKED_LIMIT_FACTOR = 16;
 
   private static final long BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With {@code request.timeout_ms}, this stays under the 2 s in which a write must fail. */
+  private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private static final int MAX_ARGUMENTS_PER_TURN = 128;
   private static final int ORDERED_READ_AHEAD_BYTES = 256 << 10;
 
@@ -57,6 +62,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final InputScheduler scheduler;
   private final Session session;
   private final CommandDispatcher dispatcher;
+  private final IntSupplier admissionLimit;
   private final ReplyQueue replies;
   private final RequestDecoder decoder = new RequestDecoder();
   private final ArrayDeque<Chunk> input = new ArrayDeque<>();
@@ -80,14 +86,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       long id,
       InputScheduler scheduler,
       ReplyBudget budget,
-      CommandDispatcher dispatcher) {
+      CommandDispatcher dispatcher,
+      IntSupplier admissionLimit) {
     this.loop = loop;
     this.channel = channel;
     this.scheduler = scheduler;
     this.dispatcher = dispatcher;
+    this.admissionLimit = admissionLimit;
     replies = new ReplyQueue(loop, channel, budget, this::resumeIfWaiting);
-    session = new Session(id, replies, dispatcher.isPasswordRequired());
     connectedNanos = loop.getNanos();
+    session = new Session(id, replies, dispatcher.isPasswordRequired(), connectedNanos);
     lastOutputProgressNanos = connectedNanos;
   }
 
@@ -155,7 +163,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     turnArgumentCount++;
     if (request instanceof Request.Command parsed) {
-      startCommand(parsed, replies.isUnordered() ? chunk.receivedNanos() : nowNanos, nowNanos);
+      startCommand(parsed, getReceiptNanos(chunk, nowNanos), nowNanos);
     } else if (request instanceof Request.Refused refused) {
       sendReply(
           session.isAuthenticated
@@ -166,6 +174,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  /** Backpressure postpones the receipt on an ordered connection; detecting a stall does not. */
+  private long getReceiptNanos(Chunk chunk, long nowNanos) {
+    if (replies.isUnordered()) {
+      return chunk.receivedNanos();
+    }
+    return isStalled(nowNanos)
+        ? nowNanos - Math.min(nowNanos - chunk.receivedNanos(), STALLED_NANOS)
+        : nowNanos;
+  }
+
+  /** A node that is only slow still reaches quorums, and more depth would get the pipeline shed. */
+  private boolean isStalled(long nowNanos) {
+    return replies.getHeadAgeNanos(nowNanos) > STALLED_NANOS
+        && nowNanos - session.getLastQuorumNanos() > STALLED_NANOS;
+  }
+
   private void startCommand(Request.Command request, long receivedNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
     turnArgumentCount += arguments.length;
@@ -174,6 +198,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       waitingBarrier = request;
     } else if (command != null
         && command.accessesData()
+        && replies.isUnordered()
         && nowNanos - receivedNanos > MAX_WAIT_NANOS) {
       scheduler.recordShedRequest();
       sendReply(SHED, nowNanos);
@@ -195,10 +220,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (replies.isUnordered()) {
       return true;
     }
-    int factor = replies.getHeadAgeNanos(nowNanos) > BLOCKED_NANOS ? BLOCKED_LIMIT_FACTOR : 1;
-    return replies.getCallCount() < factor * MAX_CALL_COUNT
-        && session.sequencer.getOperationCount() < factor * MAX_CALL_COUNT
-        && replies.getRequestBytes() < factor * MAX_REQUEST_BYTES;
+    int callFactor = replies.getHeadAgeNanos(nowNanos) > BLOCKED_NANOS ? BLOCKED_LIMIT_FACTOR : 1;
+    boolean isStalled = isStalled(nowNanos);
+    int maxOperationCount =
+        isStalled
+            ? BLOCKED_LIMIT_FACTOR * MAX_CALL_COUNT
+            : Math.min(MAX_CALL_COUNT, (admissionLimit.getAsInt() + 1) / 2);
+    return replies.getCallCount() < callFactor * MAX_CALL_COUNT
+        && session.sequencer.getOperationCount() < maxOperationCount
+        && replies.getRequestBytes() < (isStalled ? BLOCKED_LIMIT_FACTOR : 1) * MAX_REQUEST_BYTES;
   }
 
   private void updateAutoRead() {

@@ -5,9 +5,11 @@ import static dev.weir.server.data.Arguments.matchesKeyword;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
@@ -45,9 +47,11 @@ final class DataCommands {
       ReplyWriter.ofError(
           ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
 
+  private final EventLoop loop;
   private final DataService service;
 
-  DataCommands(DataService service) {
+  DataCommands(EventLoop loop, DataService service) {
+    this.loop = loop;
     this.service = service;
   }
 
@@ -133,6 +137,7 @@ final class DataCommands {
     private final Session session;
     private final Call call;
     private final WriteRequest request;
+    private long startedNanos;
 
     Write(Session session, Call call, WriteRequest request) {
       super(request.key().getHash(), true);
@@ -143,11 +148,13 @@ final class DataCommands {
 
     @Override
     void start() {
-      service.write(request, call.receivedNanos, this);
+      startedNanos = loop.getNanos();
+      service.write(request, session.getDeadlineStartNanos(call), this);
     }
 
     @Override
     public void onSuccess(WriteOutcome outcome) {
+      session.recordQuorum(startedNanos, loop.getNanos());
       finishWrite(outcome == WriteOutcome.OK ? ReplyWriter.OK : HINTED);
     }
 
@@ -169,6 +176,7 @@ final class DataCommands {
     private final Key key;
     private final boolean allowsStale;
     private final Consumer<ReplyWriter> receiver;
+    private long startedNanos;
 
     Read(
         Session session,
@@ -191,12 +199,16 @@ final class DataCommands {
       if (command == Command.KV_LOCAL) {
         service.readLocal(key, this);
       } else {
-        service.read(key, allowsStale, call.receivedNanos, this);
+        startedNanos = loop.getNanos();
+        service.read(key, allowsStale, session.getDeadlineStartNanos(call), this);
       }
     }
 
     @Override
     public void onSuccess(ReadResult result) {
+      if (result.source() == ReadSource.QUORUM) {
+        session.recordQuorum(startedNanos, loop.getNanos());
+      }
       long replyBytes = result.context().length;
       for (Version sibling : result.siblings()) {
         replyBytes +=

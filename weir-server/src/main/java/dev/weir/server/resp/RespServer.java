@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** The connections of the client port. Thread ownership: the event loop only. */
@@ -45,6 +46,7 @@ public final class RespServer {
 
   private final NettyEventLoop loop;
   private final CommandDispatcher dispatcher;
+  private final IntSupplier admissionLimit;
   private final InputScheduler scheduler;
   private final ReplyBudget budget;
   private final int maxConnectionCount;
@@ -71,9 +73,10 @@ public final class RespServer {
     maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
     outputTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
+    admissionLimit = service::getAdmissionLimit;
     dispatcher =
         new CommandDispatcher(
-            new DataCommands(service),
+            new DataCommands(loop, service),
             new SessionCommands(configuration.credentials().clientPassword()),
             new ClusterCommands(self.id(), topology, isUsable),
             new InfoCommand(self, loop, topology, worker, connections::size));
@@ -87,7 +90,8 @@ public final class RespServer {
       return;
     }
     var connection =
-        new ClientConnection(loop, channel, ++lastConnectionId, scheduler, budget, dispatcher);
+        new ClientConnection(
+            loop, channel, ++lastConnectionId, scheduler, budget, dispatcher, admissionLimit);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);

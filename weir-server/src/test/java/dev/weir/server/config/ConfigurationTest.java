@@ -45,6 +45,8 @@ class ConfigurationTest {
       delimiter = '|',
       value = {
         "request.timeout=5 | unknown setting request.timeout",
+        "timeout=5 | unknown setting timeout",
+        "hunter2== | line 1: expected NAME=VALUE",
         "request.timeout_ms=1s | request.timeout_ms=1s: expected an integer",
         "auth.password: hunter2 | line 1: expected NAME=VALUE",
         "auth.password=\"hunter2\" | line 1: write the value of auth.password without quotes",
