@@ -1,0 +1,135 @@
+"""The faults. Each one destroys at most one disk, and heals before it returns."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from cluster import wait_until
+
+OUTAGE_SECONDS = 4
+
+# Peers save a node's log position every 5 s; docs/guarantees.md excludes shorter rollbacks.
+ROLLBACK_SECONDS = 7
+
+
+class Faults:
+    def __init__(self, cluster, members, random):
+        self.cluster = cluster
+        self.members = members
+        self.random = random
+
+    def list_faults(self):
+        return [
+            self.kill_two_nodes,
+            self.pause_two_nodes,
+            self.kill_all_nodes,
+            self.wipe_node,
+            self.roll_back_node,
+            self.stall_disk_during_repair,
+            self.add_and_remove_node,
+            self.race_abort_with_force_and_destroy_node,
+        ]
+
+    @contextmanager
+    def pause_node(self, name):
+        self.cluster.send_signal(name, signal.SIGSTOP)
+        self.cluster.paused_names.add(name)
+        try:
+            yield
+        finally:
+            self.cluster.send_signal(name, signal.SIGCONT)
+            self.cluster.paused_names.remove(name)
+
+    def restart_while_paused(self, name, paused_name):
+        """Hides a node that may hold the only other copy of what `name` has lost."""
+        with self.pause_node(paused_name):
+            self.cluster.run_lifecycle_command("start-node", name)
+            time.sleep(2 * OUTAGE_SECONDS)
+
+    def kill_two_nodes(self):
+        names = self.random.sample(self.members, 2)
+        for name in names:
+            self.cluster.kill_node(name)
+            time.sleep(OUTAGE_SECONDS)
+        for name in names:
+            self.cluster.run_lifecycle_command("start-node", name)
+
+    def pause_two_nodes(self):
+        first, second = self.random.sample(self.members, 2)
+        with self.pause_node(first):
+            time.sleep(OUTAGE_SECONDS)
+            with self.pause_node(second):
+                time.sleep(OUTAGE_SECONDS)
+
+    def kill_all_nodes(self):
+        with ThreadPoolExecutor(len(self.members)) as executor:
+            list(executor.map(self.cluster.kill_node, self.members))
+        self.cluster.run_lifecycle_command("start")
+
+    def wipe_node(self):
+        name, other = self.random.sample(self.members, 2)
+        self.cluster.kill_node(name)
+        self.cluster.wipe_node(name)
+        self.restart_while_paused(name, other)
+
+    def roll_back_node(self):
+        name, other, lagging = self.random.sample(self.members, 3)
+        self.cluster.kill_node(name)
+        self.cluster.save_snapshot(name)
+        self.cluster.run_lifecycle_command("start-node", name)
+        time.sleep(ROLLBACK_SECONDS)
+        with self.pause_node(lagging):
+            time.sleep(OUTAGE_SECONDS)
+            self.cluster.kill_node(name)
+            self.cluster.restore_snapshot(name)
+        self.restart_while_paused(name, other)
+
+    def stall_disk_during_repair(self):
+        name = self.random.choice(self.members)
+        self.cluster.run_operator_command(name, "repair", "start", "--full")
+        self.cluster.run_operator_command(name, "fault", "disk-stall")
+        time.sleep(OUTAGE_SECONDS)
+        self.cluster.kill_node(name)
+        self.cluster.run_lifecycle_command("start-node", name)
+
+    def add_node(self):
+        self.cluster.run_lifecycle_command("add-node")
+        self.members.append(list(self.cluster.get_nodes())[-1])
+
+    def add_and_remove_node(self):
+        self.add_node()
+        self.cluster.kill_node(self.members[-1])
+        self.cluster.run_lifecycle_command("start-node", self.members[-1])
+        self.cluster.wait_until_healthy(self.members)
+        name = self.random.choice(self.members)
+        self.cluster.run_operator_command(name, "node", "remove", name)
+        self.cluster.wait_until_healthy([member for member in self.members if member != name])
+        self.members.remove(name)
+        self.cluster.kill_node(name)
+        self.cluster.wipe_node(name)
+
+    def race_abort_with_force_and_destroy_node(self):
+        first, second, destroyed = self.random.sample(self.members, 3)
+
+        def list_hung_transfers():
+            return [each for each in self.cluster.fetch_json(first, "/v1/transfers")["transfers"] if each["hung"]]
+
+        self.cluster.run_operator_command(first, "fault", "hang-transfer", "--count", 2)
+        self.add_node()
+        wait_until(lambda: len(list_hung_transfers()) == 2, 60, "2 hung transfers")
+        with ThreadPoolExecutor(4) as executor:
+            commands = [
+                executor.submit(
+                    self.cluster.run_operator_command, name, "transfer", action, transfer["id"], expect_success=False
+                )
+                for transfer in list_hung_transfers()
+                for name, action in ((first, "abort"), (second, "force"))
+            ]
+        for command in commands:
+            command.result()
+        self.cluster.run_operator_command(first, "fault", "clear")
+        self.members.remove(destroyed)
+        self.cluster.kill_node(destroyed)
+        self.cluster.wipe_node(destroyed)
+        self.cluster.run_operator_command(first, "node", "remove", destroyed, "--force")

@@ -1,0 +1,70 @@
+"""A blocking RESP2 and RESP3 client."""
+
+import socket
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class ErrorReply:
+    code: str
+    message: str
+
+
+def encode_command(*arguments):
+    parts = [part if isinstance(part, bytes) else str(part).encode() for part in arguments]
+    return b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(part), part) for part in parts)
+
+
+class Connection:
+    """One loopback connection. Network failures raise OSError; error replies are returned."""
+
+    def __init__(self, port, timeout_seconds=10.0):
+        self.socket = socket.create_connection(("127.0.0.1", port), timeout_seconds)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def close(self):
+        self.reader.close()
+        self.socket.close()
+
+    def run_command(self, *arguments):
+        self.socket.sendall(encode_command(*arguments))
+        return self.read_reply()
+
+    def run_pipeline(self, commands, batch_size=200):
+        replies = []
+        for offset in range(0, len(commands), batch_size):
+            batch = commands[offset : offset + batch_size]
+            self.socket.sendall(b"".join(encode_command(*command) for command in batch))
+            replies += [self.read_reply() for _ in batch]
+        return replies
+
+    def read_reply(self):
+        line = self.reader.readline()
+        if not line.endswith(b"\r\n"):
+            raise ConnectionError("the connection closed before the reply")
+        marker, body = line[:1], line[1:-2]
+        if marker == b"+":
+            return body.decode()
+        if marker == b"-":
+            return ErrorReply(body.split()[0].decode(), body.decode())
+        if marker == b"_" or (marker in b"$*" and body == b"-1"):
+            return None
+        if marker == b":":
+            return int(body)
+        if marker in b"$=":
+            data = self.reader.read(int(body) + 2)
+            if len(data) != int(body) + 2:
+                raise ConnectionError("the connection closed inside a bulk string")
+            return data[:-2]
+        if marker in b"*~":
+            return [self.read_reply() for _ in range(int(body))]
+        if marker == b"%":
+            return {self.read_reply(): self.read_reply() for _ in range(int(body))}
+        raise ValueError(f"unknown RESP type in {line!r}")
