@@ -82,3 +82,48 @@ After the scheduler gave handoff and catch-up their own rate, one run on a priva
 of 2 cores, so no hints; 10,000 new keys a second; 120 s outage) repaired 1,006,000 keys in the first
 43 s after the start command, at a steady 34,000 a second with one core idle. It compared 1.09 keys for
 each one repaired. Client p99 rose from 15.4 to 21.5 ms. That run still had limit 3.
+
+## From 29,000 to 65,000 keys a second
+
+Same six nodes and load, with 200,000 vehicles. One node is killed for 60 s, and misses about 680,000 keys. The time runs
+from the start command until `weir bench` last saw a copy behind. One run each; each row includes those above it.
+
+| Change | Rate | Time |
+|---|---|---|
+| None | 25,000 to 33,000/s | 34.5 s |
+| No spare copy; the exchange pulls at the recovery rate; one slow interval does not halve that rate | 29,000/s | 34.9 s |
+| Read-ahead on the source | 50,000 to 60,000/s | 19.6 s |
+
+The wrong guess was the scheduler. The rate stayed at 29,000 when the returning node had a core idle, and 31% of a source's
+CPU was in direct reads, one for each value. The disk, which all six nodes share, does 18,000 random reads a second at queue depth 4
+and 42,000 at 16. On a private VM with 3 nodes and 10,000 writes/s, where two sources sufficed for 45,000 keys a second,
+read-ahead gave only 26.4 to 24.4 s, and raised the write p99 from 28 to 35 ms.
+
+| Way to read fewer blocks | Assessment |
+|---|---|
+| Join the adjacent reads of one fetch | Reasoned: a partition has one value in 64, so none are adjacent. |
+| Pull all partitions in step, by time | Reasoned: sequential, but a new protocol. |
+| A block cache in the process | Reasoned: it must hold the backlog, since partitions are pulled one after another. |
+| **Read a region into the operating system's cache at its fourth read** | Chosen. It uses memory that the node leaves free, and scattered reads stay direct. |
+
+The scheduler changes do matter when a node was paused instead of restarted, because the exchange then does all the work. On
+the 3-node VM, after a 45 s pause under overwrites of 500,000 keys, they shortened convergence from 18.1 to 13.3 s.
+
+A full repair that was still running delayed recovery in three ways. Its steps, at the floor rate and 50 to 100 deep, queued
+ahead of the exchange's summaries. By the code, its slow requests also halve the shared window, and its claims hold keys for 3 s. With
+separate windows, claims and queues, the demo with a million vehicles went from 33.0 to 30.0 s, which is within the noise of
+one run. The demo's own check reads 1.4 million values from the same disk meanwhile.
+
+### What still misses 20 s
+
+A 2-minute outage takes 34 s. The process listens after 4 to 5 s, and repair begins at 6 to 8 s. Until about 20 s the C2 compiler
+takes 40% of the node's CPU, and the rate is 35,000 to 45,000. The event loop's profile is flat: the largest entries are socket
+writes (8%) and the state cache's probe (7%). Meeting the target takes 100,000 keys a second from a cold JVM.
+
+| Tried on the 3-node VM, against 24.4 s | Time |
+|---|---|
+| The C1 compiler alone on the returning node | 30.3 s |
+| `scheduler.mode=unthrottled` | 28.2 s |
+
+An ahead-of-time cache of classes and method profiles, and a shorter log replay, were not tried. Under overwrites a node compares
+2.5 keys for each one that it repairs, because the second source's buckets still differ and are listed again.

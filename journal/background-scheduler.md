@@ -30,6 +30,10 @@ outage): with one rate for all classes, the returning node repaired 8,000 to 15,
 quorum does not wait for that node. Handoff and catch-up therefore have a second AIMD rate that falls only at the absolute
 limit. Relaxing the one shared rate instead would let rebuilds run unthrottled whenever a sick host causes hints.
 
+The exchange later joined them: after a pause or a network partition it does all the repair, and it ran at a rebuild's rate. The
+recovery rate now falls only after three intervals over the limit, because one garbage collection pause spoils up to two.
+anti-entropy.md has the measurements.
+
 ## Decisions that were only reasoned about
 
 - **The signal is the mean of a 50 ms interval, against a learned baseline.** A fixed target is wrong for most disks. An

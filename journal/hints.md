@@ -20,3 +20,34 @@ target and two replicas", and costs one index lookup on each replica that alread
 
 A write that reached two replicas, while the third timed out, leaves no hint. The third replica
 pulls it by write time within seconds; see anti-entropy.md.
+
+## The spare copy
+
+With `hint.spare_copy=true`, a fallback takes the copy of a skipped replica even when the other two
+replicas give `OK`. The first design assumed that these hints were what made 60 s convergence possible.
+They are not: the returning replica can pull the same writes by write time.
+
+Measured on six nodes of 2 cores on one shared machine and disk, at 20,000 writes/s of 1 KB. One run each.
+
+| Scenario | Figure | `true` | `false` |
+|---|---|---|---|
+| One node killed for 60 s, new keys | Hints at its return | 613,000 | 4,700 |
+| | CPU per write, outage and catch-up | 150 and 266 µs | 148 and 252 µs |
+| | Write p99, outage and catch-up | 18.6 and 25.9 ms | 23.6 and 29.2 ms |
+| | Last copy seen behind | 34.5 s | 34.9 s |
+| `weir demo --vehicles 1000000` | CPU per write, healthy and triple fault | 224 and 259 µs | 189 and 234 µs |
+| | Write p99, healthy and triple fault | 24.6 and 24.3 ms | 23.4 and 20.4 ms |
+| | Trees rebuilt during the fault | 7,908 | 11,167 |
+| | Last copy seen behind | 45.0 s | 33.0 s |
+
+The outage shows no difference beyond noise. Both of its runs predate read-ahead and were bound by the disk's random
+reads, and the `false` run also had the scheduler changes in anti-entropy.md. The two demo runs used one build. Their CPU
+figures differ as much in the healthy phase, where the switch does nothing, so they prove no saving.
+
+The difference is in convergence after the triple fault. With `true`, the sick node compared 1.1 million keys to repair
+530,000, probably because handoff fills its buckets in hash order while it lists them by time. Once that node had caught up, hints
+kept appearing, up to 17,000 at a time, and the other nodes repaired another 200,000 keys in 20 s. The likely cause,
+which was not isolated, is that each node that lags under the recovery load causes more writes for the rest.
+
+The default is `false`. A write made during an outage then has two copies until the replica returns, as does all older
+data of its partition, and promise 1 needs no more. `true` suits a cluster that has long outages and idle CPU.
