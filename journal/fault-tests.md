@@ -27,7 +27,8 @@ It now drops a dial that timed out.
   remedy, and the scenario now follows that.
 - **`SUPERSEDED` for a delete looked like a wrong answer**, once in each of three long runs. A read does not list
   tombstones, so the checker did not know that a later context had covered the delete before its hedged copy arrived.
-  The checker now accepts that for a delete alone. In the next runs the new rule applied, and nothing else was reported.
+  The checker now accepts that for a delete alone. In two further runs with three times the
+  multi-writer traffic, the new rule applied 11 times.
 
 ## Measured
 
@@ -48,6 +49,22 @@ On 8-core virtual machines, 6 nodes, 2,000 writes/s. Each figure is the worst ph
 
 Letting writes pass earlier reads on an unordered connection cut the write p99.9 from 1,483 to 28 ms while reads were
 blocked on two replicas, and from 1,270 to 28 ms during a partition.
+
+## Latency after a partition heals
+
+After 60 s split in half, all six nodes catch up at once. The write p99 of the next 6 s was 52, 59 and 65 ms in three
+runs (the last after a 15 s partition), and 111 ms on a busier machine, so that scenario failed its throughput check.
+Handoff and catch-up back off only when the mean local latency passes `scheduler.latency_limit_ms` (20). Three
+alternating runs on a later build, with a quieter baseline, gave 36 ms at a limit of 10, 42 ms at 20 and 36 ms at 10,
+and all converged in 6 to 7 s. That is too little evidence to change the default. The check remains, and it can fail
+on 8 cores.
+
+## Planted bugs
+
+| Bug | Result in the quick set |
+|---|---|
+| The log is not synced | Caught: writes were acknowledged while every sync was blocked. |
+| Every replica counts as caught up | Missed at first, because a replica with the data always answered too. The scenario now suspends those replicas, and catches it. |
 
 ## Soak
 

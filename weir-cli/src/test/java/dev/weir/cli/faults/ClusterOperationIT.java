@@ -5,8 +5,10 @@ import static dev.weir.cli.faults.Parameters.scaleCount;
 import static dev.weir.cli.faults.Waits.waitForAssertion;
 import static dev.weir.cli.faults.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.cli.fault.HungTransfers;
 import dev.weir.cli.faults.Keys.Outcome;
 import java.io.IOException;
@@ -149,21 +151,26 @@ class ClusterOperationIT extends Scenario {
     spares.forEach(spare -> keys.assertNodeHolds(spare, stored));
   }
 
-  /** The keys are on two replicas only, so a read that counted the empty one could miss them. */
+  /** One replica missed the keys and another lost them, so those two must not form a quorum. */
   @Test
   void nodeWithEmptyDiskNeverReportsExistingKeysAsMissing() throws IOException {
     startClusterWithLoad();
     load.beginPhase("empty-disk");
     nodes.kill("n1");
     List<String> stored = keys.writeAll("stored", scaleCount(10_000));
+    String key = keys.findKey("stored", replicas -> replicas.containsAll(List.of("n1", "n2")));
     nodes.destroy("n2");
 
-    readDuring(
-        stored,
-        () -> {
-          nodes.startAll();
-          nodes.waitUntilHealthy();
-        });
+    List<String> holders = nodes.listNames();
+    holders.forEach(nodes::pause);
+    nodes.start("n1", "n2");
+    for (String name : List.of("n1", "n2")) {
+      assertThatThrownBy(() -> nodes.getApi(name).get("/v1/kv/" + key))
+          .isInstanceOfSatisfying(
+              RequestRefusedException.class, e -> assertThat(e.getHttpStatus()).isEqualTo(503));
+    }
+    holders.forEach(nodes::resume);
+    readDuring(stored, nodes::waitUntilHealthy);
 
     verifyRecovery();
     keys.assertNodeHolds("n2", stored);

@@ -11,12 +11,14 @@ import dev.weir.cli.local.LocalCluster;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +37,8 @@ abstract class Scenario {
   static final int TMPFS_MIB = 1_400;
 
   private static final int MAX_NODE_COUNT = 12;
-  private static final BitSet USED_PORT_BLOCKS = new BitSet();
+  private static final int PORT_BLOCK_SIZE = MAX_NODE_COUNT * ClusterOptions.PORT_STRIDE;
+  private static final int PORT_BLOCK_COUNT = 16;
 
   final Map<String, String> settings = new TreeMap<>(StorageSettings.SMALL_FOOTPRINT);
   final BenchConfig loadConfig = Load.createConfig();
@@ -50,7 +53,7 @@ abstract class Scenario {
   Load load;
 
   private final Map<String, Object> environment = new TreeMap<>();
-  private int portBlockIndex;
+  private ServerSocket portReservation;
   private PrintWriter log;
   private RingWatcher ringWatcher;
 
@@ -61,10 +64,7 @@ abstract class Scenario {
     directory = Files.createDirectories(Parameters.OUTPUT_DIRECTORY.resolve(name)).toRealPath();
     log = new PrintWriter(Files.newBufferedWriter(directory.resolve("load.log")), true);
     nodes = new Nodes(directory);
-    synchronized (USED_PORT_BLOCKS) {
-      portBlockIndex = USED_PORT_BLOCKS.nextClearBit(0);
-      USED_PORT_BLOCKS.set(portBlockIndex);
-    }
+    portReservation = reservePortBlock();
     Path project = Parameters.PROJECT_DIRECTORY;
     System.setProperty(
         "weir.launcher", project.resolve("weir-cli/src/test/scripts/start-faulty-node").toString());
@@ -150,8 +150,22 @@ abstract class Scenario {
   }
 
   private int getClientPort(int nodeIndex) {
-    int index = portBlockIndex * MAX_NODE_COUNT + nodeIndex;
-    return Parameters.BASE_PORT + index * ClusterOptions.PORT_STRIDE;
+    int basePort = portReservation.getLocalPort() + 1 - PORT_BLOCK_SIZE;
+    return basePort + nodeIndex * ClusterOptions.PORT_STRIDE;
+  }
+
+  /** Binds the last port of a free block, which excludes the scenarios of other processes too. */
+  private static ServerSocket reservePortBlock() throws IOException {
+    for (int blockCount = 1; ; blockCount++) {
+      int lastPort = Parameters.BASE_PORT + blockCount * PORT_BLOCK_SIZE - 1;
+      try {
+        return new ServerSocket(lastPort, 1, InetAddress.getLoopbackAddress());
+      } catch (BindException e) {
+        if (blockCount == PORT_BLOCK_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   private String getSeeds() {
@@ -164,7 +178,7 @@ abstract class Scenario {
   @AfterEach
   @SuppressWarnings("try") // The resources exist to be closed in order, whichever of them fails.
   final void destroyCluster() throws Exception {
-    try (AutoCloseable ports = this::releasePorts;
+    try (AutoCloseable ports = portReservation;
         AutoCloseable output = log;
         AutoCloseable proxy = network;
         AutoCloseable processes = nodes::destroyAll;
@@ -179,12 +193,6 @@ abstract class Scenario {
             .ifPresent(log::println);
       }
       nodes.assertNoUnexpectedExit();
-    }
-  }
-
-  private void releasePorts() {
-    synchronized (USED_PORT_BLOCKS) {
-      USED_PORT_BLOCKS.clear(portBlockIndex);
     }
   }
 }
