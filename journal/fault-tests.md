@@ -40,7 +40,7 @@ On 8-core virtual machines, 6 nodes, 2,000 writes/s. Each figure is the worst ph
 | 64 trees per node rebuilt after a restart | 0.25 | 3 ms | 13 ms |
 | 2-minute outage and its replay | 1 | 14 ms | 32 ms |
 | 1 Mbit/s on one node, with full repair | 1 | 7 ms | 22 ms |
-| Slow disk while repair streams to it | 0.25 | 13 ms | 18 ms |
+| Slow disk while repair streams to it | 1 | 4 ms | 12 ms |
 | All file I/O of one node blocked | 0.25 | 5 ms | 17 ms |
 | Transfer hung halfway, then forced | 0.25 | 8 ms | 19 ms |
 | Triple fault | 0.25 | 3 ms | 11 ms |
