@@ -126,21 +126,30 @@ class RespCommandsTest extends SharedCluster {
     assertThat(getValues(replies.get(1))).isEmpty();
   }
 
-  /** How many keys meet the shared deadline depends on the machine's speed. */
+  @Test
+  void answersEachDistinctKeyOfTheLargestMultiGet() throws IOException {
+    client.call("KV.PUT", "distinct9999", "last");
+    List<String> keys =
+        IntStream.range(0, Limits.MAX_MGET_KEY_COUNT)
+            .mapToObj(index -> index == 0 ? "k".repeat(2000) : "distinct" + index)
+            .toList();
+    List<?> replies = client.callForList(prependArgument("KV.MGET", keys));
+
+    assertThat(replies).hasSize(keys.size());
+    assertThat((String) replies.get(0)).startsWith("-TOOLARGE");
+    assertThat(replies.subList(1, 9999)).allMatch(reply -> getValues(reply).isEmpty());
+    assertThat(getValues(replies.get(9999))).containsExactly("last");
+  }
+
   @Test
   void acceptsTheLargestMultiGetAndRefusesOneMoreKey() throws IOException {
     client.call("KV.PUT", "repeated", "v");
     List<String> keys = Collections.nCopies(Limits.MAX_MGET_KEY_COUNT, "repeated");
     List<?> replies = client.callForList(prependArgument("KV.MGET", keys));
 
-    assertThat(getValues(replies.get(0))).containsExactly("v");
     assertThat(replies)
         .hasSize(keys.size())
-        .allMatch(
-            reply ->
-                reply instanceof String error
-                    ? error.matches("-(UNAVAILABLE|OVERLOADED) .*")
-                    : getValues(reply).equals(List.of("v")));
+        .allSatisfy(reply -> assertThat(getValues(reply)).containsExactly("v"));
     assertThat(client.callForText(prependArgument("KV.MGET", Collections.nCopies(10_001, "k"))))
         .startsWith("-TOOLARGE");
   }

@@ -87,6 +87,7 @@ final class DataCommands {
     }
     var replies = new ReplyWriter[arguments.length - 1];
     int[] remainingCount = {replies.length};
+    var progress = new MultiReadProgress(call.receivedNanos);
     for (int index = 0; index < replies.length; index++) {
       int replyIndex = index;
       Consumer<ReplyWriter> receiver =
@@ -97,7 +98,7 @@ final class DataCommands {
             }
           };
       session.sequencer.submitOperation(
-          new Read(session, call, Command.KV_GET, new Key(arguments[index + 1]), false, receiver));
+          new MultiKeyRead(session, call, new Key(arguments[index + 1]), receiver, progress));
     }
     return null;
   }
@@ -169,7 +170,7 @@ final class DataCommands {
     }
   }
 
-  private final class Read extends KeySequencer.Operation implements ResultCallback<ReadResult> {
+  private class Read extends KeySequencer.Operation implements ResultCallback<ReadResult> {
     private final Session session;
     private final Call call;
     private final Command command;
@@ -200,8 +201,12 @@ final class DataCommands {
         service.readLocal(key, this);
       } else {
         startedNanos = loop.getNanos();
-        service.read(key, allowsStale, session.getDeadlineStartNanos(call), this);
+        service.read(key, allowsStale, getDeadlineStartNanos(), this);
       }
+    }
+
+    long getDeadlineStartNanos() {
+      return session.getDeadlineStartNanos(call);
     }
 
     @Override
@@ -228,6 +233,50 @@ final class DataCommands {
     public void onFailure(ErrorCode code, String message) {
       receiver.accept(ReplyWriter.ofError(code, message));
       session.sequencer.finishOperation(this, 0);
+    }
+  }
+
+  /** One key of a {@code KV.MGET}. */
+  private final class MultiKeyRead extends Read {
+    private final MultiReadProgress progress;
+    private int readIndex;
+
+    MultiKeyRead(
+        Session session,
+        Call call,
+        Key key,
+        Consumer<ReplyWriter> receiver,
+        MultiReadProgress progress) {
+      super(session, call, Command.KV_GET, key, false, receiver);
+      this.progress = progress;
+    }
+
+    @Override
+    boolean canStart() {
+      return progress.canStartRead();
+    }
+
+    @Override
+    void start() {
+      readIndex = progress.startRead();
+      super.start();
+    }
+
+    @Override
+    long getDeadlineStartNanos() {
+      return Math.max(super.getDeadlineStartNanos(), progress.getDeadlineStartNanos());
+    }
+
+    @Override
+    public void onSuccess(ReadResult result) {
+      progress.recordSuccess(readIndex, loop.getNanos());
+      super.onSuccess(result);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      progress.recordFailure(readIndex, code);
+      super.onFailure(code, message);
     }
   }
 

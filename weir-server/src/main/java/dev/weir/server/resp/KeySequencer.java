@@ -25,6 +25,11 @@ final class KeySequencer {
     }
 
     abstract void start();
+
+    /** A read may return false while another read of its command is running. */
+    boolean canStart() {
+      return true;
+    }
   }
 
   /** The operations on one key hash. A collision only adds an unnecessary wait. */
@@ -123,7 +128,7 @@ final class KeySequencer {
     while (true) {
       if (!readyWrites.isEmpty()) {
         readyWrites.remove().start();
-      } else if (!readyReads.isEmpty() && hasRoomForRead()) {
+      } else if (!readyReads.isEmpty() && hasRoomForRead() && readyReads.element().canStart()) {
         runningReadCount++;
         readyReads.remove().start();
       } else {
