@@ -41,9 +41,22 @@ voters, copy the highest log, and record a vote for itself in the highest term. 
 and there is no leader to catch up from. Rejoining as a new member was the alternative, but it needs a working quorum and a
 way to detect the rollback.
 
-The price is availability: with 3 voters, a restarted one needs both others. One gap remains, reasoned and never observed. A
-vote that is forgotten can be given again if its candidate is alone in knowing the term, is not among those that answer, and
-is still collecting votes after the restart. That takes 5 voters, a lost disk and a frozen candidate together.
+The price is availability: with 3 voters, a restarted one needs both others.
+
+### Forgotten replies
+
+The first version had a gap, thought to need 5 voters, a lost disk and a frozen candidate: the candidate is alone in knowing
+its term and misses the recovery, so the voter can vote in that term again. A review found the same gap for acknowledgements,
+with no freeze. V acknowledges an entry of leader L, is wiped, and recovers from W, X and Y while L is cut off. W then gets the
+entry, and L commits on {L, V, W}, although V, X and Y form a majority without it. The simulator reproduced this case. The
+double vote was only reasoned about.
+
+| Option, all but the last only reasoned about | Result |
+|---|---|
+| Require an answer from every other voter | With one voter dead, a restart of two more ends the quorum for good. |
+| Start one term above the highest reported | MicroRaft's candidate raises its term at every timeout with no pre-vote, so no margin is enough. |
+| The candidate confirms its votes in a second round | Does not cover acknowledgements. |
+| **Chosen:** the voters that answer durably fence the one that does not (`RecoveryFences`) | Any majority with the forgotten reply includes one of them, and its next message makes the absent voter step down. It costs a second round, up to 1.2 s, when a voter is absent. |
 
 ## Spreading views
 

@@ -26,6 +26,7 @@ final class LocalVoter {
   private final NodeContext context;
   private final ViewStore views;
   private final RaftStorage storage;
+  private final RecoveryFences fences;
   private final VoterRecovery recovery;
   private @Nullable MetadataLog log;
   private boolean recovering;
@@ -34,7 +35,8 @@ final class LocalVoter {
     this.context = context;
     this.views = views;
     this.storage = new RaftStorage(context);
-    this.recovery = new VoterRecovery(context, storage);
+    this.fences = new RecoveryFences(context);
+    this.recovery = new VoterRecovery(context, storage, fences);
     context
         .messenger()
         .register(
@@ -82,7 +84,7 @@ final class LocalVoter {
   private void finishRecovery(Voter self, boolean recovered) {
     if (recovered && self.equals(findSelf())) {
       LOGGER.info("joined the metadata log");
-      log = new MetadataLog(context, views, storage, self);
+      log = new MetadataLog(context, views, storage, fences, self);
       recovering = false;
     } else {
       context

@@ -18,6 +18,7 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
@@ -40,11 +41,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataLog {
   /** {@code recipient} keeps a message for an earlier generation from reaching a later one. */
-  record Envelope(Voter recipient, RaftMessage message) {}
+  record Envelope(Voter recipient, long fenceId, RaftMessage message) {}
 
   static final MessageType<Envelope> RAFT_MESSAGE =
       new MessageType<>(25, TrafficClass.CONTROL, RaftJson.createCodec(Envelope.class));
 
+  private static final String GROUP_ID = "metadata";
   private static final byte[] NO_UPDATE = new byte[0];
 
   /** The log is rewritten on every append, so snapshots are frequent. */
@@ -61,20 +63,27 @@ final class MetadataLog {
   private final NodeContext context;
   private final ViewStore views;
   private final RaftStorage storage;
+  private final RecoveryFences fences;
   private final Voter self;
   private final RaftNode raft;
   private @Nullable ClusterView committedView;
   private RaftRole role = RaftRole.FOLLOWER;
   private boolean stopped;
 
-  MetadataLog(NodeContext context, ViewStore views, RaftStorage storage, Voter self) {
+  MetadataLog(
+      NodeContext context,
+      ViewStore views,
+      RaftStorage storage,
+      RecoveryFences fences,
+      Voter self) {
+    this.fences = fences;
     this.context = context;
     this.views = views;
     this.storage = storage;
     this.self = self;
     this.raft =
         RaftNode.newBuilder()
-            .setGroupId("metadata")
+            .setGroupId(GROUP_ID)
             .setRestoredState(
                 Objects.requireNonNull(storage.getState()).toRestoredState(new RaftMember(self)))
             .setConfig(CONFIG)
@@ -127,8 +136,36 @@ final class MetadataLog {
 
   void receive(Envelope envelope) {
     if (envelope.recipient().equals(self)) {
+      if (fences.recordReceivedFence(envelope.fenceId())) {
+        stepDown();
+      }
       raft.handle(envelope.message());
     }
+  }
+
+  /**
+   * MicroRaft has no call for this, but a candidate and a leader each yield to a refusal from a
+   * later term. Both are queued, because a queued vote may still turn the one into the other.
+   */
+  private void stepDown() {
+    var factory = new DefaultRaftModelFactory();
+    var sender = new RaftMember(self);
+    int nextTerm = getTerm() + 1;
+    raft.handle(
+        factory
+            .createVoteResponseBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(nextTerm)
+            .setGranted(false)
+            .build());
+    raft.handle(
+        factory
+            .createAppendEntriesFailureResponseBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(sender)
+            .setTerm(nextTerm)
+            .build());
   }
 
   /** Commits a {@link ViewCodec} update. Completes with whether it applied. */
@@ -213,7 +250,10 @@ final class MetadataLog {
           () ->
               context
                   .messenger()
-                  .send(recipient.node(), RAFT_MESSAGE, new Envelope(recipient, message)));
+                  .send(
+                      recipient.node(),
+                      RAFT_MESSAGE,
+                      new Envelope(recipient, fences.getFenceId(recipient.node()), message)));
     }
 
     /** Used only to choose followers as snapshot sources, which is disabled. */

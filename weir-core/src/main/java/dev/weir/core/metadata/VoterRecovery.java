@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An entry that this voter helped to commit is on another voter of every set of {@code n/2 + 1}
  * others, so that many must answer. Voters without state count only if all others answer, which is
- * also how the voters of a new cluster start.
+ * also how the voters of a new cluster start. A voter that does not answer is fenced by those that
+ * do; see {@link RecoveryFences}.
  */
 final class VoterRecovery {
   private static final long CALL_TIMEOUT_MS = 1_000;
@@ -29,25 +30,32 @@ final class VoterRecovery {
   /** {@code term} is -1 without state. {@code state} is set if it is ahead of the requester's. */
   record Report(int term, @Nullable RaftState state) {}
 
-  private static final RpcMethod<RaftState.Position, Report> GET_REPORT =
+  /** {@code absentVoters} did not answer the previous round, and get {@code fenceId}. */
+  record Request(RaftState.Position position, List<NodeId> absentVoters, long fenceId) {}
+
+  private static final RpcMethod<Request, Report> GET_REPORT =
       new RpcMethod<>(
           26,
           "get metadata log",
           TrafficClass.CONTROL,
-          Codec.json(RaftState.Position.class),
+          Codec.json(Request.class),
           RaftJson.createCodec(Report.class));
 
   private final NodeContext context;
   private final RaftStorage storage;
+  private List<NodeId> absentVoters = List.of();
 
-  VoterRecovery(NodeContext context, RaftStorage storage) {
+  VoterRecovery(NodeContext context, RaftStorage storage, RecoveryFences fences) {
     this.context = context;
     this.storage = storage;
     context
         .rpc()
         .register(
             GET_REPORT,
-            (sender, position) -> CompletableFuture.completedFuture(buildReport(position)));
+            (sender, request) ->
+                fences
+                    .fenceNodes(request.absentVoters(), request.fenceId())
+                    .thenApply(unused -> buildReport(request.position())));
   }
 
   private Report buildReport(RaftState.Position requesterPosition) {
@@ -78,7 +86,12 @@ final class VoterRecovery {
           .forEach(it -> others.add(RaftMember.toVoter(it).node()));
     }
     others.remove(self.node());
-    return Futures.callAll(context, others, GET_REPORT, getPosition(local), CALL_TIMEOUT_MS)
+    long fenceId =
+        absentVoters.isEmpty()
+            ? RecoveryFences.NO_FENCE
+            : context.loop().getRandom().nextLong() | 1;
+    var request = new Request(getPosition(local), absentVoters, fenceId);
+    return Futures.callAll(context, others, GET_REPORT, request, CALL_TIMEOUT_MS)
         .thenApply(reports -> adoptHighestLog(new RaftMember(self), voters, reports));
   }
 
@@ -97,8 +110,14 @@ final class VoterRecovery {
       best = new RaftState(0, null, voters.stream().map(RaftMember::new).toList(), null, List.of());
     }
     RaftState.Configuration configuration = best.computeConfiguration();
-    boolean recovered =
-        configuration.members().contains(self) && hasEnoughReports(configuration, reports);
+    List<NodeId> absent =
+        listOtherVoters(configuration).stream().filter(node -> !reports.containsKey(node)).toList();
+    boolean hasQuorum =
+        configuration.members().contains(self)
+            && (absent.isEmpty() || hasEnoughReports(configuration, reports));
+    boolean recovered = hasQuorum && absentVoters.containsAll(absent);
+    // A round that cannot succeed fences no one, so it deposes no leader.
+    absentVoters = hasQuorum && !recovered ? absent : List.of();
     // A forgotten vote is replaced by one for itself, so that no term gets a second one.
     RaftState adopted = best.withVote(term, term == 0 ? null : self);
     // A stored log counts in other voters' recovery, so an empty disk stays empty until then.
@@ -108,19 +127,20 @@ final class VoterRecovery {
     return recovered;
   }
 
+  private List<NodeId> listOtherVoters(RaftState.Configuration configuration) {
+    return configuration.voting().stream()
+        .map(endpoint -> RaftMember.toVoter(endpoint).node())
+        .filter(node -> !node.equals(context.selfId()))
+        .toList();
+  }
+
   private boolean hasEnoughReports(
       RaftState.Configuration configuration, Map<NodeId, Report> reports) {
-    List<NodeId> others =
-        configuration.voting().stream()
-            .map(endpoint -> RaftMember.toVoter(endpoint).node())
-            .filter(node -> !node.equals(context.selfId()))
-            .toList();
     long statefulCount =
-        others.stream()
+        listOtherVoters(configuration).stream()
             .map(reports::get)
             .filter(report -> report != null && report.term() >= 0)
             .count();
-    return statefulCount > configuration.voting().size() / 2
-        || reports.keySet().containsAll(others);
+    return statefulCount > configuration.voting().size() / 2;
   }
 }

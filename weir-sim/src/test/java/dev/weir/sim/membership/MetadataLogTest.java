@@ -121,6 +121,41 @@ class MetadataLogTest {
     assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
   }
 
+  /** The delays are just after the first and the second round of the voter's recovery. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 2_400})
+  void leaderDoesNotCountAcknowledgementThatVoterHasForgotten(int delayMs) {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    SimulatedCluster cluster = driver.cluster;
+    SimulatedHost leader = driver.waitForLeader();
+    long epoch = driver.advanceEpoch();
+    cluster.runFor(Duration.ofMillis(50));
+    List<SimulatedHost> followers = driver.getVoters().stream().filter(it -> it != leader).toList();
+    SimulatedHost wiped = followers.get(0);
+    partitionNetwork(cluster, List.of(leader, wiped));
+    cluster.submitCall(leader, node -> node.getOperations().hangTransfers(null, 99));
+    cluster.runFor(Duration.ofMillis(20));
+
+    partitionNetwork(cluster, List.of(leader));
+    wiped.replaceDisk(new DiskImage());
+    wiped.start();
+    cluster.runFor(Duration.ofMillis(delayMs));
+    partitionNetwork(cluster, List.of(leader, followers.get(1)));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(leader.getView().getEpoch()).as("epoch of the minority").isEqualTo(epoch);
+    assertThat(cluster.callNode(wiped, node -> node.getOperations().hangTransfers(null, 7)).epoch())
+        .isEqualTo(epoch + 1);
+  }
+
+  private static void partitionNetwork(SimulatedCluster cluster, List<SimulatedHost> side) {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, messageId) ->
+                side.contains(cluster.getHost(sender)) == side.contains(cluster.getHost(receiver)));
+  }
+
   @Test
   void servesReadsAndWritesAfterARestartWithoutAQuorum() {
     var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(12).partitionCount(64));
