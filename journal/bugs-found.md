@@ -1,6 +1,10 @@
 # Bugs found
 
-- Model check: a replica that lost its disk forgot a fence, so a stale coordinator could count it for `OK`. A write reply now carries an epoch only from a caught-up replica (`WriteQuorumTest`).
+- Model check: a replica that lost its disk forgot a fence, so a stale coordinator could count it for `OK`. A write reply now carries an epoch only from a caught-up replica (`WriteQuorumTest.replicaThatLostItsDiskCountsAsACopyButNotForOk`).
+- Model check: a wiped replica caught up from two old replicas that had not seen the commit, and missed a write that the target held. Fix: in a fenced placement the target is a source too (`CatchUpTest.emptyDiskInFencedPlacementAlsoSyncsFromTheTarget`).
+- Model check: a source that the target had synced from was wiped, caught up in the old epoch and acknowledged more writes. Fix: a sync counts only if it starts after both sources are fenced (`FinalSyncQuorumTest.repeatsASyncThatStartedBeforeItsPartnerWasFenced`).
+- Model check: a target that was wiped after the commit repeated the final sync and declared itself caught up, without the writes that it had acknowledged. Fix: only the process that requested the fence does so (`FenceTest.onlyTargetProcessThatRequestedTheFenceIsCaughtUpAtCommit`).
+- Model check: a target saved its caught-up flag, crashed before its view was durable, and served an old epoch. Fix: it persists its own fence first (`FenceTest.targetPersistsItsOwnFenceBeforeItCatchesUpOrCommits`).
 - Review: a paused coordinator could answer `OK` after its deadline, which catch-up relies on (`WriteQuorumTest`).
 - Random simulation, 2 of the first 600 seeds: a node with fewer than two replication peers, or one that had just started, trusted a wrong host clock. Reads hid live values, and writes were acknowledged already expired or stamped in the future. Fix: sample ring neighbours too, by round trip. Requests wait for a confirmed clock (`ClockSkewTest`).
 - Reading the code for the bug above: peer times came in one-way heartbeats, so after a pause the queued ones set the clock back. Fix: a sample with a round trip over 1 s is dropped (`ClockSkewTest.ignoresPeerTimesThatWaitedDuringPause`).
@@ -21,3 +25,6 @@
 - Promise check: `repair verify` exited with 1 on agreeing replicas when a transfer committed during the comparison. Fix: a check that fails across a ring change is repeated (`TransferTest.verificationSucceedsWhileTheRingChanges`).
 - Promise check: after `node remove --force`, `cluster start` waited 120 s for the removed node, then stopped the whole cluster. Fix: it waits for members only (`EndToEndIT`).
 - Promise check: `--set foo=1` was answered with "expected NAME=VALUE". Fix: the error names the unknown setting.
+- Review, then simulation: with 5 voters, a leader that missed a wiped voter's recovery still counted its acknowledgement, and committed an entry that only 2 voters held. A candidate could count a forgotten vote likewise. Fix: the other voters fence it (`MetadataLogTest.leaderDoesNotCountAcknowledgementThatVoterHasForgotten`).
+- Review for fuzzing: peer frames had no checksum, so damage that still decoded reached the handlers as a wrong value, epoch or index. Fix: a CRC-32C on every frame (`FrameFuzzTest`, `PeerFuzzTest`).
+- `RespCommandsTest` on an overloaded machine: all keys of a `KV.MGET` shared one deadline, so a slow node refused the last ones. The test was first relaxed, which hid the bug. Fix: each result renews the deadline, within a window of 128 keys (`MultiReadProgressTest`, and the strict test again).

@@ -23,6 +23,21 @@ class ClockSkewTest {
   }
 
   @Test
+  void replicaWithFastClockFreesNoLiveValue() {
+    SimulatedCluster cluster = SimulatedCluster.builder().build();
+    SimulatedHost skewed = cluster.getReplicas(KEY).get(0);
+    writeExpiringValue(cluster, skewed);
+    cluster.waitUntilConverged();
+    skewed.setClockSkewMs(HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(10));
+    restartWithSkew(skewed, HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getDurableValues(skewed, KEY)).containsExactly("a");
+    assertThat(cluster.readValues(skewed, KEY)).containsExactly("a");
+  }
+
+  @Test
   void correctsClockOfNodeWithoutPartitions() {
     SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);

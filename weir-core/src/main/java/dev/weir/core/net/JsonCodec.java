@@ -34,7 +34,11 @@ final class JsonCodec<T> implements Codec<T> {
   @Override
   public T decode(ByteBuf input) {
     try {
-      return mapper.readValue(Wire.readBytes(input), type);
+      T value = mapper.readValue(Wire.readBytes(input), type);
+      if (value == null) {
+        throw new IllegalArgumentException("expected " + type.getSimpleName() + ", but found null");
+      }
+      return value;
     } catch (IOException e) {
       throw new IllegalArgumentException("malformed " + type.getSimpleName(), e);
     }

@@ -3,15 +3,20 @@ package dev.weir.core.net;
 import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends typed messages and dispatches received ones to their handlers.
  *
- * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body.
+ * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body,
+ * CRC-32C of all that (4 bytes). The TCP checksum misses some damage, and handlers trust what they
+ * receive.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -25,6 +30,7 @@ public final class Messenger {
   private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -71,14 +77,35 @@ public final class Messenger {
     return network.send(
         destination,
         type.trafficClass(),
-        output -> type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId)));
+        output -> {
+          int startIndex = output.writerIndex();
+          type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
+          output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
+        });
+  }
+
+  private int computeChecksum(ByteBuf buffer, int startIndex, int endIndex) {
+    checksum.reset();
+    checksum.update(buffer.internalNioBuffer(startIndex, endIndex - startIndex));
+    return (int) checksum.getValue();
+  }
+
+  /** Removes the checksum from {@code frame}, and returns whether it matches. */
+  private boolean stripChecksum(ByteBuf frame) {
+    if (!frame.isReadable(1 + Long.BYTES + Integer.BYTES)) {
+      return false;
+    }
+    int endIndex = frame.writerIndex() - Integer.BYTES;
+    int expectedChecksum = frame.getInt(endIndex);
+    frame.writerIndex(endIndex);
+    return computeChecksum(frame, frame.readerIndex(), endIndex) == expectedChecksum;
   }
 
   /**
    * Handles one frame, of which it keeps no reference. A malformed frame is counted and dropped.
    */
   public void receive(NodeId sender, ByteBuf frame) {
-    Route<?> route = frame.isReadable(1 + Long.BYTES) ? routes[frame.readUnsignedByte()] : null;
+    Route<?> route = stripChecksum(frame) ? routes[frame.readUnsignedByte()] : null;
     if (route == null) {
       malformedFrameCount++;
       return;
@@ -124,6 +151,11 @@ public final class Messenger {
   /** Reports that a connection to {@code peer} failed or closed, so frames may have been lost. */
   public void onPeerUnreachable(NodeId peer) {
     unreachableListeners.forEach(listener -> listener.accept(peer));
+  }
+
+  /** Returns the types that have a handler, RPC requests and responses included. */
+  public List<MessageType<?>> getRegisteredTypes() {
+    return Arrays.stream(routes).filter(Objects::nonNull).<MessageType<?>>map(Route::type).toList();
   }
 
   public long getForeignFrameCount() {

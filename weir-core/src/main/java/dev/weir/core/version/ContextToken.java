@@ -67,7 +67,7 @@ public final class ContextToken {
     return new VersionVector(entries);
   }
 
-  private static long computeChecksum(long clusterId, Key key, byte[] bytes, int length) {
+  static long computeChecksum(long clusterId, Key key, byte[] bytes, int length) {
     return Key.HASHER.hashLongLongLongToLong(
         clusterId, key.getHash(), Key.HASHER.hashBytesToLong(bytes, 0, length));
   }

@@ -3,8 +3,16 @@ package dev.weir.core.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.weir.core.Fuzzer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -15,9 +23,7 @@ class KeyStateCodecTest {
   @Property(seed = "1", tries = 300)
   void everyFormRoundTrips(@ForAll long seed) {
     KeyState state = createState(new Random(seed));
-    KeyState located =
-        state.mapVersions(
-            version -> version.kind() == Version.Kind.VALUE ? version.withLocation(seed) : version);
+    KeyState located = createLocatedState(state, seed);
 
     assertThat(roundTrip(KeyStateCodec.METADATA, state)).isEqualTo(state);
     assertThat(roundTrip(KeyStateCodec.WITH_VALUES, state).versions())
@@ -57,6 +63,63 @@ class KeyStateCodecTest {
         .isThrownBy(() -> ContextToken.decode(1, KEY, truncated, 9));
   }
 
+  /** A client can compute the checksum, so the parser behind it must withstand any bytes. */
+  @Test
+  void fuzzedTokenWithValidChecksumIsRefusedOrDecoded() {
+    List<byte[]> bodies =
+        IntStream.range(0, 20)
+            .mapToObj(seed -> ContextToken.encode(1, KEY, createState(new Random(seed))))
+            .map(Base64.getUrlDecoder()::decode)
+            .map(bytes -> Arrays.copyOf(bytes, bytes.length - Long.BYTES))
+            .toList();
+    var decodedCount = new AtomicInteger();
+    Fuzzer.fuzzParser(
+        bodies,
+        10_000,
+        body -> {
+          long checksum = ContextToken.computeChecksum(1, KEY, body, body.length);
+          byte[] bytes =
+              ByteBuffer.allocate(body.length + Long.BYTES).put(body).putLong(checksum).array();
+          VersionVector context;
+          try {
+            context =
+                ContextToken.decode(
+                    1, KEY, Base64.getUrlEncoder().withoutPadding().encode(bytes), 9);
+          } catch (IllegalArgumentException expected) {
+            return;
+          }
+          decodedCount.incrementAndGet();
+          // A coordinator sends the context to replicas, which must be able to decode it.
+          ByteBuf encoded = Unpooled.buffer();
+          KeyStateCodec.encodeVector(context, encoded);
+          assertThat(KeyStateCodec.decodeVector(encoded)).isEqualTo(context);
+        });
+    assertThat(decodedCount).hasPositiveValue();
+  }
+
+  /** This form is the body of a delta record in the log. */
+  @Test
+  void fuzzedStateWithLocationsIsRefusedOrRoundTrips() {
+    KeyStateCodec codec = KeyStateCodec.WITH_LOCATIONS;
+    List<byte[]> encodings =
+        IntStream.range(0, 20)
+            .mapToObj(seed -> createLocatedState(createState(new Random(seed)), seed))
+            .map(codec::toBytes)
+            .toList();
+    Fuzzer.fuzzParser(
+        encodings,
+        10_000,
+        bytes -> {
+          KeyState decoded;
+          try {
+            decoded = codec.fromBytes(bytes);
+          } catch (IllegalArgumentException | IndexOutOfBoundsException expected) {
+            return;
+          }
+          assertThat(roundTrip(codec, decoded)).isEqualTo(decoded);
+        });
+  }
+
   @Test
   void tokenIsValidOnlyForItsKeyAndCluster() {
     KeyState state = createState(new Random(4));
@@ -74,5 +137,10 @@ class KeyStateCodecTest {
 
   private static KeyState roundTrip(KeyStateCodec codec, KeyState state) {
     return codec.fromBytes(codec.toBytes(state));
+  }
+
+  private static KeyState createLocatedState(KeyState state, long location) {
+    return state.mapVersions(
+        version -> version.kind() == Version.Kind.VALUE ? version.withLocation(location) : version);
   }
 }

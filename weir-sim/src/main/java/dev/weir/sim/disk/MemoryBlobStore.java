@@ -30,6 +30,12 @@ public final class MemoryBlobStore implements BlobStore {
     blobs.put(name, content);
     SimulatedDisk.Log log = logs.computeIfAbsent(name, unused -> disk.openLog(loop));
     log.append(() -> disk.getImage().blobs.put(name, content));
-    return log.sync();
+    return syncBlob(name, log);
+  }
+
+  private CompletableFuture<Void> syncBlob(String name, SimulatedDisk.Log log) {
+    return disk.isBlobStalled(name)
+        ? loop.delayMillis(10).thenCompose(unused -> syncBlob(name, log))
+        : log.sync();
   }
 }

@@ -31,6 +31,7 @@ public final class SimulatedDisk {
   private final List<Runnable> stalledOperations = new ArrayList<>();
   private final List<Log> logs = new ArrayList<>();
   private DiskImage image = new DiskImage();
+  private @Nullable String stalledBlobPrefix;
   private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
 
@@ -56,6 +57,15 @@ public final class SimulatedDisk {
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);
+  }
+
+  /** Stalls only the blobs whose name starts with {@code prefix}, or none if it is null. */
+  public void setStalledBlobPrefix(@Nullable String prefix) {
+    stalledBlobPrefix = prefix;
+  }
+
+  boolean isBlobStalled(String name) {
+    return stalledBlobPrefix != null && name.startsWith(stalledBlobPrefix);
   }
 
   /** Sets the mean latency of a sync. A read takes a tenth of it. */

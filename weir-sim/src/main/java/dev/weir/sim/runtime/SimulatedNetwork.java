@@ -63,6 +63,7 @@ public final class SimulatedNetwork {
   private final long[] frameCountByMessageId = new long[256];
   private Conditions conditions = Conditions.HEALTHY;
   private @Nullable FrameFilter filter;
+  private Consumer<byte[]> frameListener = frame -> {};
 
   public SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -80,6 +81,11 @@ public final class SimulatedNetwork {
 
   public void setFrameFilter(FrameFilter newFilter) {
     filter = newFilter;
+  }
+
+  /** Shows {@code listener} every frame that is sent. It must not change the bytes. */
+  public void setFrameListener(Consumer<byte[]> listener) {
+    frameListener = listener;
   }
 
   /** Silently drops what {@code sender} sends to {@code receiver}, in that direction only. */
@@ -187,6 +193,7 @@ public final class SimulatedNetwork {
       simulator.addToTraceHash(Arrays.hashCode(frame));
       sentBytesByClass[trafficClass.ordinal()] += frame.length;
       frameCountByMessageId[messageId]++;
+      frameListener.accept(frame);
       if (isBlocked(self.id(), destination)
           || (filter != null && !filter.isDelivered(self.id(), destination, messageId))) {
         return true;

@@ -2,6 +2,7 @@ package dev.weir.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.Fuzzer;
 import dev.weir.storage.DiskFaults;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentReaderTest {
@@ -70,6 +72,7 @@ class SegmentReaderTest {
   }
 
   @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void returnsOnlyWrittenFramesAndAllUndamagedCommitsOfFuzzedSegment() throws IOException {
     byte[] original = Files.readAllBytes(file);
     long[] addresses =
@@ -102,7 +105,8 @@ class SegmentReaderTest {
       }
       Files.write(file, damaged);
 
-      Map<Long, ByteBuffer> frames = readFrames(reader, SEGMENT_ID);
+      Map<Long, ByteBuffer> frames = new HashMap<>();
+      Fuzzer.runBounded(damaged, unused -> frames.putAll(readFrames(reader, SEGMENT_ID)));
       assertThat(writtenFrames.entrySet().containsAll(frames.entrySet()))
           .as("iteration %d", iteration)
           .isTrue();

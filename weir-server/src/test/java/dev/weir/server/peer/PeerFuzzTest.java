@@ -1,0 +1,140 @@
+package dev.weir.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Fuzzer;
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.runtime.Settings;
+import dev.weir.server.config.Secret;
+import dev.weir.server.loop.NettyEventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Feeds damaged byte streams to the two decoders of a peer connection, without sockets. */
+class PeerFuzzTest {
+  private static final Secret SECRET = new Secret("secret");
+  private static final MessageType<String> TEXT =
+      new MessageType<>(
+          1,
+          TrafficClass.CONTROL,
+          Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
+
+  /** Fixed nonces make a recorded stream valid for every new instance. */
+  private static final class HandshakeSide {
+    final CompletableFuture<Handshake.Result> result = new CompletableFuture<>();
+    final ByteBuf receivedBytes = Unpooled.buffer();
+    final EmbeddedChannel channel;
+
+    HandshakeSide(boolean isDialler) {
+      channel =
+          new EmbeddedChannel(
+              new Handshake(
+                  SECRET,
+                  unused -> createHello(isDialler ? "dialler" : "acceptor"),
+                  hello -> {},
+                  isDialler ? TrafficClass.CONTROL : null,
+                  result));
+    }
+
+    void sendOutput(HandshakeSide receiver) {
+      ByteBuf message = channel.readOutbound();
+      receiver.receivedBytes.writeBytes(message.duplicate());
+      receiver.channel.writeInbound(message);
+    }
+  }
+
+  /** Appends frames to a stream, as {@link PeerConnection} does. */
+  private record StreamNetwork(ByteBuf stream) implements Network {
+    @Override
+    public void registerAddress(NodeDescriptor node) {}
+
+    @Override
+    public boolean send(NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> writer) {
+      return PeerConnection.appendFrame(stream, writer);
+    }
+  }
+
+  private static Hello createHello(String name) {
+    var node = new NodeDescriptor(new NodeId(name), "127.0.0.1", 7400, "zone");
+    return new Hello(node, 7, 8, TrafficClass.CONTROL, new byte[16]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedHandshakeNeverSucceeds(boolean isDialler) {
+    var dialler = new HandshakeSide(true);
+    var acceptor = new HandshakeSide(false);
+    for (int i = 0; i < 2; i++) {
+      dialler.sendOutput(acceptor);
+      acceptor.sendOutput(dialler);
+    }
+    byte[] valid = ByteBufUtil.getBytes((isDialler ? dialler : acceptor).receivedBytes);
+    assertThat(runHandshake(isDialler, valid)).isCompleted();
+
+    Fuzzer.fuzzParser(
+        List.of(valid),
+        2_000,
+        stream -> {
+          boolean startsWithValid = Arrays.mismatch(stream, valid) == valid.length;
+          assertThat(runHandshake(isDialler, stream).isCompletedExceptionally())
+              .isEqualTo(!startsWithValid);
+        });
+  }
+
+  private static CompletableFuture<Handshake.Result> runHandshake(
+      boolean isDialler, byte[] stream) {
+    var side = new HandshakeSide(isDialler);
+    side.channel.writeInbound(Unpooled.copiedBuffer(stream));
+    side.channel.finishAndReleaseAll();
+    return side.result;
+  }
+
+  @Test
+  void damagedStreamDeliversOnlyIntactFrames() {
+    try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
+      ByteBuf stream = Unpooled.buffer();
+      var messenger = new Messenger(new NodeId("self"), loop, new StreamNetwork(stream));
+      List<String> sentTexts = List.of("first", "", "x".repeat(200));
+      for (String text : sentTexts) {
+        messenger.send(new NodeId("peer"), TEXT, text);
+        stream.writeInt(0).writeInt(-1);
+      }
+      List<String> receivedTexts = new ArrayList<>();
+      messenger.register(TEXT, (sender, text) -> receivedTexts.add(text));
+
+      Fuzzer.fuzzParser(
+          List.of(ByteBufUtil.getBytes(stream)),
+          2_000,
+          bytes -> {
+            var channel = new EmbeddedChannel();
+            var handshake = new Handshake.Result(channel, createHello("peer"), createHello("peer"));
+            channel
+                .pipeline()
+                .addLast(new PeerConnection(loop, messenger, new PeerCounters(), handshake));
+            channel.writeInbound(Unpooled.copiedBuffer(bytes));
+            channel.finishAndReleaseAll();
+          });
+
+      assertThat(receivedTexts).hasSameElementsAs(sentTexts);
+      assertThat(loop.getFailure()).isNotDone();
+    }
+  }
+}

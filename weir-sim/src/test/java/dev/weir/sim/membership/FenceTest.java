@@ -1,0 +1,172 @@
+package dev.weir.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.ring.TransferState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Quorums around the fence of one transfer, which hangs in its copy phase when a test starts. */
+class FenceTest {
+  private static final int WRITE_MESSAGE_ID = 1;
+  private static final int COMMAND_MESSAGE_ID = 28;
+
+  /** Epoch announcements, responses to ring pulls, and Raft messages. */
+  private static final Set<Integer> VIEW_MESSAGE_IDS = Set.of(20, 21 + 128, 25);
+
+  private ClusterDriver driver;
+  private SimulatedCluster cluster;
+  private Transfer transfer;
+  private SimulatedHost source;
+  private SimulatedHost target;
+  private List<SimulatedHost> keptReplicas;
+  private String key;
+
+  @BeforeEach
+  void hangTransfer() {
+    driver =
+        new ClusterDriver(SimulatedCluster.builder().setting("transfer.stall_timeout_ms", "off"));
+    cluster = driver.cluster;
+    driver.runOperation(it -> it.hangTransfers(null, 1));
+    driver.joinNewHost();
+    driver.waitForPendingMoves(1);
+    Placement placement = cluster.getView().getTransferringPlacements().get(0);
+    transfer = placement.requireTransfer();
+    source = cluster.getHost(transfer.source());
+    target = cluster.getHost(transfer.target());
+    key =
+        IntStream.range(0, 1_000)
+            .mapToObj(index -> "key" + index)
+            .filter(candidate -> cluster.getPlacement(candidate).equals(placement))
+            .findFirst()
+            .orElseThrow();
+    keptReplicas = cluster.getReplicas(key).stream().filter(host -> host != source).toList();
+  }
+
+  private void runUntilFenced() {
+    cluster.submitCall(keptReplicas.get(0), node -> node.getOperations().healTransfers());
+    cluster.runUntil(this::isFenced, ClusterDriver.TIMEOUT);
+  }
+
+  private boolean isFenced() {
+    Transfer current = cluster.getPlacement(key).transfer();
+    return current != null && current.state() == TransferState.FENCED;
+  }
+
+  private void runUntilCommitted() {
+    cluster.runUntil(() -> cluster.getReplicas(key).contains(target), ClusterDriver.TIMEOUT);
+  }
+
+  private boolean isTargetCaughtUp() {
+    return target
+        .getNode()
+        .getRepair()
+        .getCatchUp()
+        .isCaughtUp(cluster.getPlacement(key).partitionIndex());
+  }
+
+  private ErrorCode getReadError(SimulatedHost coordinator) {
+    return cluster.waitForResponse(cluster.submitRead(coordinator, key, false)).getErrorCode();
+  }
+
+  @Test
+  void staleCoordinatorFormsNoQuorumFromTwoEpochs() {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, messageId) ->
+                !receiver.equals(source.getId()) || !VIEW_MESSAGE_IDS.contains(messageId));
+    runUntilFenced();
+    runUntilCommitted();
+    assertThat(source.getView().getOwnedPartitions(source.getId()))
+        .contains(cluster.getPlacement(key).partitionIndex());
+
+    assertThat(cluster.writeValue(source, key, "value")).isEqualTo(WriteOutcome.HINTED);
+    assertThat(getReadError(source)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void fencedQuorumNeedsTwoOldAndTwoNewReplicas() {
+    runUntilFenced();
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, messageId) -> messageId != COMMAND_MESSAGE_ID);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedHost coordinator = keptReplicas.get(0);
+    keptReplicas.get(1).getLoop().pause();
+    assertThat(cluster.writeValue(coordinator, key, "both sets")).isEqualTo(WriteOutcome.OK);
+
+    for (SimulatedHost paused : List.of(source, target)) {
+      paused.getLoop().pause();
+      assertThat(cluster.writeValue(coordinator, key, "one set")).isEqualTo(WriteOutcome.HINTED);
+      assertThat(getReadError(coordinator)).isEqualTo(ErrorCode.UNAVAILABLE);
+      paused.getLoop().resume();
+    }
+    assertThat(isFenced()).isTrue();
+  }
+
+  @Test
+  void abortKeepsCopyThatTargetAcknowledged() {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, messageId) ->
+                messageId != WRITE_MESSAGE_ID || receiver.equals(target.getId()));
+    assertThat(cluster.writeValue(source, key, "value")).isEqualTo(WriteOutcome.HINTED);
+    source.replaceDisk(new DiskImage());
+    assertThat(cluster.getHosts())
+        .filteredOn(host -> !cluster.getDurableValues(host, key).isEmpty())
+        .containsExactly(target);
+
+    source.start();
+    cluster.getNetwork().heal();
+    assertThat(driver.runOperation(it -> it.abortTransfer(transfer.id(), false)).changed())
+        .isTrue();
+    driver.waitForPendingMoves(0);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.getReplicas(key))
+        .allSatisfy(
+            host -> assertThat(cluster.getDurableValues(host, key)).containsExactly("value"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTargetProcessThatRequestedTheFenceIsCaughtUpAtCommit(boolean losesDisk) {
+    runUntilFenced();
+    if (losesDisk) {
+      target.replaceDisk(new DiskImage());
+      target.start();
+    }
+    runUntilCommitted();
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(isTargetCaughtUp()).isEqualTo(!losesDisk);
+    cluster.runUntil(this::isTargetCaughtUp, ClusterDriver.TIMEOUT);
+  }
+
+  @Test
+  void targetPersistsItsOwnFenceBeforeItCatchesUpOrCommits() {
+    target.getDisk().setStalledBlobPrefix("ring");
+    runUntilFenced();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(isFenced()).isTrue();
+    assertThat(isTargetCaughtUp()).isFalse();
+    target.getDisk().setStalledBlobPrefix(null);
+    runUntilCommitted();
+  }
+}

@@ -1,0 +1,160 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Fuzzer;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.Messenger;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** Mutates frames of every message type, recorded from a running cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class FrameFuzzTest {
+  private static final int HEADER_BYTES = 1 + Long.BYTES;
+  private static final int ITERATIONS_PER_TYPE = 300;
+
+  /** One frame per power of two of its length, which tells the variants of a type apart. */
+  private final Map<Integer, Map<Integer, byte[]>> framesByMessageId = new TreeMap<>();
+
+  private final Map<Integer, Codec<?>> codecsByMessageId = new TreeMap<>();
+  private SimulatedCluster cluster;
+
+  @BeforeAll
+  void recordFrames() {
+    var builder =
+        SimulatedCluster.builder()
+            .nodeCount(4)
+            .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS));
+    SimulatedCluster forming = builder.buildUninitialized();
+    forming.getNetwork().setFrameListener(this::recordFrame);
+    forming.callNode(forming.getHost(0), node -> node.getOperations().initCluster(4, 4, false));
+    forming.waitUntilConverged();
+
+    var fixture = new RepairFixture(builder);
+    cluster = fixture.cluster;
+    cluster.getNetwork().setFrameListener(this::recordFrame);
+    SimulatedHost first = cluster.getHost(0);
+    runOutage(fixture);
+    runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
+    SimulatedHost added = cluster.addHost();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.callNode(added, node -> node.getOperations().getQuorumStatus());
+    cluster.callNode(first, node -> node.getAdmin().getClusterStatus());
+    cluster.callNode(first, node -> node.getAdmin().startRepair(true));
+    cluster.callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000));
+    cluster.waitUntilConverged();
+    cluster.getNetwork().setFrameListener(frame -> {});
+    for (SimulatedHost host : cluster.getHosts()) {
+      getMessenger(host)
+          .getRegisteredTypes()
+          .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
+    }
+    assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  /** Causes hints, probes, catch-up and a sweep of versions below the watermark. */
+  private void runOutage(RepairFixture fixture) {
+    SimulatedHost coordinator = cluster.getReplicas("key").get(0);
+    SimulatedHost stopped = cluster.getReplicas("key").get(1);
+    cluster.writeValue(coordinator, "key", "deleted");
+    cluster.waitUntilConverged();
+    DiskImage oldImage = stopped.getDisk().getImage().copy();
+    byte[] context =
+        cluster
+            .waitForResponse(cluster.submitRead(coordinator, "key", false))
+            .getResult()
+            .context();
+    cluster.waitForResponse(
+        cluster.submitWrite(
+            coordinator, new WriteRequest(Key.of("key"), null, null, 0, context, 0)));
+    cluster.runFor(Duration.ofMillis(RepairFixture.GRACE_MS).plusSeconds(15));
+    stopped.replaceDisk(oldImage);
+    for (int i = 0; i < 20; i++) {
+      cluster.writeValue(coordinator, "key" + i, "value");
+    }
+    stopped.start();
+    fixture.runSeconds(10);
+  }
+
+  private void runReadRepairAndCorrection(RepairFixture fixture) {
+    fixture.cluster.getNetwork().setFrameListener(this::recordFrame);
+    SimulatedHost[] replicas = {fixture.first, fixture.second, fixture.third};
+    KeyState sibling = createWrite("other", 1, fixture.getNowMs() - 60_000);
+    // The coordinator holds the only copy, so its read repairs a remote replica.
+    fixture.storeState("hot", sibling, fixture.first);
+    fixture.runSeconds(0.01);
+    fixture.cluster.readValues(fixture.first, "hot");
+    fixture.runSeconds(6);
+    KeyState resolution = createWrite("writer", 1, fixture.getNowMs(), sibling.vector());
+    fixture.storeState("hot", resolution, fixture.first, fixture.second);
+    for (int sequence = 2; sequence < 200; sequence++) {
+      fixture.runSeconds(0.05);
+      fixture.storeState("hot", createWrite("writer", sequence, fixture.getNowMs()), replicas);
+    }
+  }
+
+  private void recordFrame(byte[] frame) {
+    framesByMessageId
+        .computeIfAbsent(Byte.toUnsignedInt(frame[0]), messageId -> new TreeMap<>())
+        .putIfAbsent(Integer.highestOneBit(frame.length), frame);
+  }
+
+  private static Messenger getMessenger(SimulatedHost host) {
+    return host.getProcess().context().messenger();
+  }
+
+  @Test
+  void damagedFrameOfEveryTypeIsCountedAndDropped() {
+    Messenger messenger = getMessenger(cluster.getHost(0));
+    for (Map<Integer, byte[]> frames : framesByMessageId.values()) {
+      Fuzzer.fuzzParser(
+          List.copyOf(frames.values()),
+          ITERATIONS_PER_TYPE,
+          frame -> messenger.receive(cluster.getHost(1).getId(), Unpooled.wrappedBuffer(frame)));
+    }
+
+    assertThat(messenger.getMalformedFrameCount())
+        .isEqualTo((long) framesByMessageId.size() * ITERATIONS_PER_TYPE);
+  }
+
+  /** Bypasses the checksum. {@link Messenger} drops a frame on exactly these two exceptions. */
+  @Test
+  void everyCodecRefusesOrDecodesDamagedBody() {
+    codecsByMessageId.forEach(
+        (messageId, codec) -> {
+          List<byte[]> bodies = new ArrayList<>();
+          for (byte[] frame : framesByMessageId.get(messageId).values()) {
+            bodies.add(Arrays.copyOfRange(frame, HEADER_BYTES, frame.length - Integer.BYTES));
+          }
+          bodies.forEach(codec::fromBytes);
+          Fuzzer.fuzzParser(
+              bodies,
+              ITERATIONS_PER_TYPE,
+              body -> {
+                try {
+                  assertThat(codec.fromBytes(body)).as("messageId=%d", messageId).isNotNull();
+                } catch (IllegalArgumentException | IndexOutOfBoundsException expected) {
+                  // The frame is dropped.
+                }
+              });
+        });
+  }
+}
