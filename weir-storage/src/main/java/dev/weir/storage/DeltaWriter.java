@@ -2,6 +2,7 @@ package dev.weir.storage;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
@@ -73,6 +74,16 @@ final class DeltaWriter {
     }
     // An unchanged state may rest on any record that is not durable yet.
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
+  }
+
+  /** Logs also an unchanged state, which may rest on a collection that was not logged. */
+  void collectKey(PartitionKey key, KeyState current, long watermarkMs) {
+    if (!canAccept(KeyState.EMPTY, Origin.REPAIR)) {
+      throw new StoreException(
+          "the store refused to collect a key of partitionIndex=" + key.partitionIndex());
+    }
+    resources.records.appendCollection(log, key, watermarkMs);
+    index.collectState(key, current, watermarkMs);
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {

@@ -237,6 +237,13 @@ final class KeyIndex {
     }
   }
 
+  /** Applies a logged collection to {@code current}. */
+  void collectState(PartitionKey key, KeyState current, long watermarkMs) {
+    if (current.getCollectionTimeMs() < watermarkMs) {
+      replaceState(key, current, current.collect(watermarkMs), false);
+    }
+  }
+
   private static boolean isStaged(Version version) {
     return version.expiresAtMs() != Version.NEVER_EXPIRES
         && version.location() != 0

@@ -279,6 +279,17 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
+    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
+    return runQuery(
+        () ->
+            index
+                .visitStates(
+                    owners, (i, state) -> writer.collectKey(owners.get(i), state, watermarkMs))
+                .thenCompose(unused -> Checkpointer.awaitCommits(resources.logWriter)));
+  }
+
+  @Override
   public List<Integer> getPartitionsWithData() {
     var partitions = new TreeSet<Integer>();
     for (int partitionIndex : index.listPartitionIndexes()) {

@@ -23,6 +23,7 @@ import java.util.Objects;
  * DELTA          body = a key state whose locations are the value frames just before it
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
+ * COLLECTION     body = the watermarkMs:i64 at which the key was collected
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
  * </pre>
@@ -35,6 +36,7 @@ final class RecordFormat {
   static final byte SYNC = 5;
   static final byte REFUSAL = 6;
   static final byte FIRST_DELTA = 7;
+  static final byte COLLECTION = 8;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -116,12 +118,19 @@ final class RecordFormat {
     appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
   }
 
+  void appendCollection(CommitLog log, PartitionKey owner, long watermarkMs) {
+    appendRecord(
+        log,
+        encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes())
+            .writeLong(watermarkMs));
+  }
+
   void appendSync(CommitLog log) {
     appendRecord(log, encodeHead(SYNC, 0, NO_BYTES));
   }
 
   private static void appendRecord(CommitLog log, ByteBuf payload) {
-    log.beginRecord(ESTIMATED_METADATA_BYTES);
+    log.beginRecord(payload.writerIndex() + ESTIMATED_METADATA_BYTES);
     log.appendFrame(payload.array(), payload.writerIndex(), NO_BYTES);
   }
 

@@ -82,6 +82,25 @@ class ReclamationTest extends StoreTestBase {
   }
 
   @Test
+  void replayMergesRestartedSequenceIntoCollectedState() throws IOException {
+    KeyState sibling = createPut("other", 1);
+    KeyState delete = Writes.createDelete(createDot("writer", 30), START_MS, VersionVector.EMPTY);
+    KeyState restarted = createPut("writer", 25);
+    fixture.writeKeys(0, 2, number -> sibling);
+    fixture.apply(getKey(0), delete);
+    fixture.writeCheckpoint();
+    fixture.apply(getKey(1), delete);
+    fixture.loop.call(
+        () -> fixture.store.collectKeys(0, List.of(getKey(0), getKey(1), getKey(2)), START_MS + 1));
+    fixture.writeKeys(0, 2, number -> restarted);
+    fixture.restartAfterPowerLoss();
+
+    fixture.verifyKeys(0, 2, number -> sibling.merge(restarted));
+    assertThat(fixture.scanPartition(0)).hasSize(2);
+    fixture.verifySummary(0);
+  }
+
+  @Test
   void expiryFreesWholeSegmentsAndWatermarkDropsTheKeys() throws IOException {
     long expiresAtMs = START_MS + 10 * MINUTE_MS;
     fixture.writeKeys(

@@ -83,6 +83,13 @@ public interface Store {
    */
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
 
+  /**
+   * Applies {@link KeyState#collect} to each key, and completes when that is durable. Unlike the
+   * store's own collection it is logged, so a replay also merges later deltas into the collected
+   * state. {@code watermarkMs} may be another replica's, and exceed the partition's.
+   */
+  CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs);
+
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();
 

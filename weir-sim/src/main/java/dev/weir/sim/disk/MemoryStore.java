@@ -8,6 +8,7 @@ import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Key;
@@ -43,6 +44,7 @@ public final class MemoryStore implements Store {
   private final List<IntConsumer> dataLossListeners = new ArrayList<>();
   private long expiryTimeMs;
   private long corruptionCount;
+  private boolean isMaintenancePaused;
 
   /** Recovers from the disk's image and raises its incarnation. */
   public MemoryStore(EventLoop loop, SimulatedDisk disk) {
@@ -69,6 +71,11 @@ public final class MemoryStore implements Store {
   /** Returns a snapshot of the partition's states, whether they are durable or not. */
   public Map<Key, KeyState> getStates(int partitionIndex) {
     return new TreeMap<>(getPartition(partitionIndex).states);
+  }
+
+  /** Stops garbage collection and checkpoints until the next restart. */
+  public void pauseMaintenance() {
+    isMaintenancePaused = true;
   }
 
   /** Drops {@code key}, as the detection of a bad checksum does. */
@@ -202,6 +209,30 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
+    String error = getError();
+    if (error != null) {
+      return readDisk(() -> error)
+          .thenCompose(unused -> CompletableFuture.failedFuture(new StoreException(error)));
+    }
+    MemoryPartition partition = getPartition(partitionIndex);
+    for (Key key : keys) {
+      partition.setState(key, partition.getState(key).collect(watermarkMs));
+      log.append(
+          () ->
+              image
+                  .getPartition(partitionIndex)
+                  .computeIfPresent(
+                      key,
+                      (unused, state) -> {
+                        KeyState collected = state.collect(watermarkMs);
+                        return collected.isEmpty() ? null : collected;
+                      }));
+    }
+    return log.sync();
+  }
+
+  @Override
   public List<Integer> getPartitionsWithData() {
     return partitions.keySet().stream().filter(index -> getKeyCount(index) > 0).toList();
   }
@@ -233,7 +264,9 @@ public final class MemoryStore implements Store {
     return readDisk(
         () -> {
           // With an empty log, every state and every watermark is durable.
-          if (log.isEmpty() && loop.getRandom().nextInt(CHECKPOINT_INTERVAL_CALLS) == 0) {
+          if (!isMaintenancePaused
+              && log.isEmpty()
+              && loop.getRandom().nextInt(CHECKPOINT_INTERVAL_CALLS) == 0) {
             partitions.forEach(this::checkpointPartition);
             partitions.values().forEach(this::collectGarbage);
             image.isCorrupt = false;

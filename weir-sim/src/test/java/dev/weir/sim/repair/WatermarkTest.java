@@ -170,6 +170,49 @@ class WatermarkTest {
     }
   }
 
+  /** The old disk covers the restarted sequence with a stale value or with a tombstone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskFetchesRestartedSequenceBesideSibling(boolean holdsTombstone) {
+    fixture.storeState(KEY, createWrite("other", 1, fixture.getNowMs()), allReplicas);
+    fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), allReplicas);
+    fixture.runSeconds(1);
+    DiskImage imageWithValue = returning.getDisk().getImage().copy();
+    fixture.deleteKey(survivor, KEY, 101);
+    fixture.runSeconds(1);
+    DiskImage imageWithTombstone = returning.getDisk().getImage().copy();
+    fixture.waitUntil(
+        () -> replicas.stream().allMatch(host -> getState(host).vector().getActorCount() == 1),
+        Duration.ofSeconds(40));
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    returning.replaceDisk(holdsTombstone ? imageWithTombstone : imageWithValue);
+    returning.start();
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(10));
+
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("other:1", "writer:1");
+    fixture.runSeconds(10);
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("other:1", "writer:1");
+    }
+  }
+
+  @Test
+  void repairStoresRestartedSequenceOverUncollectedTombstone() {
+    long deleteMs = fixture.getNowMs();
+    fixture.deleteKey(survivor, KEY, 101);
+    returning.getStore().pauseMaintenance();
+    waitUntilWatermarkPasses(deleteMs + 1_000);
+    fixture.waitUntil(() -> getState(survivor).isEmpty(), Duration.ofSeconds(40));
+    assertThat(getState(returning).versions()).hasSize(1);
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), survivor);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
+    }
+  }
+
   @Test
   void oldHintDoesNotRestoreKeyWhoseTombstoneWasCollected() {
     fixture.storeState(KEY, createWrite("writer", 100, fixture.getNowMs()), fallback);
@@ -229,14 +272,14 @@ class WatermarkTest {
     }
   }
 
+  private KeyState getState(SimulatedHost host) {
+    return host.getStore().getState(fixture.getPartitionIndex(KEY), Key.of(KEY));
+  }
+
   private void deleteAndCollectKey() {
     fixture.deleteKey(survivor, KEY, 101);
-    int partitionIndex = fixture.getPartitionIndex(KEY);
     fixture.waitUntil(
-        () ->
-            replicas.stream()
-                .allMatch(host -> host.getStore().getState(partitionIndex, Key.of(KEY)).isEmpty()),
-        Duration.ofSeconds(40));
+        () -> replicas.stream().allMatch(host -> getState(host).isEmpty()), Duration.ofSeconds(40));
   }
 
   private void waitUntilWatermarkPasses(long timeMs) {

@@ -15,6 +15,7 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,8 +34,21 @@ import java.util.function.BiConsumer;
  * <p>Thread ownership: the event loop.
  */
 final class EntryFetcher {
-  /** One partition on one source. */
-  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
+  /**
+   * One partition on one source.
+   *
+   * @param adoptedWatermarkMs the source's watermark while this node adopts it, or else 0
+   */
+  record Target(
+      SourceClient source, int partitionIndex, WorkClass workClass, long adoptedWatermarkMs) {
+    Target(SourceClient source, int partitionIndex, WorkClass workClass) {
+      this(source, partitionIndex, workClass, 0);
+    }
+
+    Target withAdoptedWatermark(long watermarkMs) {
+      return new Target(source, partitionIndex, workClass, watermarkMs);
+    }
+  }
 
   /** Longer than a fetch waits in a full window, and well below the timeout of a hint offer. */
   private static final long CLAIM_TIMEOUT_MS = 3_000;
@@ -141,6 +155,19 @@ final class EntryFetcher {
             });
   }
 
+  /** Durably collects the keys of one page of entries, as one scheduler step. */
+  CompletableFuture<Void> collectKeys(Target target, List<KeyEntry> entries, long watermarkMs) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .scheduler()
+        .submit(
+            target.workClass(),
+            entries.size() * METADATA_COST_BYTES,
+            () -> store.collectKeys(target.partitionIndex(), listKeys(entries), watermarkMs));
+  }
+
   /** Throws shortly after a refused apply, so that a full or failed disk receives little. */
   void checkStoreAccepts() {
     if (isBackingOff) {
@@ -149,28 +176,46 @@ final class EntryFetcher {
     }
   }
 
+  /** Also collects the local states that would otherwise discard a missing version in the merge. */
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     return readLocalStates(target, entries)
-        .thenApply(
+        .thenCompose(
             localStates -> {
               long watermarkMs = store.getWatermarkMs(target.partitionIndex());
+              long collectionWatermarkMs = Math.max(watermarkMs, target.adoptedWatermarkMs());
               List<KeyEntry> missing = new ArrayList<>();
+              List<KeyEntry> covered = new ArrayList<>();
               for (int i = 0; i < entries.size(); i++) {
                 KeyState local = localStates.get(i);
                 observer.accept(entries.get(i), local);
-                if (addsInformation(local, entries.get(i).state(), watermarkMs)) {
+                KeyState delta =
+                    WriteRule.dropCollectedVersions(local, entries.get(i).state(), watermarkMs)
+                        .collect(watermarkMs);
+                if (isCoveredUntilCollected(local, delta, collectionWatermarkMs)) {
+                  covered.add(entries.get(i));
+                  missing.add(entries.get(i));
+                } else if (addsInformation(local.collect(watermarkMs), delta)) {
                   missing.add(entries.get(i));
                 }
               }
-              return missing;
+              return collectKeys(target, covered, collectionWatermarkMs)
+                  .thenApply(result -> missing);
             });
   }
 
-  private static boolean addsInformation(KeyState local, KeyState remote, long watermarkMs) {
-    KeyState delta =
-        WriteRule.dropCollectedVersions(local, remote, watermarkMs).collect(watermarkMs);
-    KeyState current = local.collect(watermarkMs);
+  /** Detects a writer's restarted sequence that only a collectable vector entry covers. */
+  private static boolean isCoveredUntilCollected(KeyState local, KeyState delta, long watermarkMs) {
+    if (local.getCollectionTimeMs() >= watermarkMs) {
+      return false;
+    }
+    KeyState collected = local.collect(watermarkMs);
+    return delta.collect(watermarkMs).versions().stream()
+        .map(Version::dot)
+        .anyMatch(dot -> local.vector().covers(dot) && !collected.vector().covers(dot));
+  }
+
+  private static boolean addsInformation(KeyState current, KeyState delta) {
     return !delta.versions().isEmpty() && !current.merge(delta).equals(current);
   }
 

@@ -59,7 +59,7 @@ final class StaleVersionSweep {
   }
 
   private CompletableFuture<Void> sweepPage(List<KeyEntry> page, long watermarkMs) {
-    // Tombstones and expired versions are left to the store's own collection.
+    // Tombstones and expired versions are left to collection.
     List<KeyEntry> candidates =
         retainVersions(
             page,
@@ -120,8 +120,9 @@ final class StaleVersionSweep {
   }
 
   /**
-   * Applies a delta that covers the stale dots, which is durable and safe beside client writes. A
-   * key that is left with nothing but collectable vector entries is then forgotten.
+   * Applies a delta that covers the stale dots, which is durable and safe beside client writes.
+   * Their vector entries are then collected, because they could cover a writer's restarted
+   * sequence.
    */
   private CompletableFuture<Void> discardVersions(List<KeyEntry> stale, long watermarkMs) {
     if (stale.isEmpty()) {
@@ -139,20 +140,7 @@ final class StaleVersionSweep {
     }
     return fetcher
         .applyDeltas(session.target, deltas)
-        .thenCompose(result -> fetcher.readLocalStates(session.target, stale))
-        .thenCompose(
-            states -> {
-              List<KeyEntry> remnants = new ArrayList<>();
-              for (int i = 0; i < stale.size(); i++) {
-                if (states.get(i).collect(watermarkMs).isEmpty()) {
-                  remnants.add(new KeyEntry(stale.get(i).key(), states.get(i)));
-                }
-              }
-              return session.submitStep(
-                  remnants.size() * SyncProtocol.METADATA_COST_BYTES,
-                  () -> store.removeIfUnchanged(partitionIndex, remnants));
-            })
-        .thenApply(removedCount -> null);
+        .thenCompose(result -> fetcher.collectKeys(session.target, stale, watermarkMs));
   }
 
   /** Filters each entry's versions, given the entry's index, and drops the entries with none. */

@@ -28,6 +28,7 @@ final class SyncRun {
   private final StaleVersionSweep sweep;
   private final RepairContext context;
   private final int partitionIndex;
+  private EntryFetcher.Target target;
 
   SyncRun(SyncSession session, EntryFetcher fetcher, StaleVersionSweep sweep) {
     this.session = session;
@@ -35,6 +36,7 @@ final class SyncRun {
     this.sweep = sweep;
     this.context = session.context;
     this.partitionIndex = session.partitionIndex;
+    this.target = session.target;
   }
 
   CompletableFuture<SyncResult> runSync() {
@@ -154,6 +156,7 @@ final class SyncRun {
       throw session.createFailure("the source is at placementEpoch=" + source.placementEpoch());
     }
     long watermarkMs = source.watermarkMs();
+    target = target.withAdoptedWatermark(watermarkMs);
     return sweep
         .discardStaleVersions(watermarkMs)
         .thenCompose(result -> runHashPass())
@@ -183,6 +186,6 @@ final class SyncRun {
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(session.target, entries, (entry, local) -> {});
+    return fetcher.fetchMissing(target, entries, (entry, local) -> {});
   }
 }
