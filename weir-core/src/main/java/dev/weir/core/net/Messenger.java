@@ -110,13 +110,19 @@ public final class Messenger {
       malformedFrameCount++;
       return;
     }
-    long senderClusterId = frame.readLong();
-    if (senderClusterId != clusterId && senderClusterId != 0 && clusterId != 0) {
-      foreignFrameCount++;
-      foreignFrameListeners.forEach(listener -> listener.accept(sender, senderClusterId));
-      return;
+    if (!reportIfForeign(sender, frame.readLong())) {
+      dispatchFrame(route, sender, frame);
     }
-    dispatchFrame(route, sender, frame);
+  }
+
+  /** Returns true, and notifies the listeners, if an authenticated sender is in another cluster. */
+  public boolean reportIfForeign(NodeId sender, long senderClusterId) {
+    if (senderClusterId == clusterId || senderClusterId == 0 || clusterId == 0) {
+      return false;
+    }
+    foreignFrameCount++;
+    foreignFrameListeners.forEach(listener -> listener.accept(sender, senderClusterId));
+    return true;
   }
 
   private <M> void dispatchFrame(Route<M> route, NodeId sender, ByteBuf body) {

@@ -30,7 +30,8 @@ record Connector(
     Tls tls,
     Executor resolverExecutor,
     long timeoutMs,
-    Function<TrafficClass, Hello> helloFactory) {
+    Function<TrafficClass, Hello> helloFactory,
+    Consumer<Hello> clusterValidator) {
 
   private static final int READ_BYTES = 128 * 1024;
 
@@ -105,7 +106,8 @@ record Connector(
             new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(MAX_READS_PER_PASS));
     channel
         .pipeline()
-        .addLast(new Handshake(secret, helloFactory, validator, dialledClass, result));
+        .addLast(
+            new Handshake(secret, helloFactory, validator, clusterValidator, dialledClass, result));
     result.whenComplete(
         (unused, cause) -> {
           if (cause != null && channel.isRegistered()) {

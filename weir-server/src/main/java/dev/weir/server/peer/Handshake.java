@@ -35,6 +35,7 @@ final class Handshake extends ByteToMessageDecoder {
   private final Secret secret;
   private final Function<TrafficClass, Hello> helloFactory;
   private final Consumer<Hello> validator;
+  private final Consumer<Hello> clusterValidator;
   private final @Nullable TrafficClass dialledClass;
   private final CompletableFuture<Result> result;
   private byte[] localBytes = new byte[0];
@@ -42,6 +43,7 @@ final class Handshake extends ByteToMessageDecoder {
 
   /**
    * @param validator throws {@link OperationException} to refuse the remote side's hello
+   * @param clusterValidator the same, but only after both sides have been authenticated
    * @param dialledClass null on the accepting side
    * @param result completes inside the read of the last message; a caller may fail it earlier
    */
@@ -49,11 +51,13 @@ final class Handshake extends ByteToMessageDecoder {
       Secret secret,
       Function<TrafficClass, Hello> helloFactory,
       Consumer<Hello> validator,
+      Consumer<Hello> clusterValidator,
       @Nullable TrafficClass dialledClass,
       CompletableFuture<Result> result) {
     this.secret = secret;
     this.helloFactory = helloFactory;
     this.validator = validator;
+    this.clusterValidator = clusterValidator;
     this.dialledClass = dialledClass;
     this.result = result;
   }
@@ -112,6 +116,7 @@ final class Handshake extends ByteToMessageDecoder {
     if (!isDialler) {
       sendMessage(context, computeProof(false));
     }
+    clusterValidator.accept(remote);
     Hello dialler = isDialler ? Hello.CODEC.fromBytes(localBytes) : remote;
     result.complete(new Result(context.channel(), remote, dialler));
   }

@@ -93,7 +93,13 @@ public final class PeerNetwork implements Network {
     sendBufferBytes = settings.get(SEND_BUFFER_BYTES);
     connector =
         new Connector(
-            loop, secret, tls, resolverExecutor, settings.get(TIMEOUT_MS), this::createHello);
+            loop,
+            secret,
+            tls,
+            resolverExecutor,
+            settings.get(TIMEOUT_MS),
+            this::createHello,
+            this::validateCluster);
     secret.computeMac(); // The first use reads the JDK's security policy files.
   }
 
@@ -231,12 +237,15 @@ public final class PeerNetwork implements Network {
     return new Hello(self, getMessenger().getClusterId(), processId, trafficClass, nonce);
   }
 
-  private void validateHello(Hello remote) {
+  private void validateCluster(Hello remote) {
     NodeId id = remote.node().id();
-    long clusterId = getMessenger().getClusterId();
-    if (remote.clusterId() != clusterId && remote.clusterId() != 0 && clusterId != 0) {
+    if (getMessenger().reportIfForeign(id, remote.clusterId())) {
       throw new OperationException("node " + id + " belongs to another cluster");
     }
+  }
+
+  private void validateHello(Hello remote) {
+    NodeId id = remote.node().id();
     if (id.equals(self.id())) {
       throw new OperationException("the remote node has this node's name, " + id);
     }

@@ -50,6 +50,7 @@ class PeerFuzzTest {
                   SECRET,
                   unused -> createHello(isDialler ? "dialler" : "acceptor"),
                   hello -> {},
+                  hello -> {},
                   isDialler ? TrafficClass.CONTROL : null,
                   result));
     }

@@ -178,6 +178,21 @@ class PeerNetworkTest {
     assertThat(b.received).containsOnly("original");
   }
 
+  @Test
+  void reportsOnlyAuthenticatedForeignNodesOnBothSides() throws Exception {
+    var b = new TestNode(describeNode("b", findFreePorts()), "secret", 7, List.of());
+    var unauthenticated = new TestNode(describeNode("a", findFreePorts()), "", 8, List.of());
+    assertIsRefused(unauthenticated, b.self);
+    assertThat(unauthenticated.callOnLoop(unauthenticated.messenger::getForeignFrameCount))
+        .isZero();
+    assertThat(b.callOnLoop(b.messenger::getForeignFrameCount)).isZero();
+
+    var foreign = new TestNode(describeNode("a", findFreePorts()), "secret", 8, List.of());
+    assertIsRefused(foreign, b.self);
+    assertThat(foreign.callOnLoop(foreign.messenger::getForeignFrameCount)).isPositive();
+    assertThat(b.callOnLoop(b.messenger::getForeignFrameCount)).isPositive();
+  }
+
   private static void assertIsRefused(TestNode sender, NodeDescriptor target) throws Exception {
     sender.registerAddress(target);
     sender.sendText(target.id().name(), "refused");
