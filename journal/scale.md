@@ -28,6 +28,13 @@ connection found the cause in one step.
 | Shard the generators by first replica | It would help the benchmark and no other client. |
 | A smaller additive increase in the scheduler | Repair ran in bursts of up to 26 MB/s and raised the median from 14.6 to 17.2 ms. This is the next thing to try for the 20 ms target. |
 
+## Open: convergence without the spare copy
+
+With `hint.spare_copy=false`, the sick node of a mixed run missed the 60 s limit. A second run had two sick nodes, one in a part
+of the ring with the setting on. That one converged in 37 s; the other was still fetching after 44 s, at about 16 MB/s, and still
+behind after 80 s. On one machine the setting had made no such difference ([hints.md](hints.md)). The two nodes were on different
+machines, and this is one pair. Whether CPU, round trips or the recovery rate limits the pull was not measured.
+
 ## Open at 1,000 nodes
 
 `weir status` asks every member at once and waits 1.5 s. The likely cause of its false `NODE_DOWN` reports is that one small
