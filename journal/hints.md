@@ -49,5 +49,6 @@ The difference is in convergence after the triple fault. With `true`, the sick n
 kept appearing, up to 17,000 at a time, and the other nodes repaired another 200,000 keys in 20 s. The likely cause,
 which was not isolated, is that each node that lags under the recovery load causes more writes for the rest.
 
-The default is `false`. A write made during an outage then has two copies until the replica returns, as does all older
-data of its partition, and promise 1 needs no more. `true` suits a cluster that has long outages and idle CPU.
+On these figures the default became `false`. That was wrong: on 120 machines the sick node then missed the 60 s limit twice,
+while one with `true` converged in 37 s (scale.md). That is one pair, on different machines, but `true` met the promise in
+every run and `false` did not. The default is `true` again.
