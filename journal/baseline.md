@@ -1,6 +1,6 @@
 # The baseline commit
 
-The tag `baseline` is commit `c573d5e`. It is the first on which the demo and the tests of every module had been seen to pass.
+The tag `baseline` is commit `c573d5e`. It is the first on which the integration tests and the full-size demo were both seen to pass.
 Later versions are measured against it. It already has a first round of tuning, so two earlier commits are listed too.
 
 Machine: a 32-core KVM guest (AMD EPYC, JDK 25, one virtio disk), with 6 nodes of 2 cores each. `bin/weir demo` ran with the
@@ -8,6 +8,7 @@ options shown; the fault lasts 60 s.
 
 | Commit | Options | Healthy p99 ms | Fault p99 ms | Fault p99.9 ms | CPU µs per write, healthy and fault | Peak RSS MiB | Promises |
 |---|---|---|---|---|---|---|---|
+| `c573d5e` | Defaults, on another such machine with builds on its other 16 cores | 22.4 | 22.4 | 34.8 | 217, 249 | 1,230 | All held |
 | `c573d5e` | Defaults, with 165 s of CPU time withheld by the hypervisor | over 500 | 96.3 | 179 | 230, 203 | 1,230 | **4 failed** |
 | `c573d5e` | `--fault paused --distribution zipf` | 16.6 | 16.3 | 28.4 | 155, 190 | 1,213 | All held |
 | `c573d5e` | `--fault stalled --workload latest --rate 60000` | 15.6 | 21.6 | 35.3 | 79, 82 | 1,302 | All held |
