@@ -47,6 +47,8 @@ The first version of the fix read past a stalled window after 400 ms, and gave t
 The first workload was too weak during pauses: every client soon waited on the paused node, and one fault saw only 300 writes.
 From the third run on, two thirds of the clients avoid paused nodes.
 
+One more run, at `7861181` with the spare copy on by default, passed promises 1, 2, 3, 5 and 6 over 42,450 acknowledged writes.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. The cause was not found.

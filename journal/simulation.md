@@ -26,6 +26,7 @@ item. 60 seeds gave identical trace hashes in three JVMs, on JDK 17 and 25.
 | Next | 16,000 | 2 | Two flaws in the sweep of an old disk |
 | Five successive builds, fixed as failures appeared | 100,000 | 7 | Old context entries (3), data from a banned node (2), a leaving node as a copy, a half-adopted watermark |
 | With all of those fixes | 30,000 | 2 | The open race with a restored disk, below |
+| `7861181`, with recovery fences and durable collection of keys | 17,000 | 0 | The open race is too rare for this run to rule out |
 
 `bugs-found.md` describes each fix. Most late bugs were in the collection of tombstones, and appeared only because three
 quarters of the seeds shorten `tombstone.grace_ms` from 10 minutes to 5 s.
