@@ -128,6 +128,6 @@ final class NodeInspector {
       return false;
     }
     Placement placement = view.getPlacement(partitionIndex);
-    return !placement.isReplica(context.selfId()) && !placement.isTransferTarget(context.selfId());
+    return !placement.isOwner(context.selfId());
   }
 }

@@ -125,7 +125,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
   /** Returns whether {@code attempt} went to a replica or the transfer target, not a fallback. */
   final boolean isOwner(Attempt attempt) {
     NodeId node = attempt.peer.getId();
-    return placement.isReplica(node) || placement.isTransferTarget(node);
+    return placement.isOwner(node);
   }
 
   final @Nullable Transfer getFencedTransfer() {

@@ -137,8 +137,8 @@ public final class Handoff {
       return null;
     }
     Placement placement = view.getPlacement(partitionIndex);
-    return HintReceiver.isOwner(placement, context.selfId())
-            || HintReceiver.isOwner(durableView.getPlacement(partitionIndex), context.selfId())
+    return placement.isOwner(context.selfId())
+            || durableView.getPlacement(partitionIndex).isOwner(context.selfId())
         ? null
         : placement;
   }

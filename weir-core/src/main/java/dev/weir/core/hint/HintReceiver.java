@@ -36,10 +36,6 @@ public final class HintReceiver {
     context.rpc().register(HintOffer.METHOD, this::acceptOffer);
   }
 
-  static boolean isOwner(Placement placement, NodeId node) {
-    return placement.isReplica(node) || placement.isTransferTarget(node);
-  }
-
   private CompletableFuture<Long> acceptOffer(NodeId sender, HintOffer offer) {
     long epoch = getOwnedEpoch(offer.partitionIndex());
     if (epoch == HintOffer.NOT_AN_OWNER) {
@@ -58,6 +54,6 @@ public final class HintReceiver {
       return HintOffer.NOT_AN_OWNER;
     }
     Placement placement = view.getPlacement(partitionIndex);
-    return isOwner(placement, context.selfId()) ? placement.epoch() : HintOffer.NOT_AN_OWNER;
+    return placement.isOwner(context.selfId()) ? placement.epoch() : HintOffer.NOT_AN_OWNER;
   }
 }

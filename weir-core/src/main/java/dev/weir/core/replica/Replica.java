@@ -77,8 +77,7 @@ public final class Replica {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
       return;
     }
-    boolean isOwner =
-        placement.isReplica(context.selfId()) || placement.isTransferTarget(context.selfId());
+    boolean isOwner = placement.isOwner(context.selfId());
     if (!isOwner && !isActiveMember()) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
       return;

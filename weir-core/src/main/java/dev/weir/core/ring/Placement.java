@@ -39,6 +39,11 @@ public record Placement(
     return Objects.requireNonNull(transfer);
   }
 
+  /** Returns whether {@code node} is a replica or the transfer target. Any other holds hints. */
+  public boolean isOwner(NodeId node) {
+    return isReplica(node) || isTransferTarget(node);
+  }
+
   /** Returns the replica set that holds once the transfer, if there is one, has committed. */
   public List<NodeId> getNextReplicas() {
     Transfer current = transfer;

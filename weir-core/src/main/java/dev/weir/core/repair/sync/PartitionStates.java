@@ -120,8 +120,7 @@ public final class PartitionStates {
     }
     for (Placement placement : view.getPlacements()) {
       int index = placement.partitionIndex();
-      boolean isForeign =
-          !placement.isReplica(context.selfId()) && !placement.isTransferTarget(context.selfId());
+      boolean isForeign = !placement.isOwner(context.selfId());
       if (isForeign && !foreignPartitions.get(index)) {
         resetPartition(index);
       } else if (!hasCheckedWatermarks) {

@@ -174,7 +174,7 @@ public final class SyncSource {
   private SourceState getState(int partitionIndex) {
     Placement placement = context.getPlacement(partitionIndex);
     NodeId self = context.node().selfId();
-    if (!placement.isReplica(self) && !placement.isTransferTarget(self)) {
+    if (!placement.isOwner(self)) {
       throw new OperationException(
           "node %s does not own partitionIndex=%d".formatted(self, partitionIndex));
     }

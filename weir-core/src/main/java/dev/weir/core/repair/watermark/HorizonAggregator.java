@@ -111,7 +111,7 @@ final class HorizonAggregator {
   /** A transfer target is exempt, because no watermark advances during a transfer. */
   private boolean holdsHints(Placement placement) {
     NodeId self = context.node().selfId();
-    return !placement.isReplica(self) && !placement.isTransferTarget(self);
+    return !placement.isOwner(self);
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, HintHorizon local) {
