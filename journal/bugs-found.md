@@ -30,3 +30,4 @@
 - `RespCommandsTest` on an overloaded machine: all keys of a `KV.MGET` shared one deadline, so a slow node refused the last ones. The test was first relaxed, which hid the bug. Fix: each result renews the deadline, within a window of 128 keys (`MultiReadProgressTest`, and the strict test again).
 - Random simulation, 1 of 16,000 seeds: on a rolled-back replica, the vector entry of a discarded version covered the writer's restarted sequence, so that replica never stored it. An uncollected tombstone had the same effect. Fix: repair collects such a key first, with a log record (`WatermarkTest.oldDiskFetchesRestartedSequenceBesideSibling`, `WatermarkTest.repairStoresRestartedSequenceOverUncollectedTombstone`, `ReclamationTest.replayMergesRestartedSequenceIntoCollectedState`).
 - Promise check: a node with another cluster's directory never exited. The socket handshake refused foreign nodes before membership could count them; the simulator has no handshake. Fix: an authenticated handshake reports them (`PeerNetworkTest`).
+- Review: the store did not log its own collection of a tombstone. A client then restarted that writer's sequence, and after a crash before the next checkpoint the replay refused the acknowledged write as superseded. A collection that overtook a write's lookup had the same effect. Fix: every collection is logged, after the key's logged writes are merged (`ReclamationTest.replayKeepsClientWriteThatRestartsItsSequenceAfterCollection`, `replayAgreesWithAnswerWhenCollectionOvertakesLookup`).

@@ -200,14 +200,29 @@ final class ClientWrites {
         lookUpKeys(keys.subList(i, keys.size()));
         break;
       }
-      PartitionKey key = keys.get(i);
-      for (Write write = firstWriteByKey.remove(key); write != null; write = write.nextOfKey) {
-        mergeWrite(write, index.getCurrentState(key, states.get(i)));
-      }
+      mergeWrites(keys.get(i), states.get(i));
     }
     while (!unansweredWrites.isEmpty() && unansweredWrites.getFirst().isAnswered) {
       unansweredWrites.remove();
     }
+  }
+
+  private void mergeWrites(PartitionKey key, KeyState storedState) {
+    for (Write write = firstWriteByKey.remove(key); write != null; write = write.nextOfKey) {
+      mergeWrite(write, index.getCurrentState(key, storedState));
+    }
+  }
+
+  /**
+   * Merges the logged writes of {@code key} without their lookup, and returns its new state. A
+   * collection calls this first, because a replay applies the two in log order.
+   */
+  KeyState mergeLoggedWrites(PartitionKey key, KeyState current) {
+    if (!firstWriteByKey.containsKey(key)) {
+      return current;
+    }
+    mergeWrites(key, current);
+    return index.getCurrentState(key, current);
   }
 
   private void mergeWrite(Write write, KeyState current) {

@@ -76,7 +76,6 @@ final class DeltaWriter {
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
   }
 
-  /** Logs also an unchanged state, which may rest on a collection that was not logged. */
   void collectKey(PartitionKey key, KeyState current, long watermarkMs) {
     if (!canAccept(KeyState.EMPTY, Origin.REPAIR)) {
       throw new StoreException(

@@ -52,6 +52,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final ValueReader reader;
   private final KeyScanner scanner;
   final Checkpointer checkpointer;
+  final TombstoneCollector collector;
   private final Maintenance maintenance;
   private final LogPosition recoveredPosition;
   private final long incarnation;
@@ -85,6 +86,7 @@ public final class LogStore implements Store, AutoCloseable {
     scanner = new KeyScanner(resources, index);
     checkpointer =
         new Checkpointer(resources, recovery, log, diskSpace, clientWrites::getReplayStart);
+    collector = new TombstoneCollector(resources, index, log, clientWrites);
     maintenance =
         new Maintenance(
             resources.filters,
@@ -92,7 +94,7 @@ public final class LogStore implements Store, AutoCloseable {
             writer,
             dataLoss,
             new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss),
-            new TombstoneCollector(resources, index),
+            collector,
             new Scrubber(resources, recovery, scanner, reader, checkpointer));
   }
 
@@ -285,7 +287,12 @@ public final class LogStore implements Store, AutoCloseable {
         () ->
             index
                 .visitStates(
-                    owners, (i, state) -> writer.collectKey(owners.get(i), state, watermarkMs))
+                    owners,
+                    (i, state) ->
+                        writer.collectKey(
+                            owners.get(i),
+                            clientWrites.mergeLoggedWrites(owners.get(i), state),
+                            watermarkMs))
                 .thenCompose(unused -> Checkpointer.awaitCommits(resources.logWriter)));
   }
 

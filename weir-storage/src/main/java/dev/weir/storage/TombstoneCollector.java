@@ -6,6 +6,7 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.index.Rows.Row;
+import dev.weir.storage.log.CommitLog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -27,14 +28,19 @@ final class TombstoneCollector {
 
   private final StoreResources resources;
   private final KeyIndex index;
+  private final CommitLog log;
+  private final ClientWrites clientWrites;
   private final Int2ObjectMap<Cursor> cursors = new Int2ObjectOpenHashMap<>();
   private long cursorGeneration;
   private int lastPartitionIndex = -1;
   private long lagMs;
 
-  TombstoneCollector(StoreResources resources, KeyIndex index) {
+  TombstoneCollector(
+      StoreResources resources, KeyIndex index, CommitLog log, ClientWrites clientWrites) {
     this.resources = resources;
     this.index = index;
+    this.log = log;
+    this.clientWrites = clientWrites;
   }
 
   private Cursor getCursor(int partitionIndex) {
@@ -127,9 +133,15 @@ final class TombstoneCollector {
             });
   }
 
-  private void collectKey(PartitionKey key, KeyState state, PartitionSummary summary) {
+  /** Logs the collection: without it, a replay would refuse a later write with a lower sequence. */
+  private void collectKey(PartitionKey key, KeyState loadedState, PartitionSummary summary) {
+    KeyState state = clientWrites.mergeLoggedWrites(key, loadedState);
+    long watermarkMs = summary.getCollectionWatermarkMs();
+    if (state.getCollectionTimeMs() < watermarkMs) {
+      resources.records.appendCollection(log, key, watermarkMs);
+    }
     if (state.getCollectionTimeMs() != Long.MAX_VALUE) {
-      index.replaceState(key, state, state.collect(summary.getCollectionWatermarkMs()), true);
+      index.replaceState(key, state, state.collect(watermarkMs), true);
     }
   }
 }

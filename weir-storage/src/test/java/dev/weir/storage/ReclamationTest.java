@@ -6,7 +6,9 @@ import static dev.weir.storage.Writes.createDot;
 import static dev.weir.storage.Writes.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReclamationTest extends StoreTestBase {
   private static final long MINUTE_MS = 60_000;
@@ -100,6 +104,42 @@ class ReclamationTest extends StoreTestBase {
     fixture.verifySummary(0);
   }
 
+  /** Leaves a collectable tombstone with sequence 30 in the database alone. */
+  private void writeOldTombstone() throws IOException {
+    fixture.apply(KEY, Writes.createDelete(createDot("writer", 30), START_MS, VersionVector.EMPTY));
+    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    emptyCaches();
+  }
+
+  @Test
+  void replayKeepsClientWriteThatRestartsItsSequenceAfterCollection() throws IOException {
+    writeOldTombstone();
+    fixture.runMaintenance();
+    KeyState restarted = createPutAt(2, Version.NEVER_EXPIRES);
+    assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(restarted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayAgreesWithAnswerWhenCollectionOvertakesLookup(boolean isRepair) throws IOException {
+    writeOldTombstone();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var result = fixture.startApply(0, KEY, createPutAt(2, Version.NEVER_EXPIRES), Origin.CLIENT);
+    if (isRepair) {
+      fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), START_MS + MINUTE_MS));
+    } else {
+      fixture.runMaintenance();
+    }
+    release.complete(null);
+    boolean isAcknowledged = fixture.loop.await(result).equals(ApplyResult.DURABLE);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isEqualTo(isAcknowledged ? 1 : 0);
+  }
+
   @Test
   void expiryFreesWholeSegmentsAndWatermarkDropsTheKeys() throws IOException {
     long expiresAtMs = START_MS + 10 * MINUTE_MS;
@@ -137,7 +177,7 @@ class ReclamationTest extends StoreTestBase {
             Writes.createDelete(createDot("writer", 1), START_MS + MINUTE_MS, VersionVector.EMPTY));
     emptyCaches();
     fixture.setWatermarkMs(START_MS + 2 * MINUTE_MS);
-    var collector = new TombstoneCollector(fixture.store.resources, fixture.store.index);
+    TombstoneCollector collector = fixture.store.collector;
     assertThat(fixture.loop.call(() -> collector.runStep(1 << 20)))
         .isEqualTo(11L * TombstoneCollector.BYTES_PER_KEY);
     assertThat(fixture.loop.call(() -> collector.runStep(1 << 20))).isZero();

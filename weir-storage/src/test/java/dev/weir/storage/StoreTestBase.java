@@ -2,8 +2,10 @@ package dev.weir.storage;
 
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,15 @@ abstract class StoreTestBase {
   /** Returns a write whose value is unique to the key's number. */
   static KeyState createFirstPut(int keyNumber) {
     return Writes.createPut("writer-" + keyNumber, 1);
+  }
+
+  /** Occupies every thread of {@code executor} until the result is completed. */
+  static CompletableFuture<Void> blockThreads(IoExecutor executor) {
+    var release = new CompletableFuture<Void>();
+    for (int i = 0; i < 8; i++) {
+      executor.execute(release::join);
+    }
+    return release;
   }
 
   /** Leaves every key in the database alone. */

@@ -24,15 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WritePathTest extends StoreTestBase {
-  /** Occupies every thread of {@code executor} until the result is completed. */
-  private static CompletableFuture<Void> blockThreads(IoExecutor executor) {
-    var release = new CompletableFuture<Void>();
-    for (int i = 0; i < 8; i++) {
-      executor.execute(release::join);
-    }
-    return release;
-  }
-
   /** After a restart a partition with data has no key filter, until maintenance rebuilds it. */
   private void forceLookups() throws IOException {
     fixture.writeKeys(-1, 0, StoreTestBase::createFirstPut);
