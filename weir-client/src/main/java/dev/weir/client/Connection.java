@@ -9,14 +9,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One TCP connection in {@code KV.UNORDERED} mode. Operations wait unsent until the handshake has
- * succeeded, so until then even a write with no writer can move to another node. Event loop only.
+ * succeeded and the window is open; until then even a write with no writer can move to another
+ * node. Event loop only.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Command<String> UNORDERED =
@@ -29,7 +29,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Completes when the handshake has succeeded or the connection has closed. */
   final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
 
-  final ArrayDeque<Operation<?>> unsentOperations = new ArrayDeque<>();
+  final SendQueue unsentOperations;
   final InFlightTable inFlight = new InFlightTable();
 
   /** The next command index to consider for a hedge. */
@@ -42,6 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Dispatcher dispatcher;
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
+  private final SendWindow window;
   private final Channel channel;
   private final WriteBatcher batcher;
   private final long openNanos;
@@ -54,6 +55,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.node = node;
     this.dispatcher = dispatcher;
     openNanos = nowNanos;
+    window = new SendWindow(inFlight, nowNanos);
+    unsentOperations = new SendQueue(window, nowNanos);
     ping.done = true;
     handshakeReplyCount = dispatcher.config.password() == null ? 1 : 2;
     ChannelFuture connecting =
@@ -73,13 +76,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  boolean canAccept() {
-    return !closed && (!isReady() || channel.isWritable());
+  boolean canAccept(long nowNanos) {
+    return !closed && !isFull(nowNanos);
   }
 
-  /** A channel that has just closed is not writable either, before this object learns of it. */
-  boolean isFull() {
-    return !closed && channel.isActive() && !channel.isWritable();
+  boolean isFull(long nowNanos) {
+    return isReady() && unsentOperations.isFull(nowNanos);
+  }
+
+  /** Returns whether a new operation would have to wait for the window. */
+  boolean isBacklogged() {
+    return isReady() && !(window.isOpen() && unsentOperations.isEmpty());
   }
 
   boolean isAwaitingReply() {
@@ -91,10 +98,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void send(Operation<?> operation, long nowNanos) {
-    if (!isReady()) {
-      unsentOperations.add(operation);
-      return;
+    if (isReady() && !isBacklogged()) {
+      sendAttempt(operation, nowNanos);
+    } else {
+      unsentOperations.add(operation, nowNanos);
+      probeWindow(nowNanos);
     }
+  }
+
+  private void sendQueued(long nowNanos) {
+    Operation<?> operation;
+    while (!closed
+        && isReady()
+        && window.isOpen()
+        && (operation = unsentOperations.poll()) != null) {
+      if (!operation.done) {
+        sendAttempt(operation, nowNanos);
+      }
+    }
+    probeWindow(nowNanos);
+  }
+
+  /** A node answers a PING as soon as it reads it, however long the earlier requests take. */
+  private void probeWindow(long nowNanos) {
+    if (!unsentOperations.isEmpty() && window.needsReply()) {
+      sendPing(nowNanos);
+    }
+  }
+
+  private void sendAttempt(Operation<?> operation, long nowNanos) {
     operation.sentAttemptCount++;
     operation.possiblyStoredCount++;
     boolean mayDelay = !inFlight.isEmpty() && operation.sentAttemptCount == 1;
@@ -103,6 +135,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void writeRequest(Operation<?> operation, boolean mayDelay, long nowNanos) {
     inFlight.add(operation, nowNanos);
+    window.recordSend(operation);
     try {
       batcher.append(operation.command, mayDelay, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -118,11 +151,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Closes a stalled connection, which bounds the memory that a frozen node retains. */
-  void checkStall(long nowNanos) {
-    while (!unsentOperations.isEmpty() && unsentOperations.element().done) {
-      unsentOperations.remove();
+  void runTick(long nowNanos) {
+    // What is sent has half of its timeout left, so that the node's work is not wasted.
+    long maxWaitNanos = dispatcher.config.timeoutNanos() / (isReady() ? 2 : 1);
+    Operation<?> expired;
+    while ((expired = unsentOperations.pollExpired(maxWaitNanos, nowNanos)) != null) {
+      dispatcher.refuseUnsent(expired, node.overloadRefusal);
     }
+    window.recordTick(node.health.getRoundTripNanos(), nowNanos);
+    sendQueued(nowNanos);
+    checkStall(nowNanos);
+  }
+
+  /** Closes a stalled connection, which bounds the memory that a frozen node retains. */
+  private void checkStall(long nowNanos) {
     long stallTimeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, dispatcher.config.timeoutNanos());
     long oldestNanos = isReady() ? inFlight.getSendNanos(inFlight.getOldestIndex()) : openNanos;
     if (isAwaitingReply() && nowNanos - oldestNanos > stallTimeoutNanos) {
@@ -157,6 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
       if (!closed) {
         node.health.recordBytesReceived();
+        sendQueued(nowNanos);
       }
     } finally {
       input.release();
@@ -171,12 +214,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
           "handshake refused: " + error.text());
     } else if (--handshakeReplyCount == 0) {
       node.health.recordLatency(nowNanos - handshakeStartNanos);
-      Operation<?> operation;
-      while ((operation = unsentOperations.poll()) != null) {
-        if (!operation.done) {
-          send(operation, nowNanos);
-        }
-      }
       handshakeEnd.complete(null);
     }
   }
@@ -192,13 +229,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
       throw new RespProtocolException("no request is in flight for index=" + index.value());
     }
     long latencyNanos = nowNanos - inFlight.getSendNanos(index.value());
+    Reply reply = pair.elements().get(1);
+    boolean isOverloaded =
+        reply instanceof Reply.SimpleError error
+            && error.text().startsWith(ErrorCode.OVERLOADED.name());
+    window.recordReply(index.value(), operation, isOverloaded);
     inFlight.remove(index.value());
     node.health.recordLatency(latencyNanos);
     if (operation == ping) {
       pingPending = false;
       node.health.recordPingReply(latencyNanos, nowNanos);
     } else if (!operation.done) {
-      dispatcher.handleReply(operation, node, pair.elements().get(1), latencyNanos, nowNanos);
+      dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,9 @@ final class Dispatcher {
 
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
 
+  /** Past this share of the timeout in {@link #submitted}, the loop is slower than its callers. */
+  private static final int MAX_LAG_DIVISOR = 8;
+
   final SingleThreadEventLoop eventLoop;
   final ClientConfig config;
   final Counters counters;
@@ -46,6 +50,13 @@ final class Dispatcher {
   private final PendingOperations pending = new PendingOperations();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final Router router = new Router(address -> new Node(address, this));
+
+  private final RefusedException lagRefusal =
+      new RefusedException(
+          ErrorCode.OVERLOADED, "the client's event loop is short of CPU, or a callback blocks it");
+
+  /** Callers then refuse on their own threads, since even a refusal would wait for the loop. */
+  private volatile boolean isLagging;
 
   Dispatcher(
       SingleThreadEventLoop eventLoop,
@@ -66,7 +77,8 @@ final class Dispatcher {
   }
 
   <T> CompletableFuture<T> submit(Operation<T> operation) {
-    RefusedException refusal = admission.reserve(operation.command.getSizeBytes());
+    RefusedException refusal =
+        isLagging ? lagRefusal : admission.reserve(operation.command.getSizeBytes());
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
@@ -115,13 +127,15 @@ final class Dispatcher {
   private void drainSubmitted() {
     eventLoop.executeAfterEventLoopIteration(endDrainTask);
     long nowNanos = System.nanoTime();
-    for (int drainCount = 0; drainCount < MAX_DRAIN_COUNT; drainCount++) {
-      Operation<?> operation = submitted.poll();
-      if (operation == null) {
-        return;
-      }
+    Operation<?> operation;
+    for (int count = 0;
+        count < MAX_DRAIN_COUNT && (operation = submitted.poll()) != null;
+        count++) {
       startOperation(operation, nowNanos);
     }
+    Operation<?> oldest = submitted.peek();
+    isLagging =
+        oldest != null && nowNanos - oldest.startNanos > config.timeoutNanos() / MAX_LAG_DIVISOR;
   }
 
   private void endDrain() {
@@ -140,7 +154,7 @@ final class Dispatcher {
     hedgePolicy.depositToken();
     Node node = router.selectNode(operation, nowNanos);
     if (node == null) {
-      failOperation(operation, router.getCandidates(operation)[0].getRefusal());
+      failOperation(operation, router.getRefusal(operation, nowNanos));
     } else {
       startAttempt(operation, node, nowNanos);
     }
@@ -214,8 +228,15 @@ final class Dispatcher {
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
       handleLostAttempt(inFlight.get(index), failure, nowNanos);
     }
-    for (Operation<?> operation : connection.unsentOperations) {
-      handleLostAttempt(operation, failure, nowNanos);
+    while (!connection.unsentOperations.isEmpty()) {
+      handleLostAttempt(connection.unsentOperations.poll(), failure, nowNanos);
+    }
+  }
+
+  /** Ends an attempt that has waited too long to be sent. */
+  void refuseUnsent(Operation<?> operation, RefusedException refusal) {
+    if (!operation.done && --operation.activeAttemptCount == 0) {
+      failOperation(operation, refusal);
     }
   }
 
@@ -247,7 +268,7 @@ final class Dispatcher {
     List<Node> nodes = router.getNodes();
     Node healthiest = null;
     for (Node node : nodes) {
-      node.checkLiveness(nowNanos);
+      node.runTick(nowNanos);
       if (node.canAccept(nowNanos) && (healthiest == null || isHealthier(node, healthiest))) {
         healthiest = node;
       }
@@ -278,7 +299,9 @@ final class Dispatcher {
         continue;
       }
       Node next = selectNextNode(operation, nowNanos);
-      if (next != null && next.health.getState() == NodeHealth.State.HEALTHY) {
+      if (next != null
+          && next.health.getState() == NodeHealth.State.HEALTHY
+          && !next.isBacklogged()) {
         if (!hedgePolicy.tryReserveAttempt()) {
           break;
         }
@@ -301,12 +324,12 @@ final class Dispatcher {
       }
     }
     connection.failoverCursor = inFlight.getNextIndex();
-    for (int count = connection.unsentOperations.size(); count > 0; count--) {
-      Operation<?> operation = connection.unsentOperations.remove();
+    for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
+      Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
       if (tryMoveOperation(operation, node, nowNanos)) {
         operation.withdrawAttempt(node);
       } else if (!operation.done) {
-        connection.unsentOperations.add(operation);
+        connection.unsentOperations.add(operation, nowNanos);
       }
     }
   }

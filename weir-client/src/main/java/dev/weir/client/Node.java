@@ -14,6 +14,10 @@ final class Node {
 
   final InetSocketAddress address;
   final NodeHealth health;
+
+  /** Shared, because an overload refuses hundreds of thousands of operations per second. */
+  final RefusedException overloadRefusal;
+
   private final Dispatcher dispatcher;
   private @Nullable Connection connection;
   private @Nullable RefusedException lastFailure;
@@ -23,6 +27,7 @@ final class Node {
   Node(InetSocketAddress address, Dispatcher dispatcher) {
     this.address = address;
     this.dispatcher = dispatcher;
+    overloadRefusal = new RefusedException(ErrorCode.OVERLOADED, this + ": the send queue is full");
     reconnectNanos = System.nanoTime();
     health = new NodeHealth(reconnectNanos, this::reportCoolDown);
   }
@@ -35,16 +40,24 @@ final class Node {
   boolean canAccept(long nowNanos) {
     return connection == null
         ? lastFailure == null || nowNanos - reconnectNanos >= 0
-        : connection.canAccept();
+        : connection.canAccept(nowNanos);
+  }
+
+  boolean isFull(long nowNanos) {
+    return connection != null && connection.isFull(nowNanos);
+  }
+
+  boolean isBacklogged() {
+    return connection != null && connection.isBacklogged();
   }
 
   /** Returns the reason why {@link #canAccept} is false. */
-  RefusedException getRefusal() {
+  RefusedException getRefusal(long nowNanos) {
     if (connection == null && lastFailure != null) {
       return lastFailure;
     }
-    return connection != null && connection.isFull()
-        ? new RefusedException(ErrorCode.OVERLOADED, this + ": the send queue is full")
+    return isFull(nowNanos)
+        ? overloadRefusal
         : new RefusedException(ErrorCode.UNAVAILABLE, this + ": the connection is closing");
   }
 
@@ -59,14 +72,14 @@ final class Node {
     return connection;
   }
 
-  void checkLiveness(long nowNanos) {
+  void runTick(long nowNanos) {
     boolean needsPing =
         health.recordTick(connection != null && connection.isAwaitingReply(), nowNanos);
-    if (needsPing && canAccept(nowNanos)) {
+    if (needsPing && (canAccept(nowNanos) || isFull(nowNanos))) {
       ensureConnection(nowNanos).sendPing(nowNanos);
     }
     if (connection != null) {
-      connection.checkStall(nowNanos);
+      connection.runTick(nowNanos);
     }
   }
 

@@ -64,6 +64,10 @@ final class NodeHealth {
     return state;
   }
 
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   /** Advances one tick and returns whether the node should be sent a PING. */
   boolean recordTick(boolean awaitingReply, long nowNanos) {
     silentTickCount = awaitingReply ? silentTickCount + 1 : 0;

@@ -11,9 +11,15 @@ final class Operation<T> {
   /** The slot of an operation that names its own targets. */
   static final int NO_SLOT = -1;
 
+  /** The fixed cost of a request, as the number of value bytes that cost about as much memory. */
+  private static final int OVERHEAD_BYTES = 256;
+
   final Command<T> command;
   final CompletableFuture<T> future = new CompletableFuture<>();
   final int slot;
+
+  /** What the operation counts for in a {@link SendWindow} and a {@link SendQueue}. */
+  final int weightBytes;
 
   /** With {@link #NO_SLOT}, the only nodes to try, in order. */
   final List<InetSocketAddress> targets;
@@ -43,6 +49,7 @@ final class Operation<T> {
   Operation(Command<T> command, int slot, List<InetSocketAddress> targets) {
     this.command = command;
     this.slot = slot;
+    weightBytes = command.getSizeBytes() + OVERHEAD_BYTES;
     this.targets = targets;
   }
 

@@ -53,7 +53,7 @@ final class Router {
   }
 
   /** Returns the operation's replicas or explicit targets, in order of preference. */
-  Node[] getCandidates(Operation<?> operation) {
+  private Node[] getCandidates(Operation<?> operation) {
     return operation.slot == Operation.NO_SLOT
         ? findNodes(operation.targets)
         : replicasBySlot[operation.slot];
@@ -61,10 +61,11 @@ final class Router {
 
   /**
    * Returns the healthiest replica that {@code operation} has not tried, a healthier member if that
-   * replica is unresponsive, or null if no node accepts requests.
+   * replica is unresponsive, or null if no node accepts requests. Among equally healthy replicas,
+   * one that can send at once comes first.
    *
-   * <p>A cooling replica precedes a healthy member. That member would wait for the same replicas,
-   * over connections with too little traffic to batch, which deepens an overload.
+   * <p>A cooling or full replica precedes a healthy member. That member would wait for the same
+   * replicas, over connections with too little traffic to batch, which deepens an overload.
    */
   @Nullable Node selectNode(Operation<?> operation, long nowNanos) {
     Node[] candidates = getCandidates(operation);
@@ -73,9 +74,28 @@ final class Router {
         || (best != null && best.health.getState() != NodeHealth.State.UNRESPONSIVE)) {
       return best;
     }
+    if (findFullNode(candidates, nowNanos) != null) {
+      return best;
+    }
     // Any node accepts any key. The offset spreads the failed ranges over the members.
     return selectBest(
         best, members, operation.slot * members.length / Slots.SLOT_COUNT, operation, nowNanos);
+  }
+
+  /** Returns the reason why {@link #selectNode} found no node for a first attempt. */
+  RefusedException getRefusal(Operation<?> operation, long nowNanos) {
+    Node[] candidates = getCandidates(operation);
+    Node full = findFullNode(candidates, nowNanos);
+    return (full == null ? candidates[0] : full).getRefusal(nowNanos);
+  }
+
+  private static @Nullable Node findFullNode(Node[] candidates, long nowNanos) {
+    for (Node node : candidates) {
+      if (node.isFull(nowNanos) && node.health.getState() != NodeHealth.State.UNRESPONSIVE) {
+        return node;
+      }
+    }
+    return null;
   }
 
   private static @Nullable Node selectBest(
@@ -86,17 +106,25 @@ final class Router {
       long nowNanos) {
     Node best = initial;
     for (int index = 0; index < candidates.length; index++) {
-      if (best != null && best.health.getState() == NodeHealth.State.HEALTHY) {
+      if (best != null
+          && best.health.getState() == NodeHealth.State.HEALTHY
+          && !best.isBacklogged()) {
         break;
       }
       Node node = candidates[(offset + index) % candidates.length];
-      if ((best == null || node.health.getState().isBetterThan(best.health.getState()))
+      if ((best == null || isPreferable(node, best))
           && !operation.hasTried(node)
           && node.canAccept(nowNanos)) {
         best = node;
       }
     }
     return best;
+  }
+
+  private static boolean isPreferable(Node node, Node other) {
+    return node.health.getState() == other.health.getState()
+        ? other.isBacklogged() && !node.isBacklogged()
+        : node.health.getState().isBetterThan(other.health.getState());
   }
 
   private Node[] findNodes(List<InetSocketAddress> addresses) {

@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -22,12 +21,6 @@ import java.net.InetSocketAddress;
 
 /** Creates event loops and channels: epoll where it is available, NIO elsewhere. */
 final class Transport {
-  /**
-   * A connection with more unwritten bytes than this receives no further requests. A longer queue
-   * would outlast the deadline under overload (journal/network-batching.md).
-   */
-  private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
-
   private Transport() {}
 
   static EventLoopGroup createEventLoops(int threadCount) {
@@ -47,9 +40,6 @@ final class Transport {
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.SO_KEEPALIVE, true)
         .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-        .option(
-            ChannelOption.WRITE_BUFFER_WATER_MARK,
-            new WriteBufferWaterMark(MAX_UNWRITTEN_BYTES / 2, MAX_UNWRITTEN_BYTES))
         .handler(
             new ChannelInitializer<>() {
               @Override

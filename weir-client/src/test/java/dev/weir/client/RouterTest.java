@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class RouterTest {
   private final Dispatcher dispatcher = new Dispatcher(null, null, new Counters(), null, () -> {});
   private final Router router = new Router(address -> new Node(address, dispatcher));
-  private final Operation<?> operation = new Operation<>(null, 0, List.of());
+  private final Operation<?> operation =
+      new Operation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());
 
   @BeforeEach
   void silenceAllReplicas() {

@@ -12,6 +12,7 @@ import dev.weir.server.config.Tls;
 import dev.weir.server.http.HttpServer;
 import dev.weir.server.http.RequestGuard;
 import dev.weir.server.logging.LogConfigurator;
+import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.SocketTransport;
@@ -58,6 +59,7 @@ public final class WeirServer implements AutoCloseable {
     Configuration configuration = options.loadConfiguration();
     InetAddress address = options.resolveListenAddress(configuration.credentials());
     Settings settings = configuration.settings();
+    DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
     LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     Executor worker = startThreadPool(self.id() + "-worker", 1);

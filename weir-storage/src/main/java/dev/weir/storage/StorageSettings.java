@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
 import java.util.List;
 import java.util.Map;
 
@@ -57,4 +58,13 @@ public final class StorageSettings {
           "2");
 
   private StorageSettings() {}
+
+  /** Returns the limit of the caches that count towards the JVM's direct memory. */
+  public static long getDirectCacheBytes(Settings settings) {
+    long mebibytes =
+        settings.get(STATE_CACHE_MIB)
+            + settings.get(VALUE_CACHE_MIB)
+            + settings.get(KEY_FILTER_MIB);
+    return mebibytes << 20;
+  }
 }

@@ -18,18 +18,26 @@ public final class OutputBuffer {
 
   private final NettyEventLoop loop;
   private final Channel channel;
+  private final int maxExpectedBytes;
   private final IntConsumer releaseListener;
   private @Nullable ByteBuf buffer;
   private int expectedBytes;
   private long unsentBytes;
   private boolean isFlushScheduled;
 
+  public OutputBuffer(NettyEventLoop loop, Channel channel, IntConsumer releaseListener) {
+    this(loop, channel, FLUSH_BYTES, releaseListener);
+  }
+
   /**
+   * @param maxExpectedBytes bounds the size for which a new buffer is allocated
    * @param releaseListener gets the size of each buffer that was written or discarded. It can run
    *     inside any method of this class, so it must not append.
    */
-  public OutputBuffer(NettyEventLoop loop, Channel channel, IntConsumer releaseListener) {
+  public OutputBuffer(
+      NettyEventLoop loop, Channel channel, int maxExpectedBytes, IntConsumer releaseListener) {
     this.loop = loop;
+    this.maxExpectedBytes = maxExpectedBytes;
     this.channel = channel;
     this.releaseListener = releaseListener;
   }
@@ -63,7 +71,8 @@ public final class OutputBuffer {
     ByteBuf flushed = buffer;
     int byteCount = flushed.readableBytes();
     buffer = null;
-    expectedBytes = Math.min(FLUSH_BYTES, Math.max(byteCount, expectedBytes - expectedBytes / 8));
+    expectedBytes =
+        Math.min(maxExpectedBytes, Math.max(byteCount, expectedBytes - expectedBytes / 8));
     unsentBytes += byteCount;
     if (loop.isStopping()) {
       flushed.release();

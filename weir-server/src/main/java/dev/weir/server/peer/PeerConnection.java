@@ -36,6 +36,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Hello remote;
   private final byte[] diallerNonce;
   private final OutputBuffer output;
+  private long countedBytes;
   private boolean isAwaitingInput;
   private boolean owesAcknowledgement;
   private long unansweredTickCount;
@@ -51,7 +52,17 @@ final class PeerConnection extends ByteToMessageDecoder {
     channel = handshake.channel();
     remote = handshake.remote();
     diallerNonce = handshake.dialler().nonce();
-    output = new OutputBuffer(loop, channel, byteCount -> counters.sentBytes += byteCount);
+    output = new OutputBuffer(loop, channel, this::releaseOutput);
+  }
+
+  private void releaseOutput(int byteCount) {
+    counters.sentBytes += byteCount;
+    countPendingBytes();
+  }
+
+  private void countPendingBytes() {
+    counters.pendingBytes += output.getPendingBytes() - countedBytes;
+    countedBytes = output.getPendingBytes();
   }
 
   /** Appends one frame. Returns false, with {@code buffer} unchanged, if it is too large. */
@@ -90,6 +101,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     owesAcknowledgement = false;
     idleTickCount = 0;
     output.finishMessage();
+    countPendingBytes();
   }
 
   @Override

@@ -6,6 +6,10 @@ final class PeerCounters {
   long droppedFrameCount;
   long receivedFrameCount;
   long sentBytes;
+
+  /** Bytes in output buffers, which the kernel has not accepted yet. */
+  long pendingBytes;
+
   long receivedBytes;
   long failedHandshakeCount;
   long lostConnectionCount;

@@ -12,6 +12,7 @@ import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
 import dev.weir.server.logging.DeduplicatingLog;
+import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -73,6 +74,7 @@ public final class PeerNetwork implements Network {
   private final NettyEventLoop loop;
   private final Connector connector;
   private final long sendBufferBytes;
+  private final long maxTotalPendingBytes;
   private final SecureRandom random = new SecureRandom();
   private final long processId = random.nextLong();
   private final Map<NodeId, Peer> peers = new HashMap<>();
@@ -91,6 +93,7 @@ public final class PeerNetwork implements Network {
     this.self = self;
     this.loop = loop;
     sendBufferBytes = settings.get(SEND_BUFFER_BYTES);
+    maxTotalPendingBytes = DirectMemoryLimits.of(settings).getPeerOutputBytes();
     connector =
         new Connector(
             loop,
@@ -122,7 +125,9 @@ public final class PeerNetwork implements Network {
       if (!link.isConnected() && peer.address != null && link.startDialIfDue(loop.getNanos())) {
         dialPeer(destination, peer.address, trafficClass, link);
       }
-      if (link.sendFrame(frameWriter, sendBufferBytes)) {
+      // No link holds more than is still free, so stalled peers always leave room for the others.
+      long freeBytes = Math.max(1, maxTotalPendingBytes - counters.pendingBytes);
+      if (link.sendFrame(frameWriter, Math.min(sendBufferBytes, freeBytes))) {
         counters.sentFrameCount++;
         return true;
       }
@@ -318,7 +323,7 @@ public final class PeerNetwork implements Network {
         peers.values().stream().flatMap(Peer::streamConnections).toList();
     return new Status(
         connections.size(),
-        connections.stream().mapToLong(PeerConnection::getPendingBytes).sum(),
+        counters.pendingBytes,
         counters.sentFrameCount,
         counters.droppedFrameCount,
         counters.receivedFrameCount,

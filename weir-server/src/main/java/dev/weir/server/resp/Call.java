@@ -13,11 +13,21 @@ final class Call {
   /** The size of the read results that {@link #reply} refers to. */
   long reservedBytes;
 
+  /** When the latest operation of this command started. */
+  long startedNanos;
+
+  /** Whether this command has blocked an ordered connection for long enough to end backpressure. */
+  boolean isStalled;
+
+  /** The number of directly following commands that have the same reply. */
+  int repeatCount;
+
   @Nullable ReplyWriter reply;
 
   Call(long unorderedIndex, long receivedNanos, int requestBytes) {
     this.unorderedIndex = unorderedIndex;
     this.receivedNanos = receivedNanos;
     this.requestBytes = requestBytes;
+    startedNanos = receivedNanos;
   }
 }

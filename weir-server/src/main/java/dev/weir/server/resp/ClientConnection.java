@@ -20,9 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Buffers one client's input, and parses it in the turns that {@link InputScheduler} grants.
  *
- * <p>An ordered connection that sends too much gets backpressure, as a bulk loader expects. An
- * unordered one multiplexes independent callers with deadlines, so its input is read ahead and shed
- * once it has waited too long.
+ * <p>An ordered connection that sends too much gets backpressure, as a bulk loader expects, unless
+ * it is stalled or the node is contended: see docs/protocol.md. An unordered one multiplexes
+ * independent callers with deadlines, so its input is read ahead and shed once it has waited too
+ * long.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -39,8 +40,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final long BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** With {@code request.timeout_ms}, this stays under the 2 s in which a write must fail. */
-  private static final long STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  /** A stalled connection's further data commands are refused. At twice these, reading stops. */
+  private static final int MAX_STALLED_CALL_COUNT = BLOCKED_LIMIT_FACTOR * MAX_CALL_COUNT;
+
+  private static final long MAX_STALLED_REQUEST_BYTES = 64 << 20;
 
   private static final int MAX_ARGUMENTS_PER_TURN = 128;
   private static final int ORDERED_READ_AHEAD_BYTES = 256 << 10;
@@ -48,7 +51,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** With the wait below, this bounds the shedding rate, and so the CPU that it takes. */
   private static final int UNORDERED_READ_AHEAD_BYTES = 8 << 20;
 
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_UNORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
   private static final ReplyWriter SHED =
       ReplyWriter.ofError(ErrorCode.OVERLOADED, "this node is short of CPU; retry later");
 
@@ -72,6 +76,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long partialBytes;
   private int turnArgumentCount;
   private boolean isTurnRequested;
+  private long turnRequestNanos;
 
   /** Input, replies or the close cannot proceed until the reply queue makes progress. */
   private boolean isWaiting;
@@ -104,6 +109,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = (ByteBuf) message;
     input.add(new Chunk(bytes, loop.getNanos()));
     addInputBytes(bytes.capacity());
+    if (!channel.config().isAutoRead() && scheduler.isInputOverflowing() && input.size() > 2) {
+      LOG.warn("closing client {}: the node's input buffers are full", channel.remoteAddress());
+      discardInput();
+      channel.close();
+    }
     updateAutoRead();
     requestTurn();
   }
@@ -111,17 +121,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   void runTurn(long nowNanos) {
     isTurnRequested = false;
     isWaiting = false;
+    long readyNanos = turnRequestNanos;
     replies.writeReadyReplies();
     session.sequencer.startReadyOperations();
     turnArgumentCount = 0;
     try {
       boolean hasRequest = true;
       while (hasRequest && turnArgumentCount < MAX_ARGUMENTS_PER_TURN && hasRoom(nowNanos)) {
-        hasRequest = processRequest(nowNanos);
+        hasRequest = processRequest(readyNanos, nowNanos);
       }
     } catch (RespProtocolException e) {
       session.isClosing = true;
-      sendReply(ReplyWriter.ofError(ErrorCode.ERR, String.valueOf(e.getMessage())), nowNanos);
+      replies.refuseCommand(
+          ReplyWriter.ofError(ErrorCode.ERR, String.valueOf(e.getMessage())), nowNanos);
     }
     if (session.isClosing) {
       discardInput();
@@ -137,7 +149,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns false if there is no request that can start now. */
-  private boolean processRequest(long nowNanos) {
+  private boolean processRequest(long readyNanos, long nowNanos) {
     if (waitingBarrier != null) {
       if (replies.getCallCount() > 0) {
         return false;
@@ -163,9 +175,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     turnArgumentCount++;
     if (request instanceof Request.Command parsed) {
-      startCommand(parsed, getReceiptNanos(chunk, nowNanos), nowNanos);
+      startCommand(parsed, chunk, readyNanos, nowNanos);
     } else if (request instanceof Request.Refused refused) {
-      sendReply(
+      replies.refuseCommand(
           session.isAuthenticated
               ? ReplyWriter.ofError(refused.code(), refused.message())
               : CommandDispatcher.AUTHENTICATION_REQUIRED,
@@ -174,41 +186,49 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  /** Backpressure postpones the receipt on an ordered connection; detecting a stall does not. */
-  private long getReceiptNanos(Chunk chunk, long nowNanos) {
-    if (replies.isUnordered()) {
-      return chunk.receivedNanos();
-    }
-    return isStalled(nowNanos)
-        ? nowNanos - Math.min(nowNanos - chunk.receivedNanos(), STALLED_NANOS)
-        : nowNanos;
-  }
-
-  /** A node that is only slow still reaches quorums, and more depth would get the pipeline shed. */
-  private boolean isStalled(long nowNanos) {
-    return replies.getHeadAgeNanos(nowNanos) > STALLED_NANOS
-        && nowNanos - session.getLastQuorumNanos() > STALLED_NANOS;
-  }
-
-  private void startCommand(Request.Command request, long receivedNanos, long nowNanos) {
+  /** {@code readyNanos} is when the connection asked for this turn. */
+  private void startCommand(Request.Command request, Chunk chunk, long readyNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
     turnArgumentCount += arguments.length;
     Command command = Command.find(arguments[0]);
+    boolean accessesData = command != null && command.accessesData();
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
-    } else if (command != null
-        && command.accessesData()
-        && replies.isUnordered()
-        && nowNanos - receivedNanos > MAX_WAIT_NANOS) {
+    } else if (accessesData && hasWaitedTooLong(chunk, readyNanos, nowNanos)) {
       scheduler.recordShedRequest();
-      sendReply(SHED, nowNanos);
+      replies.refuseCommand(SHED, nowNanos);
+    } else if (accessesData && session.isStalled(nowNanos) && !isWithinStalledLimits(1)) {
+      replies.refuseCommand(DataCommands.QUEUE_FULL, nowNanos);
     } else {
-      dispatcher.dispatchCommand(session, command, arguments, receivedNanos);
+      dispatcher.dispatchCommand(
+          session, command, arguments, getReceiptNanos(chunk, readyNanos, nowNanos));
     }
   }
 
-  private void sendReply(ReplyWriter reply, long nowNanos) {
-    replies.finishCall(replies.startCall(nowNanos, 0), reply);
+  private boolean hasWaitedTooLong(Chunk chunk, long readyNanos, long nowNanos) {
+    long waitNanos = nowNanos - chunk.receivedNanos();
+    return replies.isUnordered()
+        ? waitNanos > MAX_UNORDERED_WAIT_NANOS
+        : waitNanos > MAX_ORDERED_WAIT_NANOS && scheduler.isContended(nowNanos - readyNanos);
+  }
+
+  /**
+   * On an ordered connection, backpressure postpones the receipt and the wait for a turn does not.
+   * A command may have been in the socket for as long as it took to detect a stall.
+   */
+  private long getReceiptNanos(Chunk chunk, long readyNanos, long nowNanos) {
+    if (replies.isUnordered()) {
+      return chunk.receivedNanos();
+    }
+    long stallNanos = session.isStalled(nowNanos) ? Session.STALLED_NANOS : 0;
+    return nowNanos
+        - stallNanos
+        - Math.min(nowNanos - readyNanos, nowNanos - chunk.receivedNanos());
+  }
+
+  private boolean isWithinStalledLimits(int factor) {
+    return replies.getCallCount() < factor * MAX_STALLED_CALL_COUNT
+        && replies.getRequestBytes() < factor * MAX_STALLED_REQUEST_BYTES;
   }
 
   private boolean hasRoom(long nowNanos) {
@@ -220,15 +240,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (replies.isUnordered()) {
       return true;
     }
-    int callFactor = replies.getHeadAgeNanos(nowNanos) > BLOCKED_NANOS ? BLOCKED_LIMIT_FACTOR : 1;
-    boolean isStalled = isStalled(nowNanos);
-    int maxOperationCount =
-        isStalled
-            ? BLOCKED_LIMIT_FACTOR * MAX_CALL_COUNT
-            : Math.min(MAX_CALL_COUNT, (admissionLimit.getAsInt() + 1) / 2);
-    return replies.getCallCount() < callFactor * MAX_CALL_COUNT
-        && session.sequencer.getOperationCount() < maxOperationCount
-        && replies.getRequestBytes() < (isStalled ? BLOCKED_LIMIT_FACTOR : 1) * MAX_REQUEST_BYTES;
+    if (session.isStalled(nowNanos)) {
+      return isWithinStalledLimits(2);
+    }
+    Call head = replies.getHead();
+    boolean isBlocked = head != null && nowNanos - head.receivedNanos > BLOCKED_NANOS;
+    return replies.getCallCount() < (isBlocked ? BLOCKED_LIMIT_FACTOR : 1) * MAX_CALL_COUNT
+        && session.sequencer.getOperationCount()
+            < Math.min(MAX_CALL_COUNT, (admissionLimit.getAsInt() + 1) / 2)
+        && replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
 
   private void updateAutoRead() {
@@ -248,6 +268,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void requestTurn() {
     if (!isTurnRequested) {
       isTurnRequested = true;
+      turnRequestNanos = loop.getNanos();
       scheduler.requestTurn(this);
     }
   }

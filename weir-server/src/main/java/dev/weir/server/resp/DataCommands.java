@@ -41,11 +41,8 @@ final class DataCommands {
   private static final int SIBLING_OVERHEAD_BYTES = 80;
 
   private static final ReplyWriter HINTED = ReplyWriter.ofStatus(WriteOutcome.HINTED.name());
-  private static final ReplyWriter QUEUE_FULL =
+  static final ReplyWriter QUEUE_FULL =
       ReplyWriter.ofError(ErrorCode.OVERLOADED, "too many requests in flight on this connection");
-  private static final ReplyWriter REPLIES_FULL =
-      ReplyWriter.ofError(
-          ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
 
   private final EventLoop loop;
   private final DataService service;
@@ -150,6 +147,7 @@ final class DataCommands {
     @Override
     void start() {
       startedNanos = loop.getNanos();
+      call.startedNanos = startedNanos;
       service.write(request, session.getDeadlineStartNanos(call), this);
     }
 
@@ -161,6 +159,7 @@ final class DataCommands {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
+      session.recordFailure(code, loop.getNanos());
       finishWrite(ReplyWriter.ofError(code, message));
     }
 
@@ -201,6 +200,7 @@ final class DataCommands {
         service.readLocal(key, this);
       } else {
         startedNanos = loop.getNanos();
+        call.startedNanos = startedNanos;
         service.read(key, allowsStale, getDeadlineStartNanos(), this);
       }
     }
@@ -220,7 +220,7 @@ final class DataCommands {
             SIBLING_OVERHEAD_BYTES + sibling.valueLength() + sibling.dot().actor().id().length;
       }
       if (!session.replies.tryReserve(call, replyBytes)) {
-        receiver.accept(REPLIES_FULL);
+        receiver.accept(ReplyQueue.REPLIES_FULL);
       } else if (command == Command.GET) {
         receiver.accept(describeSingleValue(result.siblings()));
       } else {
@@ -231,6 +231,7 @@ final class DataCommands {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
+      session.recordFailure(code, loop.getNanos());
       receiver.accept(ReplyWriter.ofError(code, message));
       session.sequencer.finishOperation(this, 0);
     }

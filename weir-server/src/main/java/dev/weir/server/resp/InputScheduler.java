@@ -1,7 +1,6 @@
 package dev.weir.server.resp;
 
 import dev.weir.server.loop.NettyEventLoop;
-import io.netty.util.internal.PlatformDependent;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
@@ -17,9 +16,10 @@ import java.util.concurrent.TimeUnit;
 final class InputScheduler {
   private static final long PASS_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** Past this total, a connection reads again only when it has no unparsed input. */
-  private static final long MAX_INPUT_BYTES =
-      Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
+  /** Fewer waiting connections indicate a pause of the process, not a queue. */
+  private static final int CONTENDED_CONNECTION_COUNT = 16;
+
+  private static final long CONTENDED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Bounds the heap that incomplete requests take, apart from small ones. */
   private static final long MAX_PARTIAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -27,6 +27,10 @@ final class InputScheduler {
   private static final long GUARANTEED_PARTIAL_BYTES = 8192;
 
   private final NettyEventLoop loop;
+
+  /** Past this total, a connection reads again only when it has no unparsed input. */
+  private final long maxInputBytes;
+
   private final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>();
   private final Runnable runTask = this::runTurns;
   private boolean isScheduled;
@@ -34,7 +38,8 @@ final class InputScheduler {
   private long partialBytes;
   private long shedRequestCount;
 
-  InputScheduler(NettyEventLoop loop) {
+  InputScheduler(NettyEventLoop loop, long maxInputBytes) {
+    this.maxInputBytes = maxInputBytes;
     this.loop = loop;
   }
 
@@ -66,8 +71,19 @@ final class InputScheduler {
     inputBytes += delta;
   }
 
+  /** Returns whether input has arrived although reading was off, as Netty does after a FIN. */
+  boolean isInputOverflowing() {
+    return inputBytes >= 2 * maxInputBytes;
+  }
+
   boolean isInputFull() {
-    return inputBytes >= MAX_INPUT_BYTES;
+    return inputBytes >= maxInputBytes;
+  }
+
+  /** Returns whether a connection that waited {@code turnWaitNanos} did so behind many others. */
+  boolean isContended(long turnWaitNanos) {
+    return turnWaitNanos > CONTENDED_WAIT_NANOS
+        && readyConnections.size() >= CONTENDED_CONNECTION_COUNT;
   }
 
   void addPartialBytes(long delta) {

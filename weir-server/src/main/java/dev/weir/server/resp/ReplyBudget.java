@@ -1,25 +1,35 @@
 package dev.weir.server.resp;
 
-import io.netty.util.internal.PlatformDependent;
+import dev.weir.server.loop.DirectMemoryLimits;
 
 /** Counts the reply bytes that all connections hold. Thread ownership: the event loop only. */
 final class ReplyBudget {
-  /** Each connection may always hold this much, so clients that do not read starve no other. */
-  private static final long GUARANTEED_BYTES = 16 * 1024;
+  private static final long MAX_GUARANTEED_BYTES = 8 * 1024;
 
   /** Holds one key with the maximum number of maximum-size siblings. */
   private static final long MAX_CONNECTION_BYTES = 66L << 20;
 
   private final long maxBytes;
+
+  /** Each connection may always hold this much, so clients that do not read starve no other. */
+  private final long guaranteedBytes;
+
   private long usedBytes;
 
-  ReplyBudget(long maxBytes) {
-    this.maxBytes = Math.min(maxBytes, PlatformDependent.maxDirectMemory() / 4);
+  ReplyBudget(long maxBytes, int maxConnectionCount, DirectMemoryLimits limits) {
+    this.maxBytes = Math.min(maxBytes, limits.getSharedReplyBytes());
+    guaranteedBytes =
+        Math.min(MAX_GUARANTEED_BYTES, limits.getGuaranteedReplyBytes() / maxConnectionCount);
+  }
+
+  /** Returns whether a connection must send the {@code heldBytes} before it adds any reply. */
+  boolean isExhausted(long heldBytes) {
+    return usedBytes >= maxBytes && heldBytes > guaranteedBytes;
   }
 
   /** Returns whether a connection that holds {@code heldBytes} may add {@code replyBytes}. */
   boolean hasRoom(long heldBytes, long replyBytes) {
-    return heldBytes + replyBytes <= GUARANTEED_BYTES
+    return heldBytes + replyBytes <= guaranteedBytes
         || (heldBytes < MAX_CONNECTION_BYTES && usedBytes + replyBytes <= maxBytes);
   }
 

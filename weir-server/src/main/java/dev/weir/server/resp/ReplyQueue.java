@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.loop.NettyEventLoop;
@@ -7,6 +8,7 @@ import dev.weir.server.loop.OutputBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one connection's replies, in the order of the commands or, after {@code KV.UNORDERED}, in
@@ -19,6 +21,16 @@ import java.util.ArrayDeque;
 final class ReplyQueue {
   /** Lets a client send a long pipeline before it reads any reply, as several libraries do. */
   private static final long MAX_OUTPUT_BYTES = 32 << 20;
+
+  /** The replies to writes are smaller, so one that was stored is never reported as refused. */
+  private static final int MAX_UNCHECKED_REPLY_BYTES = 4096;
+
+  /** A connection with little output must not hold a buffer sized for its earlier replies. */
+  private static final int MAX_INITIAL_BUFFER_BYTES = 8192;
+
+  static final ReplyWriter REPLIES_FULL =
+      ReplyWriter.ofError(
+          ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
 
   private final Channel channel;
   private final ReplyBudget budget;
@@ -42,7 +54,7 @@ final class ReplyQueue {
     this.channel = channel;
     this.budget = budget;
     this.progressListener = progressListener;
-    output = new OutputBuffer(loop, channel, this::releaseOutput);
+    output = new OutputBuffer(loop, channel, MAX_INITIAL_BUFFER_BYTES, this::releaseOutput);
   }
 
   Call startCall(long receivedNanos, int callBytes) {
@@ -74,16 +86,29 @@ final class ReplyQueue {
     writeReadyReplies();
   }
 
+  /** Answers a command that does not run. A series of equal refusals takes constant memory. */
+  void refuseCommand(ReplyWriter refusal, long nowNanos) {
+    Call last = queue.peekLast();
+    if (!isUnordered() && last != null && last.reply == refusal) {
+      last.repeatCount++;
+    } else {
+      finishCall(startCall(nowNanos, 0), refusal);
+    }
+  }
+
   void writeReadyReplies() {
     while (!queue.isEmpty() && !isOutputFull()) {
       Call call = queue.element();
       if (call.reply == null) {
         return;
       }
-      queue.remove();
       if (channel.isOpen()) {
         writeReply(call, call.reply);
+        if (call.repeatCount-- > 0) {
+          continue;
+        }
       }
+      queue.remove();
       callCount--;
       requestBytes -= call.requestBytes;
       reservedBytes -= call.reservedBytes;
@@ -98,7 +123,15 @@ final class ReplyQueue {
     if (call.unorderedIndex >= 0) {
       RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);
     }
+    int replyIndex = buffer.writerIndex();
     reply.writeTo(buffer, version);
+    int replyBytes = buffer.writerIndex() - replyIndex;
+    // Such as ECHO and CLUSTER SLOTS, whose size is known only now.
+    if (replyBytes > MAX_UNCHECKED_REPLY_BYTES
+        && call.reservedBytes == 0
+        && !budget.hasRoom(output.getPendingBytes() - replyBytes, replyBytes)) {
+      REPLIES_FULL.writeTo(buffer.writerIndex(replyIndex).capacity(replyIndex), version);
+    }
     budget.addBytes(buffer.writerIndex() - startIndex);
     output.finishMessage();
   }
@@ -110,16 +143,18 @@ final class ReplyQueue {
   }
 
   boolean isOutputFull() {
-    return output.getPendingBytes() >= MAX_OUTPUT_BYTES;
+    long pendingBytes = output.getPendingBytes();
+    return pendingBytes >= MAX_OUTPUT_BYTES || budget.isExhausted(pendingBytes);
   }
 
   boolean hasPendingOutput() {
     return output.getPendingBytes() > 0;
   }
 
-  /** Returns how long the command that blocks all later replies has been running. */
-  long getHeadAgeNanos(long nowNanos) {
-    return queue.isEmpty() ? 0 : nowNanos - queue.element().receivedNanos;
+  /** Returns the running command that blocks all later replies, if any. */
+  @Nullable Call getHead() {
+    Call head = queue.peek();
+    return head == null || head.reply != null ? null : head;
   }
 
   int getCallCount() {

@@ -8,9 +8,9 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.data.DataService;
+import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
@@ -34,9 +34,6 @@ public final class RespServer {
       List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
 
   private static final long TICK_MS = 100;
-  private static final int MIN_READ_BYTES = 4096;
-  private static final int MAX_READ_BYTES = 128 * 1024;
-  private static final int MAX_READS_PER_PASS = 8;
 
   public record Status(
       int connectionCount,
@@ -68,9 +65,11 @@ public final class RespServer {
       Predicate<NodeId> isUsable,
       Executor worker) {
     this.loop = loop;
-    scheduler = new InputScheduler(loop);
-    budget = new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES));
+    var limits = DirectMemoryLimits.of(configuration.settings());
+    scheduler = new InputScheduler(loop, limits.getInputBytes());
     maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
+    budget =
+        new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES), maxConnectionCount, limits);
     outputTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
     admissionLimit = service::getAdmissionLimit;
@@ -96,11 +95,7 @@ public final class RespServer {
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(MAX_READS_PER_PASS));
+    channel.config().setRecvByteBufAllocator(new ReadBufferSizer(scheduler));
     channel.pipeline().addLast(connection);
   }
 

@@ -1,0 +1,74 @@
+package dev.weir.client;
+
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the requests that a node has not read yet to what it serves in {@link
+ * #TARGET_DELAY_NANOS}. The excess of an overload then stays in the client, where a refusal is
+ * certain and costs the node nothing (journal/overload.md).
+ *
+ * <p>A node reads in order, so any reply releases all earlier requests. Requests that wait for a
+ * disk or a quorum therefore take no room. Event loop only.
+ */
+final class SendWindow {
+  static final long MIN_LIMIT_BYTES = 256 << 10;
+  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final InFlightTable inFlight;
+  private long limitBytes = MIN_LIMIT_BYTES;
+  private long firstUnreadIndex;
+  private long unreadBytes;
+  private long intervalStartNanos;
+  private long servedBytes;
+
+  /** Counts as unread until the interval ends, so that quick refusals do not raise the rate. */
+  private long refusedBytes;
+
+  SendWindow(InFlightTable inFlight, long nowNanos) {
+    this.inFlight = inFlight;
+    intervalStartNanos = nowNanos;
+  }
+
+  boolean isOpen() {
+    return unreadBytes + refusedBytes < limitBytes;
+  }
+
+  /** Returns whether a reply to one more request, such as a PING, would open the window. */
+  boolean needsReply() {
+    return !isOpen() && refusedBytes < limitBytes;
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  void recordSend(Operation<?> operation) {
+    unreadBytes += operation.weightBytes;
+  }
+
+  /** Call before {@code index} is removed from the in-flight table. */
+  void recordReply(long index, Operation<?> operation, boolean isOverloaded) {
+    for (; firstUnreadIndex <= index; firstUnreadIndex++) {
+      unreadBytes -= Objects.requireNonNull(inFlight.get(firstUnreadIndex)).weightBytes;
+    }
+    if (isOverloaded) {
+      refusedBytes += operation.weightBytes;
+    } else {
+      servedBytes += operation.weightBytes;
+    }
+  }
+
+  /** The limit falls by an eighth per interval at most, so that it outlasts a node's pause. */
+  void recordTick(long roundTripNanos, long nowNanos) {
+    long intervalNanos = TARGET_DELAY_NANOS + 2 * roundTripNanos;
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    if (elapsedNanos >= intervalNanos) {
+      long measuredBytes = (long) ((double) servedBytes * intervalNanos / elapsedNanos);
+      limitBytes = Math.max(MIN_LIMIT_BYTES, Math.max(measuredBytes, limitBytes - limitBytes / 8));
+      intervalStartNanos = nowNanos;
+      servedBytes = 0;
+      refusedBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.weir.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClientOverloadTest extends ClientTestBase {
+  private static final byte[] LARGE_VALUE = new byte[16 << 10];
+
+  private List<CompletableFuture<WriteOutcome>> putLargeValues(int writeCount) {
+    return IntStream.range(0, writeCount)
+        .mapToObj(index -> client.put(key, LARGE_VALUE, WriteOptions.NONE))
+        .toList();
+  }
+
+  @Test
+  void refusesWhatTheNodesHaveNotReadWithoutSendingIt() {
+    connectClient(builder -> builder.timeout(Duration.ofMillis(1900)));
+    cluster.nodes.forEach(node -> node.setFrozen(true));
+    long unknownCount =
+        putLargeValues(1000).stream()
+            .map(future -> future.handle((outcome, failure) -> failure).join())
+            .filter(failure -> !(failure instanceof RefusedException))
+            .count();
+    long windowCount = SendWindow.MIN_LIMIT_BYTES / LARGE_VALUE.length;
+    assertThat(unknownCount).isBetween(1L, cluster.nodes.size() * windowCount);
+  }
+
+  @Test
+  void keepsSendingPastRequestsThatTheNodeHasReadButNotAnswered() {
+    connectClient();
+    cluster.nodes.forEach(node -> node.dropFilter = arguments -> arguments[2].length > 1);
+    putLargeValues(200);
+    assertAcknowledged(putMany(100, WriteOptions.NONE));
+    waitUntil(() -> getAllCommands().size() == 300);
+  }
+
+  @Test
+  void refusesOnTheCallingThreadWhileTheEventLoopLags() {
+    connectClient(builder -> builder.timeout(Duration.ofMillis(1900)).eventLoopThreadCount(1));
+    List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>();
+    cluster.nodes.forEach(MockNode::kill);
+    waitUntil(
+        () -> {
+          for (int index = 0; index < 1000; index++) {
+            CompletableFuture<WriteOutcome> future = client.put(key, VALUE, WRITER);
+            if (future.isDone() && isLagRefusal(future)) {
+              futures.add(future);
+              return true;
+            }
+            Thread caller = Thread.currentThread();
+            future.handle(
+                (outcome, failure) -> {
+                  if (Thread.currentThread() != caller && futures.isEmpty()) {
+                    LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(50));
+                  }
+                  return null;
+                });
+          }
+          return false;
+        });
+    assertFailure(futures.get(0), RefusedException.class, ErrorCode.OVERLOADED);
+    waitUntil(() -> !isLagRefusal(client.put(key, VALUE, WRITER)));
+  }
+
+  private static boolean isLagRefusal(CompletableFuture<?> future) {
+    return future.handle((result, failure) -> "" + failure).join().contains("event loop");
+  }
+}
