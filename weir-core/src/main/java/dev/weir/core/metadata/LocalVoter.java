@@ -35,7 +35,7 @@ final class LocalVoter {
     this.context = context;
     this.views = views;
     this.storage = new RaftStorage(context);
-    this.fences = new RecoveryFences(context);
+    this.fences = new RecoveryFences(context.blobs());
     this.recovery = new VoterRecovery(context, storage, fences);
     context
         .messenger()

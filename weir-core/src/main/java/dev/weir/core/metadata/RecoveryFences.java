@@ -2,7 +2,7 @@ package dev.weir.core.metadata;
 
 import dev.weir.core.net.Codec;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.store.BlobStore;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
@@ -25,13 +25,13 @@ final class RecoveryFences {
 
   record Stored(Map<String, Long> fenceIdsByNode) {}
 
-  private final NodeContext context;
+  private final BlobStore blobs;
   private final Map<String, Long> fenceIdsByNode = new TreeMap<>();
   private final Set<Long> receivedFenceIds = new HashSet<>();
 
-  RecoveryFences(NodeContext context) {
-    this.context = context;
-    byte[] blob = context.blobs().get(BLOB_NAME);
+  RecoveryFences(BlobStore blobs) {
+    this.blobs = blobs;
+    byte[] blob = blobs.get(BLOB_NAME);
     if (blob != null) {
       fenceIdsByNode.putAll(CODEC.fromBytes(blob).fenceIdsByNode());
     }
@@ -42,8 +42,9 @@ final class RecoveryFences {
     if (nodes.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    nodes.forEach(node -> fenceIdsByNode.put(node.name(), fenceId));
-    return context.blobs().put(BLOB_NAME, CODEC.toBytes(new Stored(fenceIdsByNode)));
+    // A sum, so that a delayed request cannot restore an id that the node has already received.
+    nodes.forEach(node -> fenceIdsByNode.merge(node.name(), fenceId, Long::sum));
+    return blobs.put(BLOB_NAME, CODEC.toBytes(new Stored(fenceIdsByNode)));
   }
 
   long getFenceId(NodeId recipient) {
