@@ -299,6 +299,7 @@ final class ClientWrites {
 
   /** Completes when the index holds every write that has been applied so far. */
   CompletableFuture<Void> awaitMerged() {
+    submitLookups(); // Behind a failing commit, the next one is not sealed.
     return unmergedWrites.awaitEarlierOperations();
   }
 

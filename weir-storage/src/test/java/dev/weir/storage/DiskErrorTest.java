@@ -49,6 +49,24 @@ class DiskErrorTest extends StoreTestBase {
   }
 
   @Test
+  void servesReadsAfterWriteFailedBehindFailingCommit() throws IOException {
+    fixture.settings.put("storage.lookup_timeout_ms", "1");
+    fixture.writeKeys(0, 2, StoreTestBase::createFirstPut);
+    emptyCaches();
+    fixture.faults.stall();
+    fixture.disk.isSyncFailing = true;
+    fixture.loop.start(fixture.store::sync);
+    waitUntil(() -> fixture.loop.get(fixture.store.resources.logWriter::getSubmittedBytes) > 0);
+    var result = fixture.startApply(0, KEY, createFirstPut(0), Origin.CLIENT);
+    fixture.verifyKeys(1, 2, StoreTestBase::createFirstPut);
+    fixture.faults.clear();
+    assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.FAILED);
+
+    fixture.verifyKeys(0, 2, StoreTestBase::createFirstPut);
+    assertThat(fixture.scanPartition(0)).hasSize(2);
+  }
+
+  @Test
   void freesExpiredSegmentsWhileDiskIsTooFullForCheckpoint() throws IOException {
     long expiresAtMs = System.currentTimeMillis() - 1;
     fixture.writeKeys(

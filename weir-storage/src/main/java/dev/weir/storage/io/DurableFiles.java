@@ -1,10 +1,13 @@
 package dev.weir.storage.io;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +24,9 @@ public final class DurableFiles {
   /** Atomically replaces the content of {@code file}. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-    Files.write(temporaryFile, content);
-    try (FileChannel channel = FileChannel.open(temporaryFile, WRITE)) {
+    // One descriptor for both: Linux may not report a writeback error to one opened later.
+    try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, TRUNCATE_EXISTING, WRITE)) {
+      Channels.newOutputStream(channel).write(content);
       channel.force(true);
     }
     Files.move(temporaryFile, file, ATOMIC_MOVE);
