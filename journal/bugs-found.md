@@ -31,3 +31,7 @@
 - Random simulation, 1 of 16,000 seeds: on a rolled-back replica, the vector entry of a discarded version covered the writer's restarted sequence, so that replica never stored it. An uncollected tombstone had the same effect. Fix: repair collects such a key first, with a log record (`WatermarkTest.oldDiskFetchesRestartedSequenceBesideSibling`, `WatermarkTest.repairStoresRestartedSequenceOverUncollectedTombstone`, `ReclamationTest.replayMergesRestartedSequenceIntoCollectedState`).
 - Promise check: a node with another cluster's directory never exited. The socket handshake refused foreign nodes before membership could count them; the simulator has no handshake. Fix: an authenticated handshake reports them (`PeerNetworkTest`).
 - Review: the store did not log its own collection of a tombstone. A client then restarted that writer's sequence, and after a crash before the next checkpoint the replay refused the acknowledged write as superseded. A collection that overtook a write's lookup had the same effect. Fix: every collection is logged, after the key's logged writes are merged (`ReclamationTest.replayKeepsClientWriteThatRestartsItsSequenceAfterCollection`, `replayAgreesWithAnswerWhenCollectionOvertakesLookup`).
+- Review: the frame checksum did not cover the length. One flipped bit made a peer connection wait for up to 160 MiB, discarding every later frame while it still acknowledged input, so no timeout closed it. Fix: the header repeats the length as its complement (`PeerFuzzTest.damagedFrameLengthClosesTheConnection`).
+- Review of Netty's source: `HttpServerCodec` drops a connection with more than 128 pipelined requests, with no answer to those that already ran. Fix: a limit above what one read can hold (`HttpApiTest.answersEveryRequestOfLongPipeline`).
+- Review: a write behind a failing commit never started its index lookup, so reads of its key and every scan hung until the next checkpoint began or the disk recovered. Fix: waiting for a merge starts the lookups (`DiskErrorTest.servesReadsAfterWriteFailedBehindFailingCommit`).
+- Review: the delayed request of an earlier voter recovery could replace a later fence with an id that the leader had already seen, so the leader did not step down. Shown on the class alone. Fix: fence ids accumulate (`RecoveryFencesTest`).

@@ -1,11 +1,16 @@
 package dev.weir.server;
 
 import static dev.weir.server.HttpTestClient.formatRequest;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +34,27 @@ class HttpApiTest extends SharedCluster {
     String context = body.get("context").asText();
     assertThat(http.send("DELETE " + path + "?context=" + context, "").status()).isEqualTo(200);
     assertThat(http.get(path + "?stale").status()).isEqualTo(404);
+  }
+
+  @Test
+  void answersEveryRequestOfLongPipeline() throws IOException {
+    int requestCount = 20_000;
+    String pipeline =
+        "GET /x HTTP/1.1\r\n\r\n".repeat(requestCount - 1)
+            + formatRequest("GET /x", "", "Connection: close");
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), http.clientPort() + 1)) {
+      socket.setSoTimeout(20_000);
+      OutputStream output = socket.getOutputStream();
+      var sender =
+          new FutureTask<>(
+              () -> {
+                output.write(pipeline.getBytes(US_ASCII));
+                return true;
+              });
+      new Thread(sender).start();
+      String replies = new String(socket.getInputStream().readAllBytes(), US_ASCII);
+      assertThat(replies.split("HTTP/1.1 404", -1).length - 1).isEqualTo(requestCount);
+    }
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -49,6 +50,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
+  /** More requests than fit in one 64 KiB read. Past it, the codec drops the connection. */
+  private static final int MAX_PIPELINE_DEPTH = 8192;
+
   private final Router router;
   private final RequestGuard guard;
   private final Executor nodeLoop;
@@ -73,7 +77,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Executor nodeLoop,
       BodyBudget budget) {
     pipeline.addLast(
-        new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_CHUNK_BYTES),
+        new HttpServerCodec(
+            new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(MAX_CHUNK_BYTES),
+            MAX_PIPELINE_DEPTH),
         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
         new FlowControlHandler(),
         new HttpConnection(router, guard, nodeLoop, budget));

@@ -15,10 +15,11 @@ import java.util.function.Consumer;
 /**
  * One authenticated TCP connection, which carries frames in both directions.
  *
- * <p>A frame is a 4-byte length and that many bytes. The length 0 is an acknowledgement, sent when
- * input has arrived and nothing else went back for a tick; -1 asks for one. Output that stays
- * unanswered therefore means a dead connection, long before TCP would say so. Time is counted in
- * ticks, so a pause of this process expires nothing.
+ * <p>A frame is a 4-byte length, its complement and that many bytes. The complement exposes a
+ * damaged length at once, which the frame's checksum cannot. The length 0 alone is an
+ * acknowledgement, sent when input has arrived and nothing else went back for a tick; -1 asks for
+ * one. Output that stays unanswered therefore means a dead connection, long before TCP would say
+ * so. Time is counted in ticks, so a pause of this process expires nothing.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -27,6 +28,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private static final int ACKNOWLEDGEMENT = 0;
   private static final int PING = -1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final long IDLE_CLOSE_TICK_COUNT = 120_000 / TICK_MS;
 
   private final NettyEventLoop loop;
@@ -68,13 +70,13 @@ final class PeerConnection extends ByteToMessageDecoder {
   /** Appends one frame. Returns false, with {@code buffer} unchanged, if it is too large. */
   static boolean appendFrame(ByteBuf buffer, Consumer<ByteBuf> frameWriter) {
     int startIndex = buffer.writerIndex();
-    frameWriter.accept(buffer.writeInt(0));
-    int length = buffer.writerIndex() - startIndex - Integer.BYTES;
+    frameWriter.accept(buffer.writeLong(0));
+    int length = buffer.writerIndex() - startIndex - HEADER_BYTES;
     if (length > Network.MAX_FRAME_BYTES) {
       buffer.writerIndex(startIndex);
       return false;
     }
-    buffer.setInt(startIndex, length);
+    buffer.setInt(startIndex, length).setInt(startIndex + Integer.BYTES, ~length);
     return true;
   }
 
@@ -118,19 +120,22 @@ final class PeerConnection extends ByteToMessageDecoder {
         owesAcknowledgement = true;
         idleTickCount = 0;
       }
-      if (!input.isReadable(Integer.BYTES + Math.max(0, length))) {
+      if (length <= 0) {
+        input.skipBytes(Integer.BYTES);
+      } else if (input.isReadable(HEADER_BYTES)
+          && input.getInt(input.readerIndex() + Integer.BYTES) != ~length) {
+        close("damaged frame length " + length);
+      } else if (input.isReadable(HEADER_BYTES + length)) {
+        receiveFrame(input.skipBytes(HEADER_BYTES).readSlice(length));
+      } else {
         return;
-      }
-      input.skipBytes(Integer.BYTES);
-      if (length > 0) {
-        receiveFrame(input.readSlice(length));
       }
     }
   }
 
   private void receiveFrame(ByteBuf frame) {
     counters.receivedFrameCount++;
-    counters.receivedBytes += Integer.BYTES + frame.readableBytes();
+    counters.receivedBytes += HEADER_BYTES + frame.readableBytes();
     try {
       messenger.receive(remote.node().id(), frame);
     } catch (RuntimeException | Error e) {

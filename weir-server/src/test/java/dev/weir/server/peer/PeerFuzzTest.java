@@ -108,6 +108,30 @@ class PeerFuzzTest {
     return side.result;
   }
 
+  /** Otherwise the connection discards every later frame, and still acknowledges its input. */
+  @Test
+  void damagedFrameLengthClosesTheConnection() {
+    try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
+      ByteBuf stream = Unpooled.buffer();
+      var messenger = new Messenger(new NodeId("self"), loop, new StreamNetwork(stream));
+      messenger.send(new NodeId("peer"), TEXT, "first");
+      messenger.send(new NodeId("peer"), TEXT, "second");
+
+      for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+        EmbeddedChannel channel = createPeerChannel(loop, messenger);
+        channel.writeInbound(stream.copy().setInt(0, stream.getInt(0) ^ (1 << bitIndex)));
+        assertThat(channel.isOpen()).as("open, bitIndex=%d", bitIndex).isFalse();
+      }
+    }
+  }
+
+  private static EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
+    var channel = new EmbeddedChannel();
+    var handshake = new Handshake.Result(channel, createHello("peer"), createHello("peer"));
+    channel.pipeline().addLast(new PeerConnection(loop, messenger, new PeerCounters(), handshake));
+    return channel;
+  }
+
   @Test
   void damagedStreamDeliversOnlyIntactFrames() {
     try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
@@ -125,11 +149,7 @@ class PeerFuzzTest {
           List.of(ByteBufUtil.getBytes(stream)),
           2_000,
           bytes -> {
-            var channel = new EmbeddedChannel();
-            var handshake = new Handshake.Result(channel, createHello("peer"), createHello("peer"));
-            channel
-                .pipeline()
-                .addLast(new PeerConnection(loop, messenger, new PeerCounters(), handshake));
+            EmbeddedChannel channel = createPeerChannel(loop, messenger);
             channel.writeInbound(Unpooled.copiedBuffer(bytes));
             channel.finishAndReleaseAll();
           });
