@@ -38,6 +38,7 @@ tests:
       - {series: 'weir_request_duration_seconds_bucket{operation="write",le="+Inf"}', values: 0+1000x60}
       - {series: 'weir_cluster_failed_checks{code="METADATA_QUORUM_LOST"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="PARTITIONS_UNAVAILABLE"}', values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="DATA_LOSS"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="CLOCK_SKEW"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="TRANSFER_STALLED"}', values: 1x57 0 1 1}
       - {series: 'weir_cluster_node_state{node="n1",state="down"}', values: 1x60}
@@ -56,6 +57,7 @@ tests:
           - {labels: '{alertname="WeirRequestsShed"}', value: 1}
           - {labels: '{alertname="WeirWriteLatencyHigh"}', value: 1}
           - {labels: '{alertname="WeirPartitionsUnavailable"}', value: 1}
+          - {labels: '{alertname="WeirDataLoss"}', value: 1}
           - {labels: '{alertname="WeirNodeDown",node="n1"}', value: 1}
           - {labels: '{alertname="WeirNodeSlow",node="n2"}', value: 1}
           - {labels: '{alertname="WeirDiskFailing"}', value: 1}

@@ -27,6 +27,12 @@ groups:
         annotations:
           summary: "The p99 of writes is above 50 ms."
           runbook: docs/runbook.md#slow-disk
+      - alert: WeirDataLoss
+        expr: max(weir_cluster_failed_checks{code="DATA_LOSS"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Some partitions lost 2 or 3 copies at once; acknowledged writes may be lost."
+          runbook: docs/runbook.md#data-loss
       - alert: WeirPartitionsUnavailable
         # The minimum ignores a scraped node that is itself cut off.
         expr: min(weir_cluster_failed_checks{code="PARTITIONS_UNAVAILABLE"}) > 0
@@ -92,7 +98,7 @@ groups:
           summary: "The hint backlog does not shrink."
           runbook: docs/runbook.md#lost-node
       - alert: WeirHealthCheckFailing
-        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|HANDOFF_FAILING|CLOCK_SKEW"}) > 0
+        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|HANDOFF_FAILING|CLOCK_SKEW"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

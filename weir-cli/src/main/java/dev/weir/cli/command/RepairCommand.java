@@ -50,6 +50,18 @@ public final class RepairCommand {
     return result.path("consistent").asBoolean() ? 0 : 1;
   }
 
+  @Command(name = "acknowledge-loss", description = "Clear the DATA_LOSS check of `weir status`.")
+  int acknowledgeLoss(@Mixin HostOptions host) {
+    JsonNode result = host.createQueryClient().post("/v1/repair/acknowledge-loss");
+    host.printReply(
+        result,
+        (out, reply) -> {
+          out.printf("acknowledged data loss in %d partitions%n", reply.path("data_losses").size());
+          printUnreachable(out, reply);
+        });
+    return result.path("unreachable_nodes").isEmpty() ? 0 : 1;
+  }
+
   private static void printStatus(PrintWriter out, JsonNode status) {
     out.printf(
         "repair is %s: %d trees rebuilt, %d keys repaired%n%n",

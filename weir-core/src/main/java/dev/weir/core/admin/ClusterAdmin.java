@@ -1,16 +1,18 @@
 package dev.weir.core.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.admin.FanOut.Command;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.metadata.OperationResult;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.net.RpcMethod;
-import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.NodeContext;
@@ -18,20 +20,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Cluster-wide status and repair commands. Any node fans a command out to all members; a member
- * that does not answer in time is named in the result, and never fails or delays it further.
+ * Cluster-wide status and repair commands. Any node runs a command on all members; a member that
+ * does not answer in time is named in the result, and never fails it.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterAdmin {
-  private static final long QUERY_TIMEOUT_MS = 1_500;
+  private static final long QUERY_TIMEOUT_MS = 5_000;
+  private static final long READY_TIMEOUT_MS = 20_000;
+  private static final long READY_POLL_INTERVAL_MS = 100;
   private static final long MAX_HINT_WAIT_MS = 20_000;
   private static final long VIEW_SPREAD_MS = 1_000;
   private static final long MIN_VERIFY_MS = 5_000;
 
-  private record ReportRequest() {}
+  private record NoArgument() {}
+
+  private record AcknowledgeResponse(List<DataLoss> losses) {}
 
   private record RepairRequest(boolean full) {}
 
@@ -39,14 +46,19 @@ public final class ClusterAdmin {
 
   private record VerifyResponse(List<String> problems) {}
 
-  private static final RpcMethod<ReportRequest, NodeReport> REPORT =
-      RpcMethod.ofJson(90, "report", TrafficClass.CONTROL, ReportRequest.class, NodeReport.class);
-  private static final RpcMethod<RepairRequest, NodeReport> START_REPAIR =
-      RpcMethod.ofJson(
-          91, "start-repair", TrafficClass.CONTROL, RepairRequest.class, NodeReport.class);
-  private static final RpcMethod<VerifyRequest, VerifyResponse> VERIFY =
-      RpcMethod.ofJson(
-          92, "verify", TrafficClass.CONTROL, VerifyRequest.class, VerifyResponse.class);
+  private static final Command<NoArgument, NodeReport> REPORT =
+      Command.ofJson("report", NoArgument.class, NodeReport.class);
+  private static final Command<NoArgument, Boolean> IS_READY =
+      Command.ofJson("is-ready", NoArgument.class, Boolean.class);
+  private static final Command<NoArgument, AcknowledgeResponse> ACKNOWLEDGE_LOSS =
+      Command.ofJson("acknowledge-loss", NoArgument.class, AcknowledgeResponse.class);
+  private static final Command<RepairRequest, NodeReport> START_REPAIR =
+      Command.ofJson("start-repair", RepairRequest.class, NodeReport.class);
+  private static final Command<VerifyRequest, VerifyResponse> VERIFY =
+      Command.ofJson("verify", VerifyRequest.class, VerifyResponse.class);
+
+  /** The records of {@code unreachableNodes} remain, and are reported when those nodes return. */
+  public record LossAcknowledgement(List<DataLoss> dataLosses, List<NodeId> unreachableNodes) {}
 
   /** {@code problems} is empty exactly when all replicas agree. */
   public record Verification(boolean consistent, List<String> problems) {
@@ -60,6 +72,7 @@ public final class ClusterAdmin {
   private final ClusterOperations operations;
   private final Repair repair;
   private final NodeInspector inspector;
+  private final FanOut fanOut;
 
   public ClusterAdmin(
       NodeContext context,
@@ -73,22 +86,78 @@ public final class ClusterAdmin {
     this.topology = membership;
     this.operations = operations;
     this.repair = repair;
+    this.fanOut = new FanOut(context, membership);
     this.inspector = new NodeInspector(context, membership, health, repair, handoff, activity);
   }
 
   public void start() {
-    context
-        .rpc()
-        .register(REPORT, (sender, request) -> CompletableFuture.completedFuture(getNodeReport()));
-    context
-        .rpc()
-        .register(
-            START_REPAIR,
-            (sender, request) -> {
-              repair.startRepair(request.full());
-              return CompletableFuture.completedFuture(getNodeReport());
+    fanOut.start();
+    fanOut.registerCommand(REPORT, unused -> completedFuture(getNodeReport()));
+    fanOut.registerCommand(IS_READY, unused -> completedFuture(inspector.isReady()));
+    fanOut.registerCommand(
+        ACKNOWLEDGE_LOSS,
+        unused ->
+            completedFuture(
+                new AcknowledgeResponse(
+                    repair.getCatchUp().getLossDetector().acknowledgeLosses())));
+    fanOut.registerCommand(
+        START_REPAIR,
+        request -> {
+          repair.startRepair(request.full());
+          return completedFuture(getNodeReport());
+        });
+    fanOut.registerCommand(VERIFY, request -> verifyNode(request.timeoutMs()));
+  }
+
+  /** As {@link ClusterOperations#initCluster}, and then waits until writes reach their replicas. */
+  public CompletableFuture<OperationResult> initCluster(
+      int expectedNodeCount, int partitionCount, boolean dryRun) {
+    return operations
+        .initCluster(expectedNodeCount, partitionCount, dryRun)
+        .thenCompose(
+            result ->
+                result.changed()
+                    ? waitUntilReady(result, context.loop().getNanos())
+                    : completedFuture(result));
+  }
+
+  private CompletableFuture<OperationResult> waitUntilReady(
+      OperationResult formed, long startNanos) {
+    return fanOut
+        .callMembers(topology.getView(), IS_READY, new NoArgument(), QUERY_TIMEOUT_MS)
+        .thenCompose(
+            result -> {
+              long readyCount = result.responses().values().stream().filter(ready -> ready).count();
+              int nodeCount = result.responses().size() + result.unreachableNodes().size();
+              if (readyCount == nodeCount) {
+                return completedFuture(formed);
+              }
+              if (NANOSECONDS.toMillis(context.loop().getNanos() - startNanos) > READY_TIMEOUT_MS) {
+                String message =
+                    "%s; %d nodes are not in full service yet, see `weir status`"
+                        .formatted(formed.message(), nodeCount - readyCount);
+                return completedFuture(
+                    new OperationResult(true, formed.epoch(), message, List.of()));
+              }
+              return context
+                  .loop()
+                  .delayMillis(READY_POLL_INTERVAL_MS + nodeCount)
+                  .thenCompose(elapsed -> waitUntilReady(formed, startNanos));
             });
-    context.rpc().register(VERIFY, (sender, request) -> verifyNode(request.timeoutMs()));
+  }
+
+  /** Deletes the reachable nodes' records of data loss. */
+  public CompletableFuture<LossAcknowledgement> acknowledgeDataLoss() {
+    return fanOut
+        .callMembers(topology.getView(), ACKNOWLEDGE_LOSS, new NoArgument(), QUERY_TIMEOUT_MS)
+        .thenApply(
+            result ->
+                new LossAcknowledgement(
+                    DataLossSummary.mergeRecords(
+                            result.responses().values().stream()
+                                .flatMap(it -> it.losses().stream()))
+                        .losses(),
+                    result.unreachableNodes()));
   }
 
   public NodeReport getNodeReport() {
@@ -112,20 +181,18 @@ public final class ClusterAdmin {
         .thenApply(
             allDone ->
                 // None of these blocks: allOf has completed.
-                new HealthRules(view, reports.join().responses())
+                new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
                     .evaluate(transfers.join(), quorum.join(), unjoined.join()));
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {
-    return FanOut.callMembers(
-            context, topology.getView(), REPORT, new ReportRequest(), QUERY_TIMEOUT_MS)
-        .thenApply(ClusterRepairStatus::sumReports);
+    return collectReports(topology.getView()).thenApply(ClusterRepairStatus::sumReports);
   }
 
   /** Starts a repair on every reachable node, and returns their status just after that. */
   public CompletableFuture<ClusterRepairStatus> startRepair(boolean full) {
-    return FanOut.callMembers(
-            context, topology.getView(), START_REPAIR, new RepairRequest(full), QUERY_TIMEOUT_MS)
+    return fanOut
+        .callMembers(topology.getView(), START_REPAIR, new RepairRequest(full), QUERY_TIMEOUT_MS)
         .thenApply(ClusterRepairStatus::sumReports);
   }
 
@@ -139,7 +206,7 @@ public final class ClusterAdmin {
         .thenCompose(
             verification ->
                 verification.consistent()
-                    ? CompletableFuture.completedFuture(verification)
+                    ? completedFuture(verification)
                     : context
                         .loop()
                         .delayMillis(VIEW_SPREAD_MS)
@@ -153,7 +220,7 @@ public final class ClusterAdmin {
                               return latest.getEpoch() > view.getEpoch()
                                       && remainingMs > MIN_VERIFY_MS
                                   ? verifyReplicas(latest, remainingMs)
-                                  : CompletableFuture.completedFuture(verification);
+                                  : completedFuture(verification);
                             }));
   }
 
@@ -163,15 +230,15 @@ public final class ClusterAdmin {
         .thenCompose(
             reports ->
                 reports.unreachableNodes().isEmpty()
-                    ? FanOut.callMembers(
-                            context, view, VERIFY, new VerifyRequest(timeoutMs), timeoutMs)
+                    ? fanOut
+                        .callMembers(view, VERIFY, new VerifyRequest(timeoutMs), timeoutMs)
                         .thenApply(ClusterAdmin::listProblems)
-                    : CompletableFuture.completedFuture(listErrors(reports)))
+                    : completedFuture(listErrors(reports)))
         .thenApply(Verification::of);
   }
 
-  private CompletableFuture<FanOut<NodeReport>> collectReports(ClusterView view) {
-    return FanOut.callMembers(context, view, REPORT, new ReportRequest(), QUERY_TIMEOUT_MS);
+  private CompletableFuture<FanOut.Result<NodeReport>> collectReports(@Nullable ClusterView view) {
+    return fanOut.callMembers(view, REPORT, new NoArgument(), QUERY_TIMEOUT_MS);
   }
 
   /** Hints come first: replicas can agree with each other and all lack a hinted write. */
@@ -203,15 +270,15 @@ public final class ClusterAdmin {
             });
   }
 
-  private static List<String> listProblems(FanOut<VerifyResponse> fanOut) {
-    List<String> problems = listErrors(fanOut);
-    fanOut.responses().values().forEach(response -> problems.addAll(response.problems()));
+  private static List<String> listProblems(FanOut.Result<VerifyResponse> result) {
+    List<String> problems = listErrors(result);
+    result.responses().values().forEach(response -> problems.addAll(response.problems()));
     return problems;
   }
 
-  private static List<String> listErrors(FanOut<?> fanOut) {
+  private static List<String> listErrors(FanOut.Result<?> result) {
     List<String> errors = new ArrayList<>();
-    fanOut.unreachableNodes().forEach(node -> errors.add(node + " did not answer in time"));
+    result.unreachableNodes().forEach(node -> errors.add(node + " did not answer in time"));
     return errors;
   }
 }

@@ -19,7 +19,7 @@ public record ClusterRepairStatus(
 
   public record NodeRow(String name, long hintKeyCount, RepairStatus repair) {}
 
-  static ClusterRepairStatus sumReports(FanOut<NodeReport> fanOut) {
+  static ClusterRepairStatus sumReports(FanOut.Result<NodeReport> fanOut) {
     Collection<NodeReport> reports = fanOut.responses().values();
     return new ClusterRepairStatus(
         reports.stream().anyMatch(report -> report.repair().running()),

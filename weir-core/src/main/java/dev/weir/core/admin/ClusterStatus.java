@@ -2,6 +2,7 @@ package dev.weir.core.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.metadata.QuorumStatus;
+import dev.weir.core.repair.catchup.DataLoss;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param health empty for a healthy cluster
  * @param unjoinedNodes started nodes that are not members
+ * @param dataLosses one per partition, until an operator acknowledges them
  */
 public record ClusterStatus(
     long epoch,
@@ -18,6 +20,7 @@ public record ClusterStatus(
     List<HealthCheck> health,
     List<NodeRow> nodes,
     List<String> unjoinedNodes,
+    List<DataLoss> dataLosses,
     int transferCount,
     @Nullable QuorumStatus metadata) {
 
@@ -48,7 +51,10 @@ public record ClusterStatus(
     /** Answers, but cannot write to its disk. */
     FAILING,
     LEAVING,
+    /** Does not answer, and most of its peers do not hear from it. */
     DOWN,
+    /** Its report did not arrive, but nothing shows that it is down. */
+    UNKNOWN,
     /** Removed by force; its partitions are being copied from the other replicas. */
     LOST;
 

@@ -3,8 +3,10 @@ package dev.weir.core.admin;
 /** The stable codes of {@code weir status}, most urgent first. */
 public enum HealthCode {
   NOT_JOINED,
+  DATA_LOSS,
   PARTITIONS_UNAVAILABLE,
   NODE_DOWN,
+  NODE_UNKNOWN,
   DISK_ERROR,
   DISK_FULL,
   DISK_SLOW,

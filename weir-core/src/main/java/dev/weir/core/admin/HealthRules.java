@@ -15,8 +15,13 @@ import dev.weir.core.transfer.TransferStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Derives node states and health checks from the nodes' reports. One instance per evaluation. */
@@ -29,17 +34,36 @@ final class HealthRules {
   private final Map<NodeId, NodeReport> reports;
   private final Map<NodeId, Integer> partitionCounts = new HashMap<>();
   private final Map<String, Integer> coolingPeerCounts = new HashMap<>();
+  private final Map<NodeId, HandoffStatus.Failure> oldestHandoffFailures = new HashMap<>();
+  private final Set<NodeId> failedNodes;
+
+  /** The nodes that share a partition with each member that has no report. */
+  private final Map<NodeId, Set<NodeId>> witnesses = new HashMap<>();
+
+  private final Set<NodeId> unknownNodes = new TreeSet<>();
   private final List<HealthCheck> checks = new ArrayList<>();
 
-  /** A member that is absent from {@code reports} did not answer. */
-  HealthRules(ClusterView view, Map<NodeId, NodeReport> reports) {
+  /** {@code failedNodes} have no report because a call to them failed. */
+  HealthRules(ClusterView view, Map<NodeId, NodeReport> reports, Set<NodeId> failedNodes) {
     this.view = view;
     this.reports = reports;
+    this.failedNodes = failedNodes;
     for (Placement placement : view.getPlacements()) {
-      placement.replicas().forEach(replica -> partitionCounts.merge(replica, 1, Integer::sum));
+      for (NodeId replica : placement.replicas()) {
+        partitionCounts.merge(replica, 1, Integer::sum);
+        if (!reports.containsKey(replica)) {
+          witnesses.computeIfAbsent(replica, node -> new HashSet<>()).addAll(placement.replicas());
+        }
+      }
     }
     for (NodeReport report : reports.values()) {
       report.cooledPeers().forEach(peer -> coolingPeerCounts.merge(peer, 1, Integer::sum));
+      for (HandoffStatus.Failure failure : report.handoffFailures()) {
+        oldestHandoffFailures.merge(
+            failure.node(),
+            failure,
+            BinaryOperator.maxBy(Comparator.comparingLong(HandoffStatus.Failure::ageMs)));
+      }
     }
   }
 
@@ -53,7 +77,7 @@ final class HealthRules {
                     + " one, start the node with --seeds and run `weir node add %s`")
                 .formatted(self.id(), cause, self.id()));
     NodeRow row = createRow(self, NodeState.UNJOINED, 0, report);
-    return new ClusterStatus(0, 0, List.of(check), List.of(row), unjoinedNodes, 0, null);
+    return new ClusterStatus(0, 0, List.of(check), List.of(row), unjoinedNodes, List.of(), 0, null);
   }
 
   ClusterStatus evaluate(
@@ -61,7 +85,20 @@ final class HealthRules {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     checkPartitions();
     checkTransfers(transfers);
-    rows.forEach(row -> checkHandoff(row.name()));
+    rows.forEach(this::checkHandoff);
+    var dataLoss =
+        DataLossSummary.mergeRecords(
+            reports.values().stream().flatMap(it -> it.dataLosses().stream()));
+    if (!dataLoss.losses().isEmpty()) {
+      checks.add(new HealthCheck(HealthCode.DATA_LOSS, dataLoss.describeLosses()));
+    }
+    if (!unknownNodes.isEmpty()) {
+      addCheck(
+          HealthCode.NODE_UNKNOWN,
+          "no report arrived from %s; they may be running. Next: `weir status --host` with one of"
+              + " them; if it answers, check the network and the CPU load",
+          DataLossSummary.formatList(unknownNodes));
+    }
     if (!quorum.available()) {
       addCheck(
           HealthCode.METADATA_QUORUM_LOST,
@@ -76,6 +113,7 @@ final class HealthRules {
         List.copyOf(checks),
         rows,
         unjoinedNodes,
+        dataLoss.losses(),
         transfers.size(),
         quorum);
   }
@@ -86,6 +124,9 @@ final class HealthRules {
     NodeState state;
     if (member.state() == MemberState.LOST) {
       state = NodeState.LOST;
+    } else if (report == null && !isDown(member.id())) {
+      state = NodeState.UNKNOWN;
+      unknownNodes.add(member.id());
     } else if (report == null) {
       state = NodeState.DOWN;
       addCheck(
@@ -106,9 +147,24 @@ final class HealthRules {
     return createRow(member.descriptor(), state, partitionCount, report);
   }
 
+  /** A missing report may be a relay's fault, so the peers' heartbeats decide if any reported. */
+  private boolean isDown(NodeId node) {
+    List<NodeReport> peerReports =
+        witnesses.getOrDefault(node, Set.of()).stream()
+            .map(reports::get)
+            .filter(Objects::nonNull)
+            .toList();
+    long unreachableCount =
+        peerReports.stream().filter(report -> report.unreachablePeers().contains(node)).count();
+    return peerReports.isEmpty()
+        ? failedNodes.contains(node)
+        : 2 * unreachableCount > peerReports.size();
+  }
+
   private boolean isJoining(NodeId node, int partitionCount) {
     return partitionCount == 0
-        && view.getPlacements().stream().anyMatch(placement -> placement.isTransferTarget(node));
+        && view.getTransferringPlacements().stream()
+            .anyMatch(placement -> placement.isTransferTarget(node));
   }
 
   /** Later conditions are more important, and replace the state of earlier ones. */
@@ -196,7 +252,7 @@ final class HealthRules {
   private void checkPartitions() {
     long count =
         view.getPlacements().stream()
-            .filter(each -> each.replicas().stream().filter(reports::containsKey).count() < 2)
+            .filter(each -> each.replicas().stream().filter(this::mayBeReachable).count() < 2)
             .count();
     if (count > 0) {
       addCheck(
@@ -208,27 +264,27 @@ final class HealthRules {
     }
   }
 
-  /** Names the oldest failure to {@code target}. A node that is down is reported as that. */
-  private void checkHandoff(String target) {
-    NodeId targetId = new NodeId(target);
-    if (!reports.containsKey(targetId)) {
-      return;
+  private boolean mayBeReachable(NodeId node) {
+    return reports.containsKey(node) || unknownNodes.contains(node);
+  }
+
+  /** Offers to a node that is down or has a bad disk fail, and its own check names the cause. */
+  private void checkHandoff(NodeRow target) {
+    HandoffStatus.Failure failure = oldestHandoffFailures.get(new NodeId(target.name()));
+    NodeReport report = target.report();
+    if (failure != null
+        && failure.ageMs() >= FAILING_HANDOFF_AGE_MS
+        && report != null
+        && !report.diskSlow()
+        && target.state() != NodeState.FAILING) {
+      addCheck(
+          HealthCode.HANDOFF_FAILING,
+          "the delivery of hints to %1$s has been failing for %2$d s, last with: %3$s. The hints"
+              + " are kept and offered again. Next: check the network and the disk of %1$s",
+          target.name(),
+          failure.ageMs() / 1000,
+          failure.lastError());
     }
-    reports.values().stream()
-        .flatMap(report -> report.handoffFailures().stream())
-        .filter(failure -> failure.node().equals(targetId))
-        .filter(failure -> failure.ageMs() >= FAILING_HANDOFF_AGE_MS)
-        .max(Comparator.comparingLong(HandoffStatus.Failure::ageMs))
-        .ifPresent(
-            failure ->
-                addCheck(
-                    HealthCode.HANDOFF_FAILING,
-                    "the delivery of hints to %1$s has been failing for %2$d s, last with: %3$s."
-                        + " The hints are kept and offered again. Next: check the network and the"
-                        + " disk of %1$s",
-                    target,
-                    failure.ageMs() / 1000,
-                    failure.lastError()));
   }
 
   private void checkTransfers(List<TransferStatus> transfers) {

@@ -4,6 +4,7 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -61,12 +62,21 @@ final class NodeInspector {
         handoff.getStatus().failures(),
         health.isLocalDiskSlow(),
         cooledPeers,
+        cooledPeers.stream().map(NodeId::new).filter(peer -> !health.isReachable(peer)).toList(),
+        repair.getCatchUp().getLossDetector().listLosses(),
         context.clock().isSkewed()
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
         context.store().getStatus(),
         repair.getStatus(),
         activity.get());
+  }
+
+  /** Returns whether this node counts for every quorum, and uses all of its peers. */
+  boolean isReady() {
+    return membership.getDurableView() != null
+        && repair.getCatchUp().countPartitionsNotCaughtUp() == 0
+        && health.areAllPeersHealthy();
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.hint.HandoffStatus;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the node cannot join or serve, or null
  * @param hintKeyCount keys held for partitions that the node neither owns nor is receiving
  * @param cooledPeers the peers that the node's writes currently avoid
+ * @param unreachablePeers those of {@code cooledPeers} from which it hears nothing
  * @param clockOffsetMs the host's wall clock minus the cluster's time, or 0 if they are close
  */
 public record NodeReport(
@@ -23,6 +26,8 @@ public record NodeReport(
     List<HandoffStatus.Failure> handoffFailures,
     boolean diskSlow,
     List<String> cooledPeers,
+    List<NodeId> unreachablePeers,
+    List<DataLoss> dataLosses,
     long clockOffsetMs,
     StoreStatus store,
     RepairStatus repair,

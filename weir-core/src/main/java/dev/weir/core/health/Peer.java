@@ -135,6 +135,10 @@ public final class Peer {
     return meanLatencyNanos;
   }
 
+  boolean hasSample() {
+    return latencyNanos > 0;
+  }
+
   boolean isSuspect() {
     return slowIntervalCount > 0;
   }

@@ -126,6 +126,14 @@ public final class PeerHealth {
     return peer == null || peer.isReachable();
   }
 
+  /** Returns whether this node and its replication peers are healthy, and have been measured. */
+  public boolean areAllPeersHealthy() {
+    return peers.values().stream()
+        .filter(this::isMonitored)
+        .allMatch(
+            peer -> peer.getState() == PeerState.HEALTHY && peer.hasSample() && !peer.isSuspect());
+  }
+
   public boolean isLocalDiskSlow() {
     return !isUsable(context.selfId());
   }
@@ -193,7 +201,8 @@ public final class PeerHealth {
       boolean needsSample =
           !peer.isUsable()
               || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
-              || (isMonitored(peer) && nowNanos - peer.lastSampleNanos > IDLE_PROBE_NANOS);
+              || (isMonitored(peer)
+                  && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > IDLE_PROBE_NANOS));
       if (needsSample && !peer.isProbePending) {
         sendProbe(peer, nowNanos);
       }

@@ -19,6 +19,6 @@ public record HandoffStatus(
     long failedOfferCount,
     List<Failure> failures) {
 
-  /** A series of failed offers to {@code node} that began {@code ageMs} ago. */
+  /** A series of failed offers to {@code node} with {@code ageMs} from its first to its last. */
   public record Failure(NodeId node, long ageMs, String lastError) {}
 }

@@ -43,8 +43,9 @@ final class Recipient {
   }
 
   Optional<HandoffStatus.Failure> findFailure(NodeId node, long nowNanos) {
-    long ageMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - seriesStartNanos);
-    return lastError == null || nowNanos - failedAtNanos >= SERIES_GAP_NANOS
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(failedAtNanos - seriesStartNanos);
+    long expiryNanos = hasFailed() ? SERIES_GAP_NANOS : MAX_BACKOFF_NANOS;
+    return lastError == null || nowNanos - failedAtNanos >= expiryNanos
         ? Optional.empty()
         : Optional.of(new HandoffStatus.Failure(node, ageMs, lastError));
   }

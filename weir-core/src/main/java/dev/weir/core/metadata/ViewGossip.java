@@ -7,14 +7,12 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.Wire;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.NodeContext;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,12 +24,11 @@ import org.slf4j.LoggerFactory;
  * Spreads views. A node announces each new epoch to its overlay neighbours, and a node that is
  * behind pulls the deltas from one announcer, so that each node downloads a change once.
  *
- * <p>The neighbours are the members at ring distance ±1, ±4, ±16, ...: 10 of 1,000 nodes, with at
- * most 10 hops between any two. One announcement a second repairs what that loses.
+ * <p>The neighbours are those of the {@link Overlay}. One announcement a second repairs what the
+ * others lose.
  */
 final class ViewGossip {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewGossip.class);
-  private static final int OVERLAY_BASE = 4;
   private static final long ANNOUNCE_INTERVAL_MS = 1_000;
   private static final long PULL_TIMEOUT_MS = 2_000;
 
@@ -133,19 +130,7 @@ final class ViewGossip {
   }
 
   private Set<NodeId> listNeighbours(ClusterView view) {
-    List<Member> members = view.getMembers();
-    int ownIndex = view.getRoster().getIndex(context.selfId());
-    Set<NodeId> neighbours = new LinkedHashSet<>();
-    for (int distance = 1; distance <= members.size() / 2; distance *= OVERLAY_BASE) {
-      neighbours.add(members.get(Math.floorMod(ownIndex + distance, members.size())).id());
-      neighbours.add(members.get(Math.floorMod(ownIndex - distance, members.size())).id());
-    }
-    if (members.size() < 2 * OVERLAY_BASE) {
-      // A plain circle would be cut by any two failures.
-      members.forEach(member -> neighbours.add(member.id()));
-    }
-    neighbours.remove(context.selfId());
-    return neighbours;
+    return Overlay.listNeighbours(view.getRoster(), context.selfId());
   }
 
   private void pullIfBehind() {

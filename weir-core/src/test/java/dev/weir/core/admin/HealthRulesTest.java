@@ -19,6 +19,7 @@ import dev.weir.core.transfer.TransferStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +33,7 @@ class HealthRulesTest {
   private final Map<NodeId, NodeReport> reports = new TreeMap<>();
   private final List<TransferStatus> transfers = new ArrayList<>();
   private final List<HandoffStatus.Failure> handoffFailures = new ArrayList<>();
+  private final List<NodeId> unreachablePeers = new ArrayList<>();
   private boolean hasQuorum = true;
 
   @BeforeEach
@@ -52,6 +54,8 @@ class HealthRulesTest {
             handoffFailures,
             diskSlow,
             cooled,
+            unreachablePeers,
+            List.of(),
             0,
             store,
             repair,
@@ -68,7 +72,7 @@ class HealthRulesTest {
     var view =
         new ClusterView(
             1, 1, members, List.of(), List.of(new Placement(0, 1, NODES, List.of(), null)));
-    return new HealthRules(view, reports)
+    return new HealthRules(view, reports, Set.copyOf(NODES))
         .evaluate(transfers, new QuorumStatus(hasQuorum, null, List.of(), 0), List.of());
   }
 
@@ -82,16 +86,39 @@ class HealthRulesTest {
         .containsExactly(NodeState.HEALTHY, expectedStateOfB, NodeState.HEALTHY);
   }
 
+  private void stopNode(int index) {
+    reports.remove(NODES.get(index));
+    unreachablePeers.add(NODES.get(index));
+  }
+
+  @Test
+  void membersWithoutReportsAreUnknownWhileTheirPeersHearThem() {
+    reports.remove(NODES.get(1));
+    assertOnlyCheck(HealthCode.NODE_UNKNOWN, NodeState.UNKNOWN, "from b;");
+    reports.remove(NODES.get(2));
+    assertThat(evaluate().health())
+        .extracting(HealthCheck::code)
+        .containsExactly(HealthCode.NODE_UNKNOWN);
+  }
+
+  @Test
+  void slowDiskExplainsFailingHandoff() {
+    handoffFailures.add(new HandoffStatus.Failure(NODES.get(1), 20_000, "timeoutMs=10000"));
+    putReport("b", true, List.of(), HEALTHY_STORE, 0);
+    assertOnlyCheck(HealthCode.DISK_SLOW, NodeState.SLOW, "disk of b");
+  }
+
   @Test
   void silentMemberIsDown() {
-    reports.remove(NODES.get(1));
+    stopNode(1);
     assertOnlyCheck(
         HealthCode.NODE_DOWN, NodeState.DOWN, "b.test:7400", "weir node remove b --force");
   }
 
   @Test
   void twoSilentReplicasMakePartitionUnavailable() {
-    reports.keySet().retainAll(List.of(NODES.get(0)));
+    stopNode(1);
+    stopNode(2);
     assertThat(evaluate().health())
         .extracting(HealthCheck::code)
         .containsExactly(
@@ -145,7 +172,7 @@ class HealthRulesTest {
     handoffFailures.add(new HandoffStatus.Failure(NODES.get(2), 2_999, "timeout"));
     handoffFailures.add(new HandoffStatus.Failure(NODES.get(1), 7_000, "connection closed"));
     assertOnlyCheck(HealthCode.HANDOFF_FAILING, NodeState.HEALTHY, "7 s", "connection closed");
-    reports.remove(NODES.get(1));
+    stopNode(1);
     assertOnlyCheck(HealthCode.NODE_DOWN, NodeState.DOWN, "b.test");
   }
 

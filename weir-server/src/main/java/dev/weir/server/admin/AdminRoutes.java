@@ -63,6 +63,7 @@ public final class AdminRoutes {
     router.addQuery("/v1/repair/status", call -> admin.getRepairStatus());
     router.addAction(
         "/v1/repair/start", Set.of("full"), call -> admin.startRepair(call.getFlag("full")));
+    router.addAction("/v1/repair/acknowledge-loss", Set.of(), call -> admin.acknowledgeDataLoss());
     router.addAction(
         "/v1/repair/verify",
         Set.of("timeout_ms"),
@@ -78,7 +79,7 @@ public final class AdminRoutes {
         "/v1/cluster/init",
         Set.of("expect_nodes", "partitions", DRY_RUN),
         call ->
-            operations.initCluster(
+            admin.initCluster(
                 (int) getNumber(call, "expect_nodes", 0, 0, Slots.SLOT_COUNT),
                 (int) getNumber(call, "partitions", 0, 0, Slots.SLOT_COUNT),
                 call.getFlag(DRY_RUN)));

@@ -84,7 +84,7 @@ class PartitionSyncTest {
     long epoch = fixture.cluster.getPlacement("key").epoch();
 
     assertThat(runSync(OPTIONS.withMinPlacementEpoch(epoch)))
-        .isEqualTo(new SyncResult(true, epoch));
+        .isEqualTo(new SyncResult(true, false, epoch));
     assertThatThrownBy(() -> runSync(OPTIONS.withMinPlacementEpoch(epoch + 1)))
         .hasMessageContaining("has not persisted placementEpoch=" + (epoch + 1));
   }

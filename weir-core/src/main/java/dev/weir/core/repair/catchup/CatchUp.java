@@ -74,6 +74,7 @@ public final class CatchUp {
   private final SyncQueue queue;
   private final DiskCheck diskCheck;
   private final PositionRegistry registry;
+  private final DataLossDetector lossDetector;
   private final BlobWriter<Saved> blob;
   private final long startNanos;
 
@@ -93,6 +94,7 @@ public final class CatchUp {
     this.queue = sync.createQueue();
     this.diskCheck = new DiskCheck(context);
     this.registry = new PositionRegistry(context.node());
+    this.lossDetector = new DataLossDetector(context.node());
     this.startNanos = loop.getNanos();
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up", Saved.class, this::createSaved);
@@ -111,6 +113,7 @@ public final class CatchUp {
     registry.start();
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
+    context.store().addDataLossListener(lossDetector::recordCorruption);
     context.topology().addListener(this::updatePartitions);
     loop.scheduleRepeating(TICK_MS, this::updatePartitions);
     updatePartitions();
@@ -119,6 +122,15 @@ public final class CatchUp {
   /** Returns whether this node's copy may count for a read quorum. */
   public boolean isCaughtUp(int partitionIndex) {
     return synced.get(partitionIndex) || (vouched.get(partitionIndex) && !diskCheck.isRolledBack());
+  }
+
+  /** Returns whether this node is restoring a copy that its disk may have lost. */
+  public boolean isCopyLost(int partitionIndex) {
+    return !isCaughtUp(partitionIndex) && lossDetector.mayHaveLostCopy(partitionIndex);
+  }
+
+  public DataLossDetector getLossDetector() {
+    return lossDetector;
   }
 
   /**
@@ -155,10 +167,18 @@ public final class CatchUp {
       vouched.clear();
       blob.requestWrite();
     }
+    if (diskCheck.isRolledBack()) {
+      lossDetector.recordRollback();
+    }
+    boolean isSynced = context.topology().getView() != null;
     for (int partitionIndex : context.getOwnedPartitions()) {
       if (!synced.get(partitionIndex)) {
+        isSynced = false;
         updatePartition(partitionIndex);
       }
+    }
+    if (isSynced) {
+      lossDetector.recordRecovery();
     }
   }
 
@@ -168,6 +188,12 @@ public final class CatchUp {
     }
     Attempt attempt = getAttempt(partitionIndex);
     List<NodeId> sources = listSources(partitionIndex);
+    for (NodeId replica : context.getPlacement(partitionIndex).replicas()) {
+      // Only a replica that was removed by force is no source.
+      if (!replica.equals(context.node().selfId()) && !sources.contains(replica)) {
+        lossDetector.recordLostReplica(partitionIndex, replica);
+      }
+    }
     if (attempt.syncedSources.containsAll(sources)) {
       markCaughtUp(partitionIndex);
       return;
@@ -256,6 +282,10 @@ public final class CatchUp {
               if (!isAtEpoch(result, attempt)) {
                 context.topology().onEpochMismatch(source);
                 return MAX_RETRY_DELAY_MS;
+              }
+              if (result.wasSourceCopyLost()
+                  && context.getPlacement(partitionIndex).isReplica(source)) {
+                lossDetector.recordLostReplica(partitionIndex, source);
               }
               if (startsAfterInFlightWrites || hasNoEarlierWrites(partitionIndex)) {
                 attempt.syncedSources.add(source);

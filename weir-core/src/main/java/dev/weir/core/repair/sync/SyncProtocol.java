@@ -25,7 +25,8 @@ final class SyncProtocol {
   static final long METADATA_COST_BYTES = 128;
 
   /** A sync is void if the source's generation or placement epoch changes while it runs. */
-  record SourceState(long generation, long placementEpoch, boolean caughtUp, long watermarkMs) {}
+  record SourceState(
+      long generation, long placementEpoch, boolean caughtUp, boolean copyLost, long watermarkMs) {}
 
   /** Asks for the leaves, or for the buckets from {@code fromMs}. */
   record DescribeRequest(

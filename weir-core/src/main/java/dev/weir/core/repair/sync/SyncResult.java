@@ -4,6 +4,8 @@ package dev.weir.core.repair.sync;
  * A completed sync.
  *
  * @param wasSourceCaughtUp whether the source counted for reads when the sync began
+ * @param wasSourceCopyLost whether the source was then restoring data that its disk may have lost
  * @param sourcePlacementEpoch the source's durable placement epoch throughout the sync
  */
-public record SyncResult(boolean wasSourceCaughtUp, long sourcePlacementEpoch) {}
+public record SyncResult(
+    boolean wasSourceCaughtUp, boolean wasSourceCopyLost, long sourcePlacementEpoch) {}

@@ -51,7 +51,8 @@ final class SyncRun {
                   .thenApply(
                       result -> {
                         session.checkLocalState();
-                        return new SyncResult(source.caughtUp(), source.placementEpoch());
+                        return new SyncResult(
+                            source.caughtUp(), source.copyLost(), source.placementEpoch());
                       });
             });
   }

@@ -42,11 +42,13 @@ public final class SyncSource {
   private final RepairContext context;
   private final Store store;
   private final IntPredicate isCaughtUp;
+  private final IntPredicate isCopyLost;
 
-  public SyncSource(RepairContext context, IntPredicate isCaughtUp) {
+  public SyncSource(RepairContext context, IntPredicate isCaughtUp, IntPredicate isCopyLost) {
     this.context = context;
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
+    this.isCopyLost = isCopyLost;
   }
 
   public void start() {
@@ -142,6 +144,7 @@ public final class SyncSource {
         state.generation(),
         state.placementEpoch(),
         state.caughtUp(),
+        state.copyLost(),
         Math.min(state.watermarkMs(), completeTimeMs));
   }
 
@@ -182,6 +185,7 @@ public final class SyncSource {
         context.partitions().getGeneration(partitionIndex),
         getDurableEpoch(partitionIndex),
         isCaughtUp.test(partitionIndex),
+        isCopyLost.test(partitionIndex),
         store.getWatermarkMs(partitionIndex));
   }
 

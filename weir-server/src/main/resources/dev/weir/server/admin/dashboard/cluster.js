@@ -4,8 +4,8 @@ const MAX_DETAILED_NODE_COUNT = 24;
 const MAX_TRANSFER_ROW_COUNT = 8;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
-const CRITICAL_CODES = new Set(["NOT_JOINED", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL"]);
-const STATE_SEVERITIES = { healthy: "ok", slow: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
+const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL"]);
+const STATE_SEVERITIES = { healthy: "ok", slow: "warning", unknown: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
 const SEVERITY_ORDER = ["critical", "warning", "info", "ok"];
 const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 

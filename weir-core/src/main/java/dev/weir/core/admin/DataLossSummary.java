@@ -1,0 +1,62 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.catchup.DataLoss;
+import dev.weir.core.ring.Placement;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The nodes' records of data loss, merged into one per partition. */
+record DataLossSummary(List<DataLoss> losses) {
+  private static final int MAX_LISTED_COUNT = 10;
+
+  static DataLossSummary mergeRecords(Stream<DataLoss> records) {
+    Map<Integer, DataLoss> merged = new TreeMap<>();
+    records.forEach(loss -> merged.merge(loss.partitionIndex(), loss, DataLossSummary::mergePair));
+    return new DataLossSummary(List.copyOf(merged.values()));
+  }
+
+  private static DataLoss mergePair(DataLoss left, DataLoss right) {
+    return new DataLoss(
+        left.partitionIndex(),
+        listNodes(List.of(left, right)),
+        Math.min(left.detectedAtMillis(), right.detectedAtMillis()));
+  }
+
+  private static List<NodeId> listNodes(List<DataLoss> losses) {
+    return losses.stream().flatMap(loss -> loss.nodes().stream()).distinct().sorted().toList();
+  }
+
+  /** Requires at least one loss. */
+  String describeLosses() {
+    long firstMillis = losses.stream().mapToLong(DataLoss::detectedAtMillis).min().orElseThrow();
+    long totalLossCount =
+        losses.stream().filter(loss -> loss.nodes().size() >= Placement.REPLICA_COUNT).count();
+    return ("acknowledged writes may be lost: the data on %s was erased, rolled back, corrupted or"
+            + " removed at the same time (detected at %s). %d partitions lost all copies and %d"
+            + " lost 2 of 3: %s. Next: restore or rewrite their keys (`weir status --json` lists"
+            + " the partitions), then `weir repair acknowledge-loss`")
+        .formatted(
+            formatList(listNodes(losses)),
+            Instant.ofEpochMilli(firstMillis).truncatedTo(ChronoUnit.SECONDS),
+            totalLossCount,
+            losses.size() - totalLossCount,
+            formatList(losses.stream().map(DataLoss::partitionIndex).toList()));
+  }
+
+  static String formatList(Collection<?> items) {
+    return items.stream()
+            .limit(MAX_LISTED_COUNT)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "))
+        + (items.size() > MAX_LISTED_COUNT
+            ? " and " + (items.size() - MAX_LISTED_COUNT) + " more"
+            : "");
+  }
+}

@@ -1,0 +1,126 @@
+package dev.weir.core.repair.catchup;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.store.LogPosition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records a {@link DataLoss} when this node restores a lost copy and finds another replica's copy
+ * lost too. Of two such replicas, the first to catch up always sees the other in that state,
+ * because it must sync from it. The records are durable until an operator acknowledges them.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class DataLossDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataLossDetector.class);
+
+  record Saved(boolean isDiskLost, List<DataLoss> losses) {}
+
+  private final NodeContext context;
+  private final BlobWriter<Saved> blob;
+  private final Map<Integer, DataLoss> losses = new TreeMap<>();
+  private final BitSet corruptPartitions = new BitSet();
+
+  /** An empty disk looks like a new one until a peer remembers an earlier process. */
+  private final Map<Integer, Set<NodeId>> unconfirmedLosses = new TreeMap<>();
+
+  /** Whether this process started on an empty disk, and has not been found rolled back. */
+  private boolean isDiskUnverified;
+
+  /** From a rollback until every partition is caught up, across restarts. */
+  private boolean isDiskLost;
+
+  private boolean hasRecordedRollback;
+
+  DataLossDetector(NodeContext context) {
+    this.context = context;
+    this.isDiskUnverified = context.store().getRecoveredPosition().equals(LogPosition.EMPTY);
+    this.blob =
+        new BlobWriter<>(
+            context, "repair-data-loss", Saved.class, () -> new Saved(isDiskLost, listLosses()));
+    Saved saved = blob.readBlob();
+    if (saved != null) {
+      isDiskLost = saved.isDiskLost();
+      saved.losses().forEach(loss -> losses.put(loss.partitionIndex(), loss));
+    }
+  }
+
+  /** Returns the unacknowledged losses, ordered by partition index. */
+  public List<DataLoss> listLosses() {
+    return List.copyOf(losses.values());
+  }
+
+  /** Deletes the records, and returns them. */
+  public List<DataLoss> acknowledgeLosses() {
+    List<DataLoss> acknowledged = listLosses();
+    if (!acknowledged.isEmpty()) {
+      losses.clear();
+      blob.requestWrite();
+    }
+    return acknowledged;
+  }
+
+  /** For a partition that is not caught up: returns whether data may be missing from the disk. */
+  boolean mayHaveLostCopy(int partitionIndex) {
+    return isDiskLost || isDiskUnverified || corruptPartitions.get(partitionIndex);
+  }
+
+  void recordCorruption(int partitionIndex) {
+    corruptPartitions.set(partitionIndex);
+  }
+
+  void recordRollback() {
+    if (hasRecordedRollback) {
+      return;
+    }
+    hasRecordedRollback = true;
+    isDiskLost = true;
+    isDiskUnverified = false;
+    blob.requestWrite();
+    unconfirmedLosses.forEach((index, nodes) -> nodes.forEach(node -> addLoss(index, node)));
+    unconfirmedLosses.clear();
+  }
+
+  /** Reports that every owned partition is caught up. */
+  void recordRecovery() {
+    corruptPartitions.clear();
+    if (isDiskLost) {
+      isDiskLost = false;
+      blob.requestWrite();
+    }
+  }
+
+  /** Reports that {@code replica} has lost a copy that this node has not yet synced from it. */
+  void recordLostReplica(int partitionIndex, NodeId replica) {
+    if (isDiskLost || corruptPartitions.get(partitionIndex)) {
+      addLoss(partitionIndex, replica);
+    } else if (isDiskUnverified) {
+      unconfirmedLosses.computeIfAbsent(partitionIndex, index -> new TreeSet<>()).add(replica);
+    }
+  }
+
+  private void addLoss(int partitionIndex, NodeId replica) {
+    DataLoss known = losses.get(partitionIndex);
+    Set<NodeId> nodes = new TreeSet<>(known == null ? List.of(context.selfId()) : known.nodes());
+    if (nodes.add(replica)) {
+      LOGGER.error(
+          "nodes {} have lost their copies of partitionIndex={}; writes may be lost",
+          nodes,
+          partitionIndex);
+      long detectedAtMillis =
+          known == null ? context.clock().getMillis() : known.detectedAtMillis();
+      losses.put(
+          partitionIndex, new DataLoss(partitionIndex, List.copyOf(nodes), detectedAtMillis));
+      blob.requestWrite();
+    }
+  }
+}
