@@ -68,7 +68,14 @@ public final class Node {
                     .getPartitionSync()
                     .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF));
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
-    replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
+    replica =
+        new Replica(
+            context,
+            topology,
+            scheduler,
+            handoff,
+            repair.getPartitionStates(),
+            repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     admin =
         new ClusterAdmin(

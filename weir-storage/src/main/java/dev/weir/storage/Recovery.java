@@ -25,7 +25,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +53,7 @@ final class Recovery {
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
 
   /** Deltas that a client write would be refused for. They wait for a possible REFUSAL record. */
-  private final List<LoggedDelta> deferredDeltas = new ArrayList<>();
+  private final Map<PartitionKey, List<LoggedDelta>> deferredDeltas = new LinkedHashMap<>();
 
   private final LongSet refusedAddresses = new LongOpenHashSet();
 
@@ -88,12 +90,9 @@ final class Recovery {
         replayCommit(reader, segmentId);
       }
     }
-    for (LoggedDelta deferred : deferredDeltas) {
-      if (!refusedAddresses.contains(deferred.address())) {
-        index.mergeDelta(deferred.key(), loadState(deferred.key()), deferred.delta());
-      }
+    for (PartitionKey key : List.copyOf(deferredDeltas.keySet())) {
+      mergeDeferredDeltas(key);
     }
-    deferredDeltas.clear();
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
@@ -176,8 +175,11 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION ->
-          index.collectState(frame.owner(), loadState(frame.owner()), frame.body().getLong());
+      case RecordFormat.COLLECTION -> {
+        // The key's writes were merged first, so their REFUSAL records precede this one.
+        mergeDeferredDeltas(frame.owner());
+        index.collectState(frame.owner(), loadState(frame.owner()), frame.body().getLong());
+      }
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
@@ -211,8 +213,17 @@ final class Recovery {
     if (decision.loggedDelta() != null) {
       index.replaceState(logged.key(), current, decision.state(), false);
     } else if (!current.merge(delta).equals(current)) {
-      deferredDeltas.add(logged);
+      deferredDeltas.computeIfAbsent(logged.key(), key -> new ArrayList<>()).add(logged);
     }
+  }
+
+  private void mergeDeferredDeltas(PartitionKey key) throws IOException {
+    for (LoggedDelta deferred : deferredDeltas.getOrDefault(key, List.of())) {
+      if (!refusedAddresses.contains(deferred.address())) {
+        index.mergeDelta(key, loadState(key), deferred.delta());
+      }
+    }
+    deferredDeltas.remove(key);
   }
 
   /** Bounds the memory of values that wait for their value segment. */

@@ -12,6 +12,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.Limits;
 import dev.weir.storage.index.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,6 +139,20 @@ class ReclamationTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
 
     assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isEqualTo(isAcknowledged ? 1 : 0);
+  }
+
+  @Test
+  void replayDoesNotRestoreCollectedSiblingThatExceededTheLimit() throws IOException {
+    for (int i = 0; i < Limits.MAX_SIBLING_COUNT; i++) {
+      fixture.apply(KEY, createPut("writer-" + i, 5));
+    }
+    fixture.loop.await(fixture.startApply(0, KEY, createPut("extra", 1), Origin.REPAIR));
+    fixture.apply(
+        KEY, Writes.createDelete(createDot("extra", 2), START_MS + 2, VersionVector.EMPTY));
+    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), START_MS + 3));
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
   }
 
   @Test

@@ -69,6 +69,10 @@ public final class Repair {
     return sync;
   }
 
+  public PartitionStates getPartitionStates() {
+    return context.partitions();
+  }
+
   public CatchUp getCatchUp() {
     return catchUp;
   }

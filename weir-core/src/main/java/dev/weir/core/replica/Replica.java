@@ -2,6 +2,7 @@ package dev.weir.core.replica;
 
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
@@ -41,6 +42,7 @@ public final class Replica {
   private final Topology topology;
   private final Scheduler scheduler;
   private final Handoff handoff;
+  private final PartitionStates partitions;
   private final IntPredicate isCaughtUp;
   private long writeCount;
   private long hintWriteCount;
@@ -51,11 +53,13 @@ public final class Replica {
       Topology topology,
       Scheduler scheduler,
       Handoff handoff,
+      PartitionStates partitions,
       IntPredicate isCaughtUp) {
     this.context = context;
     this.topology = topology;
     this.scheduler = scheduler;
     this.handoff = handoff;
+    this.partitions = partitions;
     this.isCaughtUp = isCaughtUp;
   }
 
@@ -78,7 +82,8 @@ public final class Replica {
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
-    if (!isOwner && !isActiveMember()) {
+    long timestampMs = write.delta().versions().get(0).timestampMs();
+    if (isOwner ? timestampMs < partitions.getSealTimeMs(partitionIndex) : !isActiveMember()) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
       return;
     }
@@ -164,6 +169,10 @@ public final class Replica {
         WorkClass.READ_REPAIR,
         entry.state().getValueBytes(),
         () -> {
+          // The state may come from a restored disk. The exchange repairs such a key instead.
+          if (partitions.reachesBelowSeal(placement.partitionIndex(), entry.state())) {
+            return CompletableFuture.completedFuture(false);
+          }
           var stored = new CompletableFuture<Boolean>();
           context
               .store()

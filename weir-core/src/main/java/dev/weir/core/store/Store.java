@@ -84,9 +84,9 @@ public interface Store {
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
 
   /**
-   * Applies {@link KeyState#collect} to each key, and completes when that is durable. A replay
-   * merges later deltas into the collected state. {@code watermarkMs} may be another replica's, and
-   * exceed the partition's.
+   * Applies {@link KeyState#collect} to each key, and completes when that is durable. Like the
+   * store's own collection it is logged, so a replay also merges later deltas into the collected
+   * state. {@code watermarkMs} may be another replica's, and exceed the partition's.
    */
   CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs);
 

@@ -4,7 +4,6 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a delta does to a key. Every {@link Store} calls it. */
@@ -28,17 +27,19 @@ public final class WriteRule {
 
   /**
    * Removes from {@code delta} the versions below the watermark that {@code current} lacks. The
-   * store once held each of them or its successor, so they were replaced and then collected.
+   * store once held each of them or its successor, so they were replaced and then collected. Their
+   * vector entries go too: one could cover a writer's restarted sequence.
    */
   public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
-    Predicate<Version> isRetained =
-        version ->
-            version.timestampMs() >= watermarkMs || current.findVersion(version.dot()) != null;
-    KeyState retained = delta.retainVersions(isRetained);
+    KeyState retained =
+        delta.retainVersions(
+            version ->
+                version.timestampMs() >= watermarkMs || current.findVersion(version.dot()) != null);
     if (retained.versions().size() == delta.versions().size()) {
       return delta;
     }
-    return retained.versions().isEmpty() ? KeyState.EMPTY : retained;
+    KeyState collected = retained.collect(watermarkMs);
+    return collected.versions().isEmpty() ? KeyState.EMPTY : collected;
   }
 
   private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {

@@ -36,6 +36,11 @@ public final class DiskImage {
     return states == null ? KeyState.EMPTY : states.getOrDefault(key, KeyState.EMPTY);
   }
 
+  /** Adds a write that reached this disk just before the image was taken. */
+  public void mergeState(int partitionIndex, Key key, KeyState delta) {
+    getPartition(partitionIndex).merge(key, delta, KeyState::merge);
+  }
+
   NavigableMap<Key, KeyState> getPartition(int partitionIndex) {
     return partitions.computeIfAbsent(partitionIndex, index -> new TreeMap<>());
   }

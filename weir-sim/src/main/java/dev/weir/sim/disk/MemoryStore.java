@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process's {@link Store} on a {@link SimulatedDisk}. It uses the freedom that the interface
- * leaves: reads see unsynced writes, and a crash undoes removals and collection since the last
- * checkpoint.
+ * leaves: reads see unsynced writes, and a crash undoes removals and the freeing of values since
+ * the last checkpoint.
  */
 public final class MemoryStore implements Store {
   /** Garbage collection and a checkpoint run on one maintenance call in this many, at random. */
@@ -215,21 +215,26 @@ public final class MemoryStore implements Store {
       return readDisk(() -> error)
           .thenCompose(unused -> CompletableFuture.failedFuture(new StoreException(error)));
     }
-    MemoryPartition partition = getPartition(partitionIndex);
-    for (Key key : keys) {
-      partition.setState(key, partition.getState(key).collect(watermarkMs));
-      log.append(
-          () ->
-              image
-                  .getPartition(partitionIndex)
-                  .computeIfPresent(
-                      key,
-                      (unused, state) -> {
-                        KeyState collected = state.collect(watermarkMs);
-                        return collected.isEmpty() ? null : collected;
-                      }));
-    }
+    keys.forEach(key -> collectKey(partitionIndex, key, watermarkMs));
     return log.sync();
+  }
+
+  private void collectKey(int partitionIndex, Key key, long watermarkMs) {
+    MemoryPartition partition = getPartition(partitionIndex);
+    if (partition.getState(key).getCollectionTimeMs() >= watermarkMs) {
+      return;
+    }
+    partition.setState(key, partition.getState(key).collect(watermarkMs));
+    log.append(
+        () ->
+            image
+                .getPartition(partitionIndex)
+                .computeIfPresent(
+                    key,
+                    (unused, state) -> {
+                      KeyState collected = state.collect(watermarkMs);
+                      return collected.isEmpty() ? null : collected;
+                    }));
   }
 
   @Override
@@ -268,7 +273,10 @@ public final class MemoryStore implements Store {
               && log.isEmpty()
               && loop.getRandom().nextInt(CHECKPOINT_INTERVAL_CALLS) == 0) {
             partitions.forEach(this::checkpointPartition);
-            partitions.values().forEach(this::collectGarbage);
+            partitions.forEach(this::collectGarbage);
+            if (!log.isEmpty()) {
+              log.sync(isDurable -> {});
+            }
             image.isCorrupt = false;
           }
           return 0L;
@@ -282,21 +290,16 @@ public final class MemoryStore implements Store {
     }
   }
 
-  private void collectGarbage(MemoryPartition partition) {
-    Map<Key, KeyState> changedStates = new TreeMap<>();
-    partition.states.forEach(
-        (key, state) -> {
-          if (state.getCollectionTimeMs() < partition.watermarkMs
-              || state.versions().stream().anyMatch(this::isFreeable)) {
-            changedStates.put(
-                key,
-                state
-                    .mapVersions(version -> isFreeable(version) ? version.toExpired() : version)
-                    .collect(partition.watermarkMs));
-          }
-        });
-    changedStates.forEach(partition::setState);
-    partition.needsCheckpoint |= !changedStates.isEmpty();
+  private void collectGarbage(int partitionIndex, MemoryPartition partition) {
+    for (Key key : List.copyOf(partition.states.keySet())) {
+      collectKey(partitionIndex, key, partition.watermarkMs);
+      KeyState state = partition.getState(key);
+      if (state.versions().stream().anyMatch(this::isFreeable)) {
+        partition.setState(
+            key, state.mapVersions(version -> isFreeable(version) ? version.toExpired() : version));
+        partition.needsCheckpoint = true;
+      }
+    }
   }
 
   private boolean isFreeable(Version version) {

@@ -84,7 +84,11 @@ class PartitionSyncTest {
     long epoch = fixture.cluster.getPlacement("key").epoch();
 
     assertThat(runSync(OPTIONS.withMinPlacementEpoch(epoch)))
-        .isEqualTo(new SyncResult(true, false, epoch));
+        .extracting(
+            SyncResult::wasSourceCaughtUp,
+            SyncResult::wasSourceCopyLost,
+            SyncResult::sourcePlacementEpoch)
+        .containsExactly(true, false, epoch);
     assertThatThrownBy(() -> runSync(OPTIONS.withMinPlacementEpoch(epoch + 1)))
         .hasMessageContaining("has not persisted placementEpoch=" + (epoch + 1));
   }

@@ -138,6 +138,13 @@ final class RepairFixture {
         Duration.ofSeconds(60));
   }
 
+  void waitUntilWatermarkPasses(String key, long timeMs) {
+    List<SimulatedHost> replicas = cluster.getReplicas(key);
+    waitUntil(
+        () -> replicas.stream().allMatch(host -> getWatermarkMs(host, key) > timeMs),
+        Duration.ofSeconds(40));
+  }
+
   void runSeconds(double seconds) {
     cluster.runFor(Duration.ofMillis((long) (seconds * 1000)));
   }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -15,6 +17,7 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +200,84 @@ class WatermarkTest {
     }
   }
 
+  /** An old disk offers its hint {@code delayMs} after an empty replica has compared all keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 40})
+  void staleHintDuringAdoptionDoesNotReplaceRestartedSequence(int delayMs) {
+    KeyState stale = createWrite("writer", 100, fixture.getNowMs());
+    fixture.storeState(KEY, stale, allReplicas);
+    deleteAndCollectKey();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    fixture.runSeconds(3);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.HINT_OFFER_MESSAGE_ID
+                    && (id != RepairFixture.DESCRIBE_MESSAGE_ID || to.equals(survivor.getId())));
+    fixture.storeState(KEY, stale, fallback);
+    returning.replaceDisk(new DiskImage());
+    returning.start();
+    cluster.runUntil(() -> !getState(returning).isEmpty(), Duration.ofSeconds(10));
+    returning.getDisk().setSyncLatency(Duration.ofMillis(50));
+    cluster.runFor(Duration.ofMillis(delayMs));
+    var unused =
+        returning
+            .getNode()
+            .getRepair()
+            .getPartitionSync()
+            .fetchMissing(
+                fixture.getPartitionIndex(KEY),
+                fallback.getId(),
+                List.of(new KeyEntry(Key.of(KEY), stale)),
+                WorkClass.HANDOFF);
+    fixture.runSeconds(2);
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPasses(fixture.getNowMs());
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
+    }
+  }
+
+  @Test
+  void staleSequenceBesideNewSiblingDoesNotReplaceRestartedSequence() {
+    KeyState stale = createWrite("writer", 100, fixture.getNowMs());
+    fixture.storeState(KEY, stale, allReplicas);
+    deleteAndCollectKey();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    fixture.storeState(KEY, stale.merge(createWrite("other", 1, fixture.getNowMs())), fallback);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(survivor, KEY)).containsExactlyInAnyOrder("other:1", "writer:1");
+  }
+
+  @Test
+  void restartedSequenceSurvivesPowerLossBeforeTheCheckpointOfACollection() {
+    fixture.deleteKey(survivor, KEY, 101);
+    fixture.runSeconds(1);
+    List<SimulatedHost> waiting = new ArrayList<>(replicas);
+    while (!waiting.isEmpty()) {
+      cluster.runUntil(
+          () -> waiting.stream().anyMatch(host -> getState(host).isEmpty()),
+          Duration.ofSeconds(40));
+      List<SimulatedHost> collected =
+          waiting.stream().filter(host -> getState(host).isEmpty()).toList();
+      collected.forEach(host -> host.getStore().pauseMaintenance());
+      waiting.removeAll(collected);
+    }
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), allReplicas);
+    fixture.runSeconds(0.1);
+    replicas.forEach(SimulatedHost::cutPower);
+    replicas.forEach(SimulatedHost::start);
+
+    for (SimulatedHost replica : replicas) {
+      assertThat(fixture.getValues(replica, KEY)).containsExactly("writer:1");
+    }
+  }
+
   @Test
   void repairStoresRestartedSequenceOverUncollectedTombstone() {
     long deleteMs = fixture.getNowMs();
@@ -283,11 +364,6 @@ class WatermarkTest {
   }
 
   private void waitUntilWatermarkPasses(long timeMs) {
-    int partitionIndex = fixture.getPartitionIndex(KEY);
-    fixture.waitUntil(
-        () ->
-            replicas.stream()
-                .allMatch(host -> host.getStore().getWatermarkMs(partitionIndex) > timeMs),
-        Duration.ofSeconds(40));
+    fixture.waitUntilWatermarkPasses(KEY, timeMs);
   }
 }

@@ -146,9 +146,9 @@ public final class Exchange {
           partitionIndex,
           peer,
           summary.placementEpoch(),
-          summary.watermarkMs(),
-          summary.completeTimeMs());
-      if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
+          new Watermarks.PeerTimes(
+              summary.completeTimeMs(), summary.settledTimeMs(), summary.watermarkMs()));
+      if (summary.watermarkMs() <= context.partitions().getSettledTimeMs(partitionIndex)) {
         comparisons.add(
             findDifferences(partitionIndex, summary.buckets())
                 .thenAccept(

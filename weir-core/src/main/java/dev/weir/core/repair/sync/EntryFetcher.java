@@ -3,6 +3,7 @@ package dev.weir.core.repair.sync;
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.OperationException;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
@@ -37,7 +39,7 @@ final class EntryFetcher {
   /**
    * One partition on one source.
    *
-   * @param adoptedWatermarkMs the source's watermark while this node adopts it, or else 0
+   * @param adoptedWatermarkMs the source's common time while this node adopts it, or else 0
    */
   record Target(
       SourceClient source, int partitionIndex, WorkClass workClass, long adoptedWatermarkMs) {
@@ -126,33 +128,32 @@ final class EntryFetcher {
 
   /** Applies the deltas as one scheduler step, which ends when all are durable. */
   CompletableFuture<Void> applyDeltas(Target target, List<KeyEntry> deltas) {
+    return submitApply(target, deltas, () -> storeDeltas(target, deltas));
+  }
+
+  private CompletableFuture<Void> submitApply(
+      Target target, List<KeyEntry> deltas, Supplier<CompletableFuture<Void>> step) {
+    return deltas.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : context.scheduler().submit(target.workClass(), computeCost(deltas), step);
+  }
+
+  private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return context
-        .scheduler()
-        .submit(
-            target.workClass(),
-            computeCost(deltas),
-            () -> {
-              var batch = new ApplyBatch(target.partitionIndex(), deltas.size());
-              for (KeyEntry delta : deltas) {
-                store.apply(
-                    target.partitionIndex(),
-                    delta.key(),
-                    delta.state(),
-                    Origin.REPAIR,
-                    batch::recordResult);
-              }
-              return batch.durable;
-            })
-        .whenComplete(
-            (result, failure) -> {
-              if (failure != null && !isBackingOff) {
-                isBackingOff = true;
-                context.loop().scheduleMillis(REFUSAL_BACKOFF_MS, () -> isBackingOff = false);
-              }
-            });
+    var batch = new ApplyBatch(target.partitionIndex(), deltas.size());
+    for (KeyEntry delta : deltas) {
+      store.apply(
+          target.partitionIndex(), delta.key(), delta.state(), Origin.REPAIR, batch::recordResult);
+    }
+    return batch.durable.whenComplete(
+        (result, failure) -> {
+          if (failure != null && !isBackingOff) {
+            isBackingOff = true;
+            context.loop().scheduleMillis(REFUSAL_BACKOFF_MS, () -> isBackingOff = false);
+          }
+        });
   }
 
   /** Durably collects the keys of one page of entries, as one scheduler step. */
@@ -272,14 +273,16 @@ final class EntryFetcher {
             SyncProtocol.FETCH,
             request,
             costBytes,
-            states -> {
-              target.source().checkStateCount(states.size(), 1, batch.size());
-              return applyStates(target, batch, states).thenApply(result -> states.size());
+            response -> {
+              int stateCount = response.keyStates().size();
+              target.source().checkStateCount(stateCount, 1, batch.size());
+              return applyStates(target, batch, response).thenApply(result -> stateCount);
             });
   }
 
   private CompletableFuture<Void> applyStates(
-      Target target, List<KeyEntry> batch, List<KeyState> states) {
+      Target target, List<KeyEntry> batch, FetchResponse response) {
+    List<KeyState> states = response.keyStates();
     // The watermark does not wait for a banned node's data, which may lie below another replica's.
     ClusterView view = context.topology().getView();
     NodeId sourceId = target.source().getSourceId();
@@ -296,7 +299,12 @@ final class EntryFetcher {
         context.counters().bytesReceived += delta.getValueBytes();
       }
     }
-    return applyDeltas(target, deltas)
+    var filter =
+        new SealFilter(context, target.partitionIndex(), sourceId, response.completeTimeMs());
+    return submitApply(
+            target,
+            deltas,
+            () -> filter.applyAdmitted(deltas, admitted -> storeDeltas(target, admitted)))
         .thenRun(() -> context.counters().keysRepaired += deltas.size());
   }
 

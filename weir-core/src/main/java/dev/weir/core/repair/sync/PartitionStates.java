@@ -7,6 +7,8 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -19,16 +21,95 @@ import java.util.function.IntConsumer;
 /**
  * What this node can claim about its own copy of each partition.
  *
- * <p>The <i>complete time</i> says that the copy holds, or has replaced, every write stamped below
- * it, and holds nothing that was replaced and collected below it. The watermark is the least
- * complete time of the three replicas. Corruption and the loss of ownership <i>reset</i> a
- * partition: both times return to 0 and its generation changes.
+ * <p>Each copy has these times, in descending order above the store's watermark:
+ *
+ * <ul>
+ *   <li><i>seal</i>: below it, the copy takes writes only from replicas that are complete up to it.
+ *   <li><i>complete</i>: it is sealed, holds or has replaced every acknowledged write stamped below
+ *       it, and holds nothing that was replaced and collected below it.
+ *   <li><i>common</i>: all three copies have been complete up to it.
+ *   <li><i>settled</i>: it has since synced from both others, so all settled copies are equal below
+ *       it.
+ * </ul>
+ *
+ * <p>Corruption and the loss of ownership <i>reset</i> a partition: all times return to 0 and its
+ * generation changes.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class PartitionStates {
   /** {@code position} ties the times to the data, in case only the data is rolled back. */
-  record Saved(LogPosition position, Map<Integer, Long> completeTimesMs) {}
+  record Saved(LogPosition position, Map<Integer, SavedTimes> times) {}
+
+  record SavedTimes(long completeMs, long settledMs) {}
+
+  /**
+   * The times of one partition. They only rise; clearing them replaces this object, so that a step
+   * that began earlier raises nothing.
+   */
+  public final class Times {
+    private long sealMs;
+    private long completeMs;
+    private long commonMs;
+    private long settledMs;
+
+    private Times() {}
+
+    /** The store sync flushes the applies that were admitted before the seal. */
+    public CompletableFuture<Void> raiseCompleteTime(long timeMs) {
+      sealMs = Math.max(sealMs, timeMs);
+      return store
+          .sync()
+          .thenRun(
+              () -> {
+                completeMs = Math.max(completeMs, timeMs);
+                blob.requestWrite();
+              });
+    }
+
+    public void raiseCommonTime(long timeMs) {
+      commonMs = Math.max(commonMs, timeMs);
+    }
+
+    public void raiseSettledTime(long timeMs) {
+      settledMs = Math.max(settledMs, timeMs);
+      blob.requestWrite();
+    }
+
+    private void restoreTimes(
+        long restoredCompleteMs, long restoredCommonMs, long restoredSettledMs) {
+      sealMs = restoredCompleteMs;
+      completeMs = restoredCompleteMs;
+      commonMs = restoredCommonMs;
+      settledMs = restoredSettledMs;
+    }
+  }
+
+  /** Seals a partition at {@code commonMs} while its copy is rebuilt from another replica's. */
+  final class Adoption {
+    private final int partitionIndex;
+    private final long commonMs;
+
+    private Adoption(int partitionIndex, long commonMs) {
+      this.partitionIndex = partitionIndex;
+      this.commonMs = commonMs;
+    }
+
+    /** Takes over the source's times, unless another adoption still sweeps up to a later one. */
+    CompletableFuture<Void> adoptTimes(long watermarkMs) {
+      if (getSealTimeMs(partitionIndex) > commonMs || foreignPartitions.get(partitionIndex)) {
+        return CompletableFuture.completedFuture(null);
+      }
+      Times times = getTimes(partitionIndex);
+      times.restoreTimes(commonMs, commonMs, Math.max(times.settledMs, watermarkMs));
+      blob.requestWrite();
+      return raiseWatermark(partitionIndex, watermarkMs);
+    }
+
+    void releaseSeal() {
+      adoptions.remove(this);
+    }
+  }
 
   private record TreeIdentity(HashTree tree, long id) {}
 
@@ -36,7 +117,8 @@ public final class PartitionStates {
   private final Store store;
   private final Topology topology;
   private final BlobWriter<Saved> blob;
-  private final Map<Integer, Long> completeTimesMs = new TreeMap<>();
+  private final List<Times> timesByPartition = new ArrayList<>();
+  private final List<Adoption> adoptions = new ArrayList<>();
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
   private final List<IntConsumer> resetListeners = new ArrayList<>();
@@ -51,15 +133,15 @@ public final class PartitionStates {
     this.context = context;
     this.store = context.store();
     this.topology = topology;
-    this.blob =
-        new BlobWriter<>(
-            context,
-            "repair-complete-times",
-            Saved.class,
-            () -> new Saved(store.getDurablePosition(), completeTimesMs));
+    this.blob = new BlobWriter<>(context, "repair-times", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
     if (saved != null && saved.position().compareTo(store.getRecoveredPosition()) <= 0) {
-      completeTimesMs.putAll(saved.completeTimesMs());
+      saved
+          .times()
+          .forEach(
+              (index, times) ->
+                  getTimes(index)
+                      .restoreTimes(times.completeMs(), times.settledMs(), times.settledMs()));
     }
   }
 
@@ -90,20 +172,71 @@ public final class PartitionStates {
     return identity.id();
   }
 
-  /** Returns whether this process has ever reset the partition. */
+  /** Returns whether this process has ever reset the partition or discarded versions in it. */
   public boolean mayHaveDroppedKeys(int partitionIndex) {
     return resetPartitions.get(partitionIndex);
   }
 
-  public long getCompleteTimeMs(int partitionIndex) {
-    return completeTimesMs.getOrDefault(partitionIndex, 0L);
+  /** {@code partitionIndex} must be in the view. */
+  public Times getTimes(int partitionIndex) {
+    while (timesByPartition.size() <= partitionIndex) {
+      timesByPartition.add(new Times());
+    }
+    return timesByPartition.get(partitionIndex);
   }
 
-  public void raiseCompleteTime(int partitionIndex, long timeMs) {
-    if (timeMs > getCompleteTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
-      completeTimesMs.put(partitionIndex, timeMs);
-      blob.requestWrite();
+  /** Called for each client write. */
+  public long getSealTimeMs(int partitionIndex) {
+    long sealMs = getTimes(partitionIndex).sealMs;
+    for (int i = 0; i < adoptions.size(); i++) {
+      if (adoptions.get(i).partitionIndex == partitionIndex) {
+        sealMs = Math.max(sealMs, adoptions.get(i).commonMs);
+      }
     }
+    return sealMs;
+  }
+
+  /**
+   * Returns whether {@code delta} has a collectable part below the seal, or a version between the
+   * watermark and the seal.
+   */
+  public boolean reachesBelowSeal(int partitionIndex, KeyState delta) {
+    long sealMs = getSealTimeMs(partitionIndex);
+    long watermarkMs = store.getWatermarkMs(partitionIndex);
+    for (Version version : delta.versions()) {
+      if (version.timestampMs() >= watermarkMs && version.timestampMs() < sealMs) {
+        return true;
+      }
+    }
+    return delta.getCollectionTimeMs() < sealMs;
+  }
+
+  public long getCompleteTimeMs(int partitionIndex) {
+    return getTimes(partitionIndex).completeMs;
+  }
+
+  public long getCommonTimeMs(int partitionIndex) {
+    return getTimes(partitionIndex).commonMs;
+  }
+
+  public long getSettledTimeMs(int partitionIndex) {
+    return getTimes(partitionIndex).settledMs;
+  }
+
+  public boolean isAdopting(int partitionIndex) {
+    return adoptions.stream().anyMatch(adoption -> adoption.partitionIndex == partitionIndex);
+  }
+
+  /**
+   * Clears the times and the watermark, because a version that the sweep discards may have replaced
+   * one of any age, which must be fetched again.
+   */
+  Adoption beginAdoption(int partitionIndex, long commonMs) {
+    clearTimes(partitionIndex);
+    resetPartitions.set(partitionIndex);
+    var adoption = new Adoption(partitionIndex, commonMs);
+    adoptions.add(adoption);
+    return adoption;
   }
 
   public CompletableFuture<Void> raiseWatermark(int partitionIndex, long watermarkMs) {
@@ -111,6 +244,17 @@ public final class PartitionStates {
             && !foreignPartitions.get(partitionIndex)
         ? store.setWatermarkMs(partitionIndex, watermarkMs)
         : CompletableFuture.completedFuture(null);
+  }
+
+  private Saved createSaved() {
+    Map<Integer, SavedTimes> saved = new TreeMap<>();
+    for (int index = 0; index < timesByPartition.size(); index++) {
+      Times times = timesByPartition.get(index);
+      if (times.completeMs != 0) {
+        saved.put(index, new SavedTimes(times.completeMs, times.settledMs));
+      }
+    }
+    return new Saved(store.getDurablePosition(), saved);
   }
 
   private void applyView() {
@@ -124,9 +268,9 @@ public final class PartitionStates {
       if (isForeign && !foreignPartitions.get(index)) {
         resetPartition(index);
       } else if (!hasCheckedWatermarks) {
-        // A crash can separate the two durable times. Either one alone proves nothing.
+        // A crash can separate the saved times from the watermark. Either alone proves nothing.
         long watermarkMs = store.getWatermarkMs(index);
-        if (watermarkMs == 0 || getCompleteTimeMs(index) < watermarkMs) {
+        if (watermarkMs == 0 || getSettledTimeMs(index) < watermarkMs) {
           clearTimes(index);
         }
       }
@@ -144,9 +288,10 @@ public final class PartitionStates {
   }
 
   private void clearTimes(int partitionIndex) {
-    if (completeTimesMs.remove(partitionIndex) != null) {
+    if (getCompleteTimeMs(partitionIndex) != 0) {
       blob.requestWrite();
     }
+    timesByPartition.set(partitionIndex, new Times());
     if (store.getWatermarkMs(partitionIndex) != 0) {
       AsyncLoops.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, 0));
     }

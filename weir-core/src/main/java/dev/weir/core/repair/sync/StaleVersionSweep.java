@@ -3,6 +3,7 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyState;
@@ -15,10 +16,10 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /**
- * Discards the local versions that are stamped below a source's watermark and absent from it. The
- * source once held each of them or its successor, so they were replaced, and the record of that has
- * been collected. A version is kept if another usable replica holds it and has reached that
- * watermark; one that is behind may not have seen the replacement.
+ * Discards the local versions that are stamped below a source's common time and absent from it.
+ * Each was replaced, or is a write that only a restored disk kept. A version is kept if another
+ * usable replica holds it and is complete up to that time; one that is behind may not have seen the
+ * replacement.
  */
 final class StaleVersionSweep {
   private final SyncSession session;
@@ -36,12 +37,12 @@ final class StaleVersionSweep {
     this.partitionIndex = session.partitionIndex;
   }
 
-  CompletableFuture<Void> discardStaleVersions(long watermarkMs) {
+  CompletableFuture<Void> discardStaleVersions(long commonMs) {
     // Equal leaves confirm versions without a lookup, so the source must have swept its own first.
     return lookUpKeys(session.target.source().getSourceId(), List.of())
         .thenCompose(
             response -> {
-              checkSource(response, watermarkMs);
+              checkSourceIsComplete(response.state(), commonMs);
               return session.describeSource(ScanRange.Dimension.KEY_HASH);
             })
         .thenCompose(
@@ -54,18 +55,16 @@ final class StaleVersionSweep {
                                 leaf ->
                                     leaves[leaf] != 0 && leaves[leaf] != description.leaves()[leaf],
                                 store.getKeyCount(partitionIndex))))
-        .thenCompose(
-            ranges -> session.scanLocalStore(ranges, page -> sweepPage(page, watermarkMs)));
+        .thenCompose(ranges -> session.scanLocalStore(ranges, page -> sweepPage(page, commonMs)));
   }
 
-  private CompletableFuture<Void> sweepPage(List<KeyEntry> page, long watermarkMs) {
+  private CompletableFuture<Void> sweepPage(List<KeyEntry> page, long commonMs) {
     // Tombstones and expired versions are left to collection.
     List<KeyEntry> candidates =
         retainVersions(
             page,
             (index, version) ->
-                version.timestampMs() < watermarkMs
-                    && version.getCollectionTimeMs() >= watermarkMs);
+                version.timestampMs() < commonMs && version.getCollectionTimeMs() >= commonMs);
     if (candidates.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -74,32 +73,32 @@ final class StaleVersionSweep {
         lookUpKeys(sourceId, candidates)
             .thenApply(
                 response -> {
-                  checkSource(response, watermarkMs);
+                  checkSourceIsComplete(response.state(), commonMs);
                   return dropConfirmedVersions(candidates, response);
                 });
     for (NodeId replica : session.context.getOtherReplicas(partitionIndex)) {
       if (!replica.equals(sourceId)) {
-        stale = stale.thenCompose(entries -> consultReplica(replica, entries, watermarkMs));
+        stale = stale.thenCompose(entries -> consultReplica(replica, entries, commonMs));
       }
     }
-    return stale.thenCompose(entries -> discardVersions(entries, watermarkMs));
+    return stale.thenCompose(entries -> discardVersions(entries, commonMs));
   }
 
-  private void checkSource(LookupResponse response, long watermarkMs) {
-    session.checkSourceState(response.state());
-    if (response.state().watermarkMs() < watermarkMs) {
-      throw session.createFailure("the source is not complete up to watermarkMs=" + watermarkMs);
+  void checkSourceIsComplete(SourceState state, long commonMs) {
+    session.checkSourceState(state);
+    if (state.completeTimeMs() < commonMs) {
+      throw session.createFailure("the source is not complete up to commonTimeMs=" + commonMs);
     }
   }
 
   private CompletableFuture<List<KeyEntry>> consultReplica(
-      NodeId replica, List<KeyEntry> stale, long watermarkMs) {
+      NodeId replica, List<KeyEntry> stale, long commonMs) {
     return stale.isEmpty() || !session.context.isPeerUsable().test(replica)
         ? CompletableFuture.completedFuture(stale)
         : lookUpKeys(replica, stale)
             .thenApply(
                 response ->
-                    response.state().watermarkMs() < watermarkMs
+                    response.state().completeTimeMs() < commonMs
                         ? stale
                         : dropConfirmedVersions(stale, response));
   }
@@ -114,9 +113,7 @@ final class StaleVersionSweep {
       List<KeyEntry> candidates, LookupResponse response) {
     return retainVersions(
         candidates,
-        (index, version) ->
-            version.timestampMs() >= response.state().watermarkMs()
-                || response.keyStates().get(index).findVersion(version.dot()) == null);
+        (index, version) -> response.keyStates().get(index).findVersion(version.dot()) == null);
   }
 
   /**
@@ -124,7 +121,7 @@ final class StaleVersionSweep {
    * Their vector entries are then collected, because they could cover a writer's restarted
    * sequence.
    */
-  private CompletableFuture<Void> discardVersions(List<KeyEntry> stale, long watermarkMs) {
+  private CompletableFuture<Void> discardVersions(List<KeyEntry> stale, long commonMs) {
     if (stale.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -140,7 +137,7 @@ final class StaleVersionSweep {
     }
     return fetcher
         .applyDeltas(session.target, deltas)
-        .thenCompose(result -> fetcher.collectKeys(session.target, stale, watermarkMs));
+        .thenCompose(result -> fetcher.collectKeys(session.target, stale, commonMs));
   }
 
   /** Filters each entry's versions, given the entry's index, and drops the entries with none. */

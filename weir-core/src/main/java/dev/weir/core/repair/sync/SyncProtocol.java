@@ -26,7 +26,13 @@ final class SyncProtocol {
 
   /** A sync is void if the source's generation or placement epoch changes while it runs. */
   record SourceState(
-      long generation, long placementEpoch, boolean caughtUp, boolean copyLost, long watermarkMs) {}
+      long generation,
+      long placementEpoch,
+      boolean caughtUp,
+      boolean copyLost,
+      long watermarkMs,
+      long commonTimeMs,
+      long completeTimeMs) {}
 
   /** Asks for the leaves, or for the buckets from {@code fromMs}. */
   record DescribeRequest(
@@ -59,8 +65,11 @@ final class SyncProtocol {
   /** {@code costBytes} is the expected size of the states. */
   record KeysRequest(int partitionIndex, WorkClass workClass, long costBytes, List<Key> keys) {}
 
-  /** {@code state} is taken after {@code keyStates} were read. */
+  /** The source was complete up to the state's complete time throughout the read. */
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
+
+  /** The source was complete up to {@code completeTimeMs} throughout the read. */
+  record FetchResponse(long completeTimeMs, List<KeyState> keyStates) {}
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
@@ -69,6 +78,8 @@ final class SyncProtocol {
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
   private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
   private static final Codec<List<KeyState>> METADATA = Codec.listOf(KeyStateCodec.METADATA);
+
+  private static final Codec<List<KeyState>> VALUES = Codec.listOf(KeyStateCodec.WITH_VALUES);
 
   private static final Codec<KeysRequest> KEYS_REQUEST =
       Codec.of(
@@ -135,8 +146,17 @@ final class SyncProtocol {
               input -> new LookupResponse(STATE.decode(input), METADATA.decode(input))));
 
   /** Answers with the states of a prefix of the keys: at least one, and at most the cost. */
-  static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
-      createMethod(54, "repair.fetch", KEYS_REQUEST, Codec.listOf(KeyStateCodec.WITH_VALUES));
+  static final RpcMethod<KeysRequest, FetchResponse> FETCH =
+      createMethod(
+          54,
+          "repair.fetch",
+          KEYS_REQUEST,
+          Codec.of(
+              (response, output) -> {
+                Wire.writeVarLong(output, response.completeTimeMs());
+                VALUES.encode(response.keyStates(), output);
+              },
+              input -> new FetchResponse(Wire.readVarLong(input), VALUES.decode(input))));
 
   private SyncProtocol() {}
 

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>A pass by write time lists the buckets that differ, and then the keys that the source
  * overwrote meanwhile, which may have moved out of those buckets. If the source's overwrite log has
  * overflowed, a further and shorter pass follows. The last resort is a pass by key hash, which
- * always ends. A copy that is not complete up to the source's watermark begins with such a pass,
+ * always ends. A copy that is behind the source's watermark or common time begins with such a pass,
  * because the source keeps no time index below its watermark.
  */
 final class SyncRun {
@@ -52,7 +52,10 @@ final class SyncRun {
                       result -> {
                         session.checkLocalState();
                         return new SyncResult(
-                            source.caughtUp(), source.copyLost(), source.placementEpoch());
+                            source.caughtUp(),
+                            source.copyLost(),
+                            source.placementEpoch(),
+                            source.completeTimeMs());
                       });
             });
   }
@@ -147,32 +150,31 @@ final class SyncRun {
   }
 
   /**
-   * Brings a new, emptied or rolled-back copy up to the source's watermark. The first sweep removes
-   * stale versions that could cover the source's live ones. The second removes any that another
-   * stale node delivered before the watermark began to refuse them.
+   * Brings a new, emptied or rolled-back copy up to the source's common time and watermark. The
+   * seal keeps other stale nodes from delivering versions meanwhile. The sweep precedes the pass,
+   * because stale versions could cover the source's live ones.
    */
   private CompletableFuture<Void> adoptWatermark(SourceState source) {
     if (source.placementEpoch() != context.getPlacement(partitionIndex).epoch()) {
       context.topology().onEpochMismatch(session.target.source().getSourceId());
       throw session.createFailure("the source is at placementEpoch=" + source.placementEpoch());
     }
-    long watermarkMs = source.watermarkMs();
-    target = target.withAdoptedWatermark(watermarkMs);
-    return sweep
-        .discardStaleVersions(watermarkMs)
-        .thenCompose(result -> runHashPass())
+    long commonMs = source.commonTimeMs();
+    target = target.withAdoptedWatermark(commonMs);
+    PartitionStates.Adoption adoption =
+        context.partitions().beginAdoption(partitionIndex, commonMs);
+    return AsyncLoops.startAction(() -> session.submitStep(0, context.store()::sync))
+        .thenCompose(result -> sweep.discardStaleVersions(commonMs))
+        .thenCompose(result -> session.describeSource(Dimension.KEY_HASH))
+        .thenCompose(description -> session.scanSourceByLeaves(description, this::fetchMissing))
         .thenCompose(result -> session.submitStep(0, context.store()::sync))
+        .thenCompose(result -> session.finishPass(null))
         .thenCompose(
-            result -> {
-              session.checkLocalState();
-              return context.partitions().raiseWatermark(partitionIndex, watermarkMs);
+            response -> {
+              sweep.checkSourceIsComplete(response.state(), commonMs);
+              return adoption.adoptTimes(source.watermarkMs());
             })
-        .thenCompose(result -> sweep.discardStaleVersions(watermarkMs))
-        .thenRun(
-            () -> {
-              session.checkLocalState();
-              context.partitions().raiseCompleteTime(partitionIndex, watermarkMs);
-            });
+        .whenComplete((result, failure) -> adoption.releaseSeal());
   }
 
   /** A state that compared equal may not have been durable yet. */
@@ -183,7 +185,8 @@ final class SyncRun {
   }
 
   private boolean isBehindWatermark(SourceState source) {
-    return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
+    return context.partitions().getSettledTimeMs(partitionIndex) < source.watermarkMs()
+        || context.partitions().getCompleteTimeMs(partitionIndex) < source.commonTimeMs();
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {

@@ -6,6 +6,7 @@ import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
@@ -126,30 +127,18 @@ public final class SyncSource {
   }
 
   private CompletableFuture<LookupResponse> lookUpKeys(KeysRequest request) {
+    int partitionIndex = request.partitionIndex();
+    long completeMs = getCompleteTimeMs(partitionIndex);
     return submitStep(
             request.workClass(),
             request.costBytes(),
-            () -> store.readMetadata(request.partitionIndex(), request.keys()))
-        .thenApply(states -> new LookupResponse(getSweptState(request.partitionIndex()), states));
-  }
-
-  /**
-   * A version that a lookup returns below the watermark counts as live. That holds only below the
-   * complete time, which lags while this node adopts a watermark and still has stale versions.
-   */
-  private SourceState getSweptState(int partitionIndex) {
-    SourceState state = getState(partitionIndex);
-    long completeTimeMs = context.partitions().getCompleteTimeMs(partitionIndex);
-    return new SourceState(
-        state.generation(),
-        state.placementEpoch(),
-        state.caughtUp(),
-        state.copyLost(),
-        Math.min(state.watermarkMs(), completeTimeMs));
+            () -> store.readMetadata(partitionIndex, request.keys()))
+        .thenApply(states -> new LookupResponse(getState(partitionIndex, completeMs), states));
   }
 
   /** Serves any partition, because a holder of hints is a source too. */
-  private CompletableFuture<List<KeyState>> fetchKeys(KeysRequest request) {
+  private CompletableFuture<FetchResponse> fetchKeys(KeysRequest request) {
+    long completeMs = getCompleteTimeMs(request.partitionIndex());
     return submitStep(
             request.workClass(),
             request.costBytes(),
@@ -167,14 +156,26 @@ public final class SyncSource {
                 context.counters().bytesSent += state.getValueBytes();
                 count++;
               }
-              return states.subList(0, count);
+              return new FetchResponse(
+                  Math.min(completeMs, getCompleteTimeMs(request.partitionIndex())),
+                  states.subList(0, count));
             });
+  }
+
+  private long getCompleteTimeMs(int partitionIndex) {
+    return getDurableEpoch(partitionIndex) < 0
+        ? 0
+        : context.partitions().getCompleteTimeMs(partitionIndex);
+  }
+
+  private SourceState getState(int partitionIndex) {
+    return getState(partitionIndex, Long.MAX_VALUE);
   }
 
   /**
    * Throws unless this node is a replica or the target: any other node may be deleting its copy.
    */
-  private SourceState getState(int partitionIndex) {
+  private SourceState getState(int partitionIndex, long maxCompleteMs) {
     Placement placement = context.getPlacement(partitionIndex);
     NodeId self = context.node().selfId();
     if (!placement.isOwner(self)) {
@@ -186,7 +187,9 @@ public final class SyncSource {
         getDurableEpoch(partitionIndex),
         isCaughtUp.test(partitionIndex),
         isCopyLost.test(partitionIndex),
-        store.getWatermarkMs(partitionIndex));
+        store.getWatermarkMs(partitionIndex),
+        context.partitions().getCommonTimeMs(partitionIndex),
+        Math.min(maxCompleteMs, context.partitions().getCompleteTimeMs(partitionIndex)));
   }
 
   private long getDurableEpoch(int partitionIndex) {
