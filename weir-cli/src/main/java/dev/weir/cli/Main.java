@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.bench.BenchCommand;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.command.BackupCommands;
 import dev.weir.cli.command.ClusterCommand;
 import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
@@ -47,6 +48,8 @@ public final class Main {
           RepairCommand.class,
           NodeCommand.class,
           TransferCommand.class,
+          BackupCommands.Backup.class,
+          BackupCommands.Restore.class,
           FaultCommand.class,
           BenchCommand.class);
 
@@ -56,6 +59,8 @@ public final class Main {
   public static void main(String[] arguments) {
     // HttpURLConnection would otherwise resend an operator action after a lost reply.
     System.setProperty("sun.net.http.retryPost", "false");
+    // Its default of 5 idle connections per node would make a parallel backup reconnect.
+    System.setProperty("http.maxConnections", "256");
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -2,6 +2,8 @@ package dev.weir.core;
 
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeActivity;
+import dev.weir.core.backup.BackupCoordinator;
+import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.ClockSampler;
 import dev.weir.core.health.PeerHealth;
@@ -50,6 +52,8 @@ public final class Node {
   private final Replica replica;
   private final Coordinator coordinator;
   private final ClusterAdmin admin;
+  private final BackupReplica backupReplica;
+  private final BackupCoordinator backup;
 
   public Node(NodeContext context) {
     this.context = context;
@@ -77,6 +81,8 @@ public final class Node {
             repair.getPartitionStates(),
             repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
+    backupReplica = new BackupReplica(context, topology, scheduler, replica, handoff);
+    backup = new BackupCoordinator(context, topology, health::isUsable);
     admin =
         new ClusterAdmin(
             context,
@@ -101,6 +107,7 @@ public final class Node {
     replica.start();
     coordinator.start();
     admin.start();
+    backupReplica.start();
     context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);
   }
 
@@ -141,6 +148,10 @@ public final class Node {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public BackupCoordinator getBackup() {
+    return backup;
   }
 
   public ClusterAdmin getAdmin() {

@@ -94,6 +94,7 @@ final class RecordFormat {
               return new Version(
                   version.dot(),
                   version.timestampMs(),
+                  version.writtenAtMs(),
                   version.expiresAtMs(),
                   version.kind(),
                   value.length,

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.SocketTimeoutException;
@@ -56,6 +57,11 @@ public record AdminClient(
     return new AdminClient(address, newTimeout, password, tlsSockets);
   }
 
+  /** Returns a client of another node, with the same credentials. */
+  public AdminClient withAddress(NodeAddress newAddress) {
+    return new AdminClient(newAddress, timeout, password, tlsSockets);
+  }
+
   public JsonNode get(String path) {
     return get(path, Map.of());
   }
@@ -90,7 +96,28 @@ public record AdminClient(
     return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
   }
 
+  public byte[] getBytes(String path, Map<String, ?> parameters) {
+    return sendRequest("GET", path, parameters, null, InputStream::readAllBytes);
+  }
+
+  public JsonNode postBytes(String path, Map<String, ?> parameters, byte[] body) {
+    return sendRequest("POST", path, parameters, body, JSON::readTree);
+  }
+
+  private interface BodyReader<T> {
+    T readBody(InputStream body) throws IOException;
+  }
+
   private JsonNode sendRequest(String method, String path, Map<String, ?> parameters) {
+    return sendRequest(method, path, parameters, null, JSON::readTree);
+  }
+
+  private <T> T sendRequest(
+      String method,
+      String path,
+      Map<String, ?> parameters,
+      byte @Nullable [] body,
+      BodyReader<T> reader) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     new TreeMap<>(parameters)
         .forEach((name, value) -> query.add(name + "=" + encodeComponent(value)));
@@ -113,7 +140,17 @@ public record AdminClient(
         connection.setRequestProperty(
             "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
       }
-      return readResponse(connection);
+      if (body != null) {
+        connection.setDoOutput(true);
+        connection.setRequestProperty("Content-Type", "application/octet-stream");
+        try (OutputStream output = connection.getOutputStream()) {
+          output.write(body);
+        }
+      }
+      checkStatus(connection);
+      try (InputStream input = connection.getInputStream()) {
+        return reader.readBody(input);
+      }
     } catch (SocketTimeoutException e) {
       throw new CommandException(
           "no reply from %s (HTTP port %d) within %d ms; try another --host or a longer --timeout"
@@ -130,7 +167,7 @@ public record AdminClient(
     }
   }
 
-  private JsonNode readResponse(HttpURLConnection connection) throws IOException {
+  private void checkStatus(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       throw new RequestRefusedException(
@@ -139,14 +176,12 @@ public record AdminClient(
               + (password == null ? " needs the operator password" : " refused the password")
               + "; set WEIR_OPERATOR_PASSWORD or pass --password-file");
     }
-    boolean isError = status >= HttpURLConnection.HTTP_BAD_REQUEST;
-    try (InputStream body = isError ? connection.getErrorStream() : connection.getInputStream()) {
-      JsonNode reply = body == null ? JSON.missingNode() : JSON.readTree(body);
-      if (isError) {
+    if (status >= HttpURLConnection.HTTP_BAD_REQUEST) {
+      try (InputStream body = connection.getErrorStream()) {
+        JsonNode reply = body == null ? JSON.missingNode() : JSON.readTree(body);
         throw new RequestRefusedException(
             status, reply.path("message").asText(address + " replied with HTTP status " + status));
       }
-      return reply;
     }
   }
 

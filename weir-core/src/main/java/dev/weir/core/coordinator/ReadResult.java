@@ -17,7 +17,7 @@ import java.util.List;
  */
 public record ReadResult(byte[] context, List<Version> siblings, ReadSource source) {
   private static final Comparator<Version> NEWEST_FIRST =
-      Comparator.comparingLong(Version::timestampMs).thenComparing(Version::dot).reversed();
+      Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
   static ReadResult of(long clusterId, Key key, KeyState state, long nowMs, ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.versions());

@@ -73,6 +73,16 @@ public final class Replica {
     return new Status(writeCount, hintWriteCount, readCount);
   }
 
+  /**
+   * Returns the placement epoch in which this copy counts towards a quorum now, or {@link
+   * ReplicaProtocol#NO_EPOCH}. A replica that lost its disk may also have lost a fence.
+   */
+  public long getQuorumEpoch(int partitionIndex) {
+    return isCaughtUp.test(partitionIndex)
+        ? getReplyEpoch(partitionIndex)
+        : ReplicaProtocol.NO_EPOCH;
+  }
+
   private void handleWrite(NodeId coordinator, Write write) {
     long requestId = write.requestId();
     int partitionIndex = write.partitionIndex();
@@ -113,10 +123,7 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    // A replica that lost its disk may also have lost a fence, so it cannot vouch for its epoch.
-    long epoch =
-        isCaughtUp.test(partitionIndex) ? getReplyEpoch(partitionIndex) : ReplicaProtocol.NO_EPOCH;
-    var reply = new WriteReply(requestId, epoch, result);
+    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

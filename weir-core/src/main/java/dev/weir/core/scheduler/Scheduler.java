@@ -1,7 +1,9 @@
 package dev.weir.core.scheduler;
 
+import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
@@ -144,6 +146,21 @@ public final class Scheduler {
     getQueue(workClass).steps.add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), step, result));
     requestDispatch();
     return result;
+  }
+
+  /** As {@link #submit}, but fails after {@code timeoutMs}, and then drops a step still queued. */
+  public <T> CompletableFuture<T> submitWithTimeout(
+      WorkClass workClass, long costBytes, long timeoutMs, Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = submit(workClass, costBytes, step);
+    Cancellable timeout = loop.scheduleMillis(timeoutMs, () -> result.cancel(false));
+    return result
+        .whenComplete((value, failure) -> timeout.cancel())
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    result.isCancelled()
+                        ? new OperationException("background step exceeded timeoutMs=" + timeoutMs)
+                        : failure));
   }
 
   /** Records how long one client write took to become durable on this node. */

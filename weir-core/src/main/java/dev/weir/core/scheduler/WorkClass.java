@@ -12,6 +12,8 @@ public enum WorkClass {
   EXCHANGE,
   /** Hash tree rebuild from the stored data. */
   REBUILD,
+  /** The reads of a backup and the writes of a restore. */
+  BACKUP,
   /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
   MAINTENANCE;
 

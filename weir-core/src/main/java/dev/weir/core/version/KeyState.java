@@ -112,6 +112,20 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return new KeyState(vector, mapped);
   }
 
+  /**
+   * Returns this state as if each of its writes were retried at {@code nowMs}, which puts it above
+   * the watermark. Dots, expiry times and the times that clients see do not change.
+   */
+  public KeyState restamp(long nowMs) {
+    List<VersionVector.Entry> entries = new ArrayList<>(vector.entries);
+    entries.replaceAll(
+        entry ->
+            new VersionVector.Entry(
+                entry.actor(), entry.coverage(), Math.max(nowMs, entry.updatedAtMs())));
+    return new KeyState(new VersionVector(entries), versions)
+        .mapVersions(version -> version.withTimestamp(Math.max(nowMs, version.timestampMs())));
+  }
+
   public @Nullable Version findVersion(Dot dot) {
     for (Version version : versions) {
       if (version.dot().equals(dot)) {

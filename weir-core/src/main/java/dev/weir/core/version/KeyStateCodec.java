@@ -17,6 +17,7 @@ import java.util.Objects;
  * entry    = is writer (1 byte), id length, id, updated at, coverage
  * coverage = sequence, digest count, digest...  |  bound count, bound...
  * version  = entry index, (digest index | counter), timestamp, expiry (0: never), kind, payload
+ * kind     = ordinal (1 byte)  |  ordinal + 0x40 (1 byte), write time; the latter after a restore
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  */
@@ -29,6 +30,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   METADATA;
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
+  private static final int WRITE_TIME_FLAG = 0x40;
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
@@ -51,7 +53,12 @@ public enum KeyStateCodec implements Codec<KeyState> {
       Wire.writeVarLong(output, version.timestampMs());
       Wire.writeVarLong(
           output, version.expiresAtMs() == Version.NEVER_EXPIRES ? 0 : version.expiresAtMs());
-      output.writeByte(version.kind().ordinal());
+      if (version.writtenAtMs() == version.timestampMs()) {
+        output.writeByte(version.kind().ordinal());
+      } else {
+        output.writeByte(version.kind().ordinal() | WRITE_TIME_FLAG);
+        Wire.writeVarLong(output, version.writtenAtMs());
+      }
       if (version.kind() == Version.Kind.VALUE) {
         Wire.writeVarLong(output, version.valueLength());
         if (this == WITH_VALUES) {
@@ -89,16 +96,20 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long timestampMs = Wire.readVarLong(input);
     long encodedExpiry = Wire.readVarLong(input);
     long expiresAtMs = encodedExpiry == 0 ? Version.NEVER_EXPIRES : encodedExpiry;
-    Version.Kind kind = Wire.readEnum(input, KINDS);
+    int kindByte = input.readByte();
+    Version.Kind kind = KINDS[kindByte & ~WRITE_TIME_FLAG];
+    long writtenAtMs = (kindByte & WRITE_TIME_FLAG) == 0 ? timestampMs : Wire.readVarLong(input);
     if (kind != Version.Kind.VALUE) {
-      return new Version(dot, timestampMs, expiresAtMs, kind, 0, null, 0);
+      return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, kind, 0, null, 0);
     }
     if (this == WITH_VALUES) {
-      return Version.ofValue(dot, timestampMs, expiresAtMs, Wire.readBytes(input));
+      byte[] value = Wire.readBytes(input);
+      return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, kind, value.length, value, 0);
     }
     int valueLength = Wire.readVarInt(input);
     long location = this == WITH_LOCATIONS ? Wire.readVarLong(input) : 0;
-    return new Version(dot, timestampMs, expiresAtMs, kind, valueLength, null, location);
+    return new Version(
+        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, null, location);
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {

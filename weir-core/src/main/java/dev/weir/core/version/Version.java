@@ -4,9 +4,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write that nothing has replaced yet. Equality covers the dot and the two times, which are the
- * same on all converged replicas, and ignores the payload.
+ * One write that nothing has replaced yet. Equality covers the dot, timestamp and expiry, which are
+ * the same on all converged replicas, and ignores the payload.
  *
+ * @param timestampMs when the version entered this cluster, which is what repair goes by
+ * @param writtenAtMs the time that clients see: {@code timestampMs}, unless it was restored
  * @param expiresAtMs absolute time, or {@link #NEVER_EXPIRES}
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Version(
     Dot dot,
     long timestampMs,
+    long writtenAtMs,
     long expiresAtMs,
     Kind kind,
     int valueLength,
@@ -32,24 +35,32 @@ public record Version(
   }
 
   public static Version ofValue(Dot dot, long timestampMs, long expiresAtMs, byte[] value) {
-    return new Version(dot, timestampMs, expiresAtMs, Kind.VALUE, value.length, value, 0);
+    return new Version(
+        dot, timestampMs, timestampMs, expiresAtMs, Kind.VALUE, value.length, value, 0);
   }
 
   public static Version ofTombstone(Dot dot, long timestampMs) {
-    return new Version(dot, timestampMs, NEVER_EXPIRES, Kind.TOMBSTONE, 0, null, 0);
+    return new Version(dot, timestampMs, timestampMs, NEVER_EXPIRES, Kind.TOMBSTONE, 0, null, 0);
   }
 
   /** Returns this version as an index keeps it: without the value, and with its location. */
   public Version withLocation(long newLocation) {
-    return new Version(dot, timestampMs, expiresAtMs, kind, valueLength, null, newLocation);
+    return new Version(
+        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, null, newLocation);
   }
 
   public Version withValue(byte[] loadedValue) {
-    return new Version(dot, timestampMs, expiresAtMs, kind, valueLength, loadedValue, location);
+    return new Version(
+        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, loadedValue, location);
+  }
+
+  Version withTimestamp(long newTimestampMs) {
+    return new Version(
+        dot, newTimestampMs, writtenAtMs, expiresAtMs, kind, valueLength, value, location);
   }
 
   public Version toExpired() {
-    return new Version(dot, timestampMs, expiresAtMs, Kind.EXPIRED, 0, null, 0);
+    return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, Kind.EXPIRED, 0, null, 0);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */

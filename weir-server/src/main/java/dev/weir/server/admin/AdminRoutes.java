@@ -45,6 +45,7 @@ public final class AdminRoutes {
     routes.addRepairRoutes();
     routes.addMembershipRoutes();
     routes.addTransferRoutes();
+    new BackupRoutes(node.getBackup(), routes::requireView).addRoutes(routes.router);
     new FaultRoutes(settings, node.getOperations(), diskFaults).addRoutes(routes.router);
   }
 

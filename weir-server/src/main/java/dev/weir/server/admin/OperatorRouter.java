@@ -8,13 +8,17 @@ import dev.weir.server.http.Access;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.Route;
 import dev.weir.server.http.Router;
 import java.net.URLEncoder;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Registers operator routes with their shared rules: credentials, errors and the action log. */
 final class OperatorRouter {
   private static final Logger LOG = LoggerFactory.getLogger("operator");
+  private static final long BULK_LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Runs on the event loop, and returns the JSON reply. */
   interface Handler extends Function<HttpCall, CompletableFuture<?>> {}
@@ -63,6 +68,28 @@ final class OperatorRouter {
         });
   }
 
+  /**
+   * Adds a route that moves stored data, and whose handler builds the reply. One command makes
+   * millions of such requests, so each remote host is logged once a minute.
+   */
+  void addBulkRoute(String method, String path, int maxBodyBytes, Route route) {
+    Map<String, Long> logTimesNanos = new HashMap<>();
+    router.addRoute(
+        method,
+        path,
+        Access.OPERATOR,
+        maxBodyBytes,
+        call -> {
+          long nowNanos = call.receivedNanos();
+          logTimesNanos.values().removeIf(nanos -> nowNanos - nanos > BULK_LOG_INTERVAL_NANOS);
+          String host = call.remoteAddress().replaceFirst(":\\d+$", "");
+          if (logTimesNanos.putIfAbsent(host, nowNanos) == null) {
+            LOG.info("{} requested by {}", path, call.remoteAddress());
+          }
+          return callRoute(call, route);
+        });
+  }
+
   static long getNumber(HttpCall call, String name, long defaultValue, long min, long max) {
     return call.getParameter(name) == null ? defaultValue : requireNumber(call, name, min, max);
   }
@@ -94,9 +121,13 @@ final class OperatorRouter {
   }
 
   private static CompletableFuture<HttpReply> callHandler(HttpCall call, Handler handler) {
+    return callRoute(
+        call, argument -> handler.apply(argument).thenApply(body -> HttpReply.ofJson(200, body)));
+  }
+
+  private static CompletableFuture<HttpReply> callRoute(HttpCall call, Route route) {
     return CompletableFuture.completedFuture(call)
-        .thenCompose(
-            argument -> handler.apply(argument).thenApply(body -> HttpReply.ofJson(200, body)))
+        .thenCompose(route::handle)
         .exceptionally(
             failure -> {
               throw new CompletionException(toHttpError(OperationException.unwrap(failure)));

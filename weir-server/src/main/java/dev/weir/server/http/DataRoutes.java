@@ -98,7 +98,7 @@ public final class DataRoutes {
         sibling.value(),
         actor.isWriter() ? actor.id() : null,
         actor.isWriter() ? Long.toString(sibling.dot().sequence()) : null,
-        sibling.timestampMs());
+        sibling.writtenAtMs());
   }
 
   private static <T> ResultCallback<T> createCallback(

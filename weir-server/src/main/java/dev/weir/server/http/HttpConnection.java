@@ -1,7 +1,6 @@
 package dev.weir.server.http;
 
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.Limits;
 import dev.weir.server.data.RequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -179,11 +178,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return new HttpError(500, "ERR", "internal error: " + cause).toReply();
   }
 
-  private static void checkBodySize(long bodyBytes) {
-    if (bodyBytes > Limits.MAX_VALUE_BYTES) {
+  private void checkBodySize(long bodyBytes) {
+    int maxBytes = match == null ? 0 : match.maxBodyBytes();
+    if (bodyBytes > maxBytes) {
       throw HttpError.of(
           ErrorCode.TOOLARGE,
-          "body has at least " + bodyBytes + " bytes; the limit is " + Limits.MAX_VALUE_BYTES);
+          "body has at least " + bodyBytes + " bytes; the limit is " + maxBytes);
     }
   }
 

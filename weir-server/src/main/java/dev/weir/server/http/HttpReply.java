@@ -21,7 +21,7 @@ public record HttpReply(int status, String contentType, Supplier<byte[]> body, l
     this(status, contentType, body, 0);
   }
 
-  HttpReply withValueBytes(long byteCount) {
+  public HttpReply withValueBytes(long byteCount) {
     return new HttpReply(status, contentType, body, byteCount);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.weir.protocol.Limits;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,19 +18,30 @@ public final class Router {
   private final List<Entry> entries = new ArrayList<>();
 
   private record Entry(
-      String method, Pattern path, List<String> parameterNames, Access access, Route route) {}
+      String method,
+      Pattern path,
+      List<String> parameterNames,
+      Access access,
+      int maxBodyBytes,
+      Route route) {}
 
-  record Match(Access access, Route route, Map<String, byte[]> parameters) {}
+  record Match(Access access, int maxBodyBytes, Route route, Map<String, byte[]> parameters) {}
 
   /**
    * Adds a route. In {@code pathTemplate}, {@code {name}} matches one or more characters, slashes
    * included. The first matching route wins.
    */
   public Router addRoute(String method, String pathTemplate, Access access, Route route) {
+    return addRoute(method, pathTemplate, access, Limits.MAX_VALUE_BYTES, route);
+  }
+
+  /** Adds a route whose request bodies may be larger than one value. */
+  public Router addRoute(
+      String method, String pathTemplate, Access access, int maxBodyBytes, Route route) {
     Matcher parameters = PATH_PARAMETER.matcher(pathTemplate);
     List<String> names = parameters.results().map(result -> result.group(1)).toList();
     Pattern path = Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E");
-    entries.add(new Entry(method, path, names, access, route));
+    entries.add(new Entry(method, path, names, access, maxBodyBytes, route));
     return this;
   }
 
@@ -47,7 +59,10 @@ public final class Router {
         }
         if (entry.method().equals(method)) {
           return new Match(
-              entry.access(), entry.route(), decodeParameters(entry, matcher, decoder));
+              entry.access(),
+              entry.maxBodyBytes(),
+              entry.route(),
+              decodeParameters(entry, matcher, decoder));
         }
         allowedMethods.add(entry.method());
       }

@@ -306,7 +306,7 @@ final class DataCommands {
         RespWriter.writeNull(output, version);
         RespWriter.writeNull(output, version);
       }
-      RespWriter.writeInteger(output, sibling.timestampMs());
+      RespWriter.writeInteger(output, sibling.writtenAtMs());
     }
     RespWriter.writeBulkString(output, result.source().name());
   }

@@ -4,6 +4,7 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
+import dev.weir.core.backup.BackupPage;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Codec;
 import dev.weir.core.net.Messenger;
@@ -58,6 +59,13 @@ class FrameFuzzTest {
     cluster.runFor(Duration.ofSeconds(15));
     cluster.callNode(added, node -> node.getOperations().getQuorumStatus());
     cluster.callNode(first, node -> node.getAdmin().getClusterStatus());
+    int partitionIndex = fixture.getPartitionIndex("key0");
+    BackupPage page =
+        cluster.callNode(
+            first, node -> node.getBackup().readPage(cluster.getView(), partitionIndex, null));
+    cluster.callNode(
+        first,
+        node -> node.getBackup().restoreEntries(cluster.getView(), partitionIndex, page.entries()));
     cluster.callNode(first, node -> node.getAdmin().startRepair(true));
     cluster.callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000));
     cluster.waitUntilConverged();

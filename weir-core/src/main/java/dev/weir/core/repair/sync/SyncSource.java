@@ -16,7 +16,6 @@ import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ScanPage;
@@ -202,16 +201,8 @@ public final class SyncSource {
   /** Drops a step that is still queued when its caller has timed out. */
   private <T> CompletableFuture<T> submitStep(
       WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
-    CompletableFuture<T> result = context.scheduler().submit(workClass, costBytes, step);
-    long timeoutMs = SourceWindow.computeTimeoutMs(costBytes);
-    Cancellable timeout = context.loop().scheduleMillis(timeoutMs, () -> result.cancel(false));
-    return result
-        .whenComplete((value, failure) -> timeout.cancel())
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    result.isCancelled()
-                        ? new OperationException("repair step exceeded timeoutMs=" + timeoutMs)
-                        : failure));
+    return context
+        .scheduler()
+        .submitWithTimeout(workClass, costBytes, SourceWindow.computeTimeoutMs(costBytes), step);
   }
 }

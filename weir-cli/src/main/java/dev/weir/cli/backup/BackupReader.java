@@ -1,0 +1,145 @@
+package dev.weir.cli.backup;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The files that cover a range of slots in a backup directory; checks and restores them. */
+public final class BackupReader {
+  /** One append batch of a node's store. */
+  private static final long MAX_REQUEST_BYTES = 256 << 10;
+
+  /** Keeps requests large when one file feeds many partitions. */
+  private static final long MAX_BUFFERED_BYTES = 4 << 20;
+
+  private final List<PartitionFile> files = new ArrayList<>();
+  private final Instant startedAt;
+
+  /** Throws {@link CommandException} unless complete shards of one cluster cover {@code slots}. */
+  public BackupReader(Path backupDirectory, SlotRange slots) {
+    List<Shard> shards = readShards(backupDirectory, slots);
+    Shard.Manifest first = shards.get(0).manifest();
+    Set<Integer> missingPartitions = new HashSet<>(slots.listPartitions(first.partitionCount()));
+    Set<Integer> selectedPartitions = Set.copyOf(missingPartitions);
+    for (Shard shard : shards) {
+      if (!shard.manifest().clusterId().equals(first.clusterId())
+          || shard.manifest().partitionCount() != first.partitionCount()) {
+        throw new CommandException(
+            "%s and %s come from different clusters"
+                .formatted(shards.get(0).directory(), shard.directory()));
+      }
+      for (int partitionIndex : shard.listPartitions()) {
+        if (selectedPartitions.contains(partitionIndex)) {
+          files.add(shard.getFile(partitionIndex));
+          missingPartitions.remove(partitionIndex);
+        }
+      }
+    }
+    if (!missingPartitions.isEmpty()) {
+      throw new CommandException(
+          "%s is incomplete: %d of %d partitions are in none of %s"
+              .formatted(
+                  backupDirectory,
+                  missingPartitions.size(),
+                  selectedPartitions.size(),
+                  shards.stream().map(shard -> shard.directory().getFileName()).toList()));
+    }
+    startedAt =
+        shards.stream().map(Shard::getStartTime).min(Comparator.naturalOrder()).orElseThrow();
+  }
+
+  /** Reads every byte, and throws {@link CommandException} with the name of a damaged file. */
+  public BackupResult verifyFiles(ParallelPass pass) {
+    return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
+  }
+
+  public BackupResult restoreFiles(ParallelPass pass, PageClient cluster) {
+    try {
+      return new BackupResult(
+          startedAt,
+          pass.run("restored", files, (file, counter) -> restoreFile(file, cluster, counter)));
+    } catch (CommandException e) {
+      throw new CommandException(
+          "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
+    }
+  }
+
+  private static List<Shard> readShards(Path backupDirectory, SlotRange slots) {
+    List<Shard> shards = new ArrayList<>();
+    try {
+      for (Path directory : DurableFiles.listFiles(backupDirectory)) {
+        String name = directory.getFileName().toString();
+        if (!name.matches(Shard.DIRECTORY_PREFIX + "[0-9]{5}-[0-9]{5}")) {
+          continue;
+        }
+        SlotRange range = SlotRange.parse(name.substring(Shard.DIRECTORY_PREFIX.length()));
+        if (range.last() < slots.first() || range.first() > slots.last()) {
+          continue;
+        }
+        if (!Files.exists(directory.resolve(Shard.MANIFEST_NAME)) && Files.isReadable(directory)) {
+          throw new CommandException(
+              "the backup is incomplete: %s is missing"
+                  .formatted(directory.resolve(Shard.MANIFEST_NAME)));
+        }
+        shards.add(Shard.read(directory, Shard.MANIFEST_NAME));
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot read " + backupDirectory + ": " + e, e);
+    }
+    if (shards.isEmpty()) {
+      throw new CommandException(
+          "%s has no directory %sFIRST-LAST for slots %s; pass the --dir of `weir backup`"
+              .formatted(backupDirectory, Shard.DIRECTORY_PREFIX, slots));
+    }
+    return shards;
+  }
+
+  private static void restoreFile(
+      PartitionFile file, PageClient cluster, Consumer<BackupPage> counter) {
+    List<BackupPage> pages = new ArrayList<>();
+    file.readPages(
+        page -> {
+          pages.add(page);
+          if (page.lastKey() == null
+              || pages.stream().mapToLong(BackupPage::getCostBytes).sum() >= MAX_BUFFERED_BYTES) {
+            restorePages(pages, cluster, counter);
+            pages.clear();
+          }
+        });
+  }
+
+  private static void restorePages(
+      List<BackupPage> pages, PageClient cluster, Consumer<BackupPage> counter) {
+    Map<Integer, List<KeyEntry>> partitions = new TreeMap<>();
+    for (BackupPage page : pages) {
+      for (KeyEntry entry : page.entries()) {
+        int index = SlotRange.getPartitionIndex(entry.key().getSlot(), cluster.getPartitionCount());
+        partitions.computeIfAbsent(index, unused -> new ArrayList<>()).add(entry);
+      }
+    }
+    partitions.forEach(
+        (partitionIndex, entries) -> {
+          for (int sentCount = 0; sentCount < entries.size(); ) {
+            BackupPage request =
+                new BackupPage(entries.subList(sentCount, entries.size()), null)
+                    .truncate(MAX_REQUEST_BYTES);
+            cluster.restorePage(partitionIndex, request);
+            counter.accept(request);
+            sentCount += request.entries().size();
+          }
+        });
+  }
+}

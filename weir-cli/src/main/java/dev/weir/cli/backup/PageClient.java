@@ -1,0 +1,180 @@
+package dev.weir.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.api.RequestRefusedException;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.version.Key;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each page request to a replica of its partition, and repeats it on other nodes until the
+ * timeout. Any node serves any page, so an outdated layout costs only a network hop. Thread-safe.
+ */
+public final class PageClient {
+  /** Longer than a node waits for one replica, so that its answer arrives. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long RETRY_DELAY_MS = 500;
+  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long LAYOUT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int HTTP_TOO_MANY_REQUESTS = 429;
+  private static final String LAYOUT_PATH = "/v1/backup/layout";
+
+  private final AdminClient seed;
+  private final Duration timeout;
+  private final String clusterId;
+  private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
+  private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
+  private volatile List<List<NodeAddress>> replicas;
+
+  /** The timeout of {@code client} bounds all attempts at one page together. */
+  public PageClient(AdminClient client) {
+    timeout = client.timeout();
+    seed = client.withTimeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)));
+    JsonNode layout = seed.get(LAYOUT_PATH);
+    clusterId = layout.path("cluster_id").asText();
+    replicas = parseReplicas(layout);
+  }
+
+  String getClusterId() {
+    return clusterId;
+  }
+
+  int getPartitionCount() {
+    return replicas.size();
+  }
+
+  BackupPage readPage(int partitionIndex, @Nullable Key afterKey) {
+    Map<String, Object> parameters = createParameters(partitionIndex);
+    if (afterKey != null) {
+      parameters.put("after", HexFormat.of().formatHex(afterKey.getBytes()));
+    }
+    return callWithRetries(
+        partitionIndex,
+        client -> {
+          byte[] bytes = client.getBytes("/v1/backup/page", parameters);
+          try {
+            return BackupPage.fromBytes(bytes);
+          } catch (IllegalArgumentException e) {
+            throw new CommandException("reply of " + client.address() + ": " + e.getMessage(), e);
+          }
+        });
+  }
+
+  /** Returns once the entries are durable on a quorum. */
+  void restorePage(int partitionIndex, BackupPage page) {
+    byte[] bytes = page.toBytes();
+    callWithRetries(
+        partitionIndex,
+        client -> client.postBytes("/v1/restore/page", createParameters(partitionIndex), bytes));
+  }
+
+  private Map<String, Object> createParameters(int partitionIndex) {
+    return new HashMap<>(Map.of("cluster_id", clusterId, "partition", partitionIndex));
+  }
+
+  private <T> T callWithRetries(int partitionIndex, Function<AdminClient, T> request) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      CommandException failure = null;
+      for (NodeAddress address : listCandidates(partitionIndex)) {
+        AdminClient client = seed.withAddress(address);
+        try {
+          T result = request.apply(client);
+          refreshLayoutIfDue(client);
+          return result;
+        } catch (CommandException e) {
+          if (e instanceof RequestRefusedException refusal && !isTransient(refusal)) {
+            throw e;
+          }
+          failureTimesNanos.put(address, System.nanoTime());
+          // A node's own account names the replicas that are missing; a connection error does not.
+          failure = failure instanceof RequestRefusedException ? failure : e;
+          if (System.nanoTime() - deadlineNanos >= 0) {
+            throw new CommandException(
+                "no progress on partition %d for %d s: %s"
+                    .formatted(partitionIndex, timeout.toSeconds(), failure.getMessage()),
+                failure);
+          }
+        }
+      }
+      try {
+        Thread.sleep(RETRY_DELAY_MS);
+      } catch (InterruptedException e) {
+        throw new CommandException("interrupted", e);
+      }
+    }
+  }
+
+  /** A conflict means that the address has passed to another cluster; other nodes still serve. */
+  private static boolean isTransient(RequestRefusedException refusal) {
+    int status = refusal.getHttpStatus();
+    return status == HttpURLConnection.HTTP_UNAVAILABLE
+        || status == HttpURLConnection.HTTP_CONFLICT
+        || status == HTTP_TOO_MANY_REQUESTS;
+  }
+
+  /** Returns the replicas and then {@code --host}, with those that failed lately at the end. */
+  private List<NodeAddress> listCandidates(int partitionIndex) {
+    List<NodeAddress> candidates = new ArrayList<>(replicas.get(partitionIndex));
+    if (!candidates.contains(seed.address())) {
+      candidates.add(seed.address());
+    }
+    long nowNanos = System.nanoTime();
+    failureTimesNanos.values().removeIf(nanos -> nowNanos - nanos > AVOIDANCE_NANOS);
+    Map<NodeAddress, Long> failures = Map.copyOf(failureTimesNanos);
+    candidates.sort(
+        Comparator.comparingLong(
+            address -> failures.getOrDefault(address, nowNanos - 2 * AVOIDANCE_NANOS) - nowNanos));
+    return candidates;
+  }
+
+  private void refreshLayoutIfDue(AdminClient client) {
+    long timeNanos = layoutTimeNanos.get();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - timeNanos > LAYOUT_LIFETIME_NANOS
+        && layoutTimeNanos.compareAndSet(timeNanos, nowNanos)) {
+      client
+          .getIfAvailable(LAYOUT_PATH)
+          .filter(layout -> layout.path("cluster_id").asText().equals(clusterId))
+          .ifPresent(layout -> replicas = parseReplicas(layout));
+    }
+  }
+
+  private static List<List<NodeAddress>> parseReplicas(JsonNode layout) {
+    Map<String, NodeAddress> addresses = new HashMap<>();
+    for (JsonNode node : layout.path("nodes")) {
+      addresses.put(
+          node.path("name").asText(),
+          new NodeAddress(node.path("host").asText(), node.path("client_port").asInt()));
+    }
+    List<List<NodeAddress>> partitions = new ArrayList<>();
+    for (JsonNode names : layout.path("replicas")) {
+      List<NodeAddress> partition = new ArrayList<>();
+      for (JsonNode name : names) {
+        NodeAddress address = addresses.get(name.asText());
+        if (address != null) {
+          partition.add(address);
+        }
+      }
+      partitions.add(partition);
+    }
+    return partitions;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.weir.cli.backup;
+
+import dev.weir.protocol.Slots;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Slots from {@code first} to {@code last}, inclusive: the share of one command. */
+public record SlotRange(int first, int last) {
+  public SlotRange {
+    if (first < 0 || first > last || last >= Slots.SLOT_COUNT) {
+      throw new IllegalArgumentException(
+          "slots must be FIRST-LAST within 0-%d, got %d-%d"
+              .formatted(Slots.SLOT_COUNT - 1, first, last));
+    }
+  }
+
+  public static SlotRange parse(String text) {
+    if (!text.matches("[0-9]{1,5}-[0-9]{1,5}")) {
+      throw new IllegalArgumentException("slots must be FIRST-LAST, got '" + text + "'");
+    }
+    String[] bounds = text.split("-", -1);
+    return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
+  }
+
+  static int getPartitionIndex(int slot, int partitionCount) {
+    return slot / (Slots.SLOT_COUNT / partitionCount);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the range consists of whole partitions. */
+  List<Integer> listPartitions(int partitionCount) {
+    int slotsPerPartition = Slots.SLOT_COUNT / partitionCount;
+    if (first % slotsPerPartition != 0 || (last + 1) % slotsPerPartition != 0) {
+      throw new IllegalArgumentException(
+          "slots %d-%d split a partition; FIRST and LAST + 1 must be multiples of %d"
+              .formatted(first, last, slotsPerPartition));
+    }
+    return IntStream.rangeClosed(first / slotsPerPartition, last / slotsPerPartition)
+        .boxed()
+        .toList();
+  }
+
+  @Override
+  public String toString() {
+    return String.format(Locale.ROOT, "%05d-%05d", first, last);
+  }
+}

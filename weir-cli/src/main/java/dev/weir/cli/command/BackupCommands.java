@@ -1,0 +1,121 @@
+package dev.weir.cli.command;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.weir.cli.backup.BackupReader;
+import dev.weir.cli.backup.BackupResult;
+import dev.weir.cli.backup.BackupWriter;
+import dev.weir.cli.backup.PageClient;
+import dev.weir.cli.backup.ParallelPass;
+import dev.weir.cli.backup.SlotRange;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code weir backup} and {@code weir restore}. */
+public final class BackupCommands {
+  /** Outlasts the restart and catch-up of a replica. */
+  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int MAX_PARALLEL_COUNT = 256;
+
+  private BackupCommands() {}
+
+  /** What both commands take. */
+  abstract static class BackupOptions {
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The backup.")
+    Path directory;
+
+    @Option(
+        names = "--slots",
+        defaultValue = "0-16383",
+        paramLabel = "FIRST-LAST",
+        description = "This machine's share of the keys. Default: ${DEFAULT-VALUE}.")
+    String slots;
+
+    @Option(
+        names = "--parallel",
+        defaultValue = "8",
+        paramLabel = "COUNT",
+        description = "Partitions at a time. Default: ${DEFAULT-VALUE}.")
+    int parallelCount;
+
+    @Mixin HostOptions host;
+
+    ParallelPass createPass() {
+      if (parallelCount < 1 || parallelCount > MAX_PARALLEL_COUNT) {
+        throw new IllegalArgumentException(
+            "--parallel must be from 1 to %d, got %d".formatted(MAX_PARALLEL_COUNT, parallelCount));
+      }
+      return new ParallelPass(parallelCount, host.spec.commandLine().getErr());
+    }
+
+    PageClient connectToCluster() {
+      return new PageClient(host.createClient(PAGE_TIMEOUT));
+    }
+
+    void printResult(String verb, BackupResult result) {
+      ParallelPass.Totals totals = result.totals();
+      host.printMessage(
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("started_at", result.startedAt().toString())
+              .put("slots", slots)
+              .put("partition_count", totals.partitionCount())
+              .put("key_count", totals.keyCount())
+              .put("byte_count", totals.byteCount())
+              .put(
+                  "message",
+                  "%s %,d keys (%,.1f MB) of slots %s, as of %s"
+                      .formatted(
+                          verb,
+                          totals.keyCount(),
+                          totals.byteCount() / 1e6,
+                          slots,
+                          result.startedAt())));
+    }
+  }
+
+  /** {@code weir backup}. */
+  @Command(
+      name = "backup",
+      description = "Copy every key of a running cluster to a directory on this machine.",
+      footer = "--timeout limits the time without progress, and is 120 s by default.")
+  public static final class Backup extends BackupOptions implements Runnable {
+    @Option(names = "--resume", description = "Continue an incomplete backup in DIR.")
+    boolean resumes;
+
+    @Override
+    public void run() {
+      SlotRange range = SlotRange.parse(slots);
+      ParallelPass pass = createPass();
+      printResult(
+          "backed up",
+          new BackupWriter(connectToCluster(), pass).writeBackup(directory, range, resumes));
+    }
+  }
+
+  /** {@code weir restore}. */
+  @Command(
+      name = "restore",
+      description = "Check a backup, then merge it into a running cluster of any size.",
+      footer = "--timeout limits the time without progress, and is 120 s by default.")
+  public static final class Restore extends BackupOptions implements Runnable {
+    @Option(names = "--dry-run", description = "Only check the files. Needs no cluster.")
+    boolean isDryRun;
+
+    @Override
+    public void run() {
+      ParallelPass pass = createPass();
+      var reader = new BackupReader(directory, SlotRange.parse(slots));
+      if (isDryRun) {
+        printResult("the backup is intact:", reader.verifyFiles(pass));
+        return;
+      }
+      PageClient cluster = connectToCluster();
+      reader.verifyFiles(pass);
+      printResult("restored", reader.restoreFiles(pass, cluster));
+    }
+  }
+}

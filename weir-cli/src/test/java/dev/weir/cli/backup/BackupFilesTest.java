@@ -1,0 +1,148 @@
+package dev.weir.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.cli.api.CommandException;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupFilesTest {
+  private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
+  private static final SlotRange LOWER_SLOTS = new SlotRange(0, 8_191);
+  private static final SlotRange UPPER_SLOTS = new SlotRange(8_192, 16_383);
+  private static final int PARTITION_COUNT = 4;
+
+  @TempDir Path directory;
+
+  @Test
+  void shardsFormBackupOnlyWhenTheyCoverTheSlots() throws IOException {
+    writeShard(LOWER_SLOTS, "a").markComplete();
+    assertThat(countKeys(LOWER_SLOTS)).isEqualTo(6);
+    assertRefused("2 of 4 partitions");
+
+    Shard upper = writeShard(UPPER_SLOTS, "a");
+    assertRefused(upper.directory().resolve(Shard.MANIFEST_NAME) + " is missing");
+
+    upper.markComplete();
+    assertThat(countKeys(ALL_SLOTS)).isEqualTo(12);
+  }
+
+  @Test
+  void shardsOfTwoClustersAreRefused() throws IOException {
+    writeShard(LOWER_SLOTS, "a").markComplete();
+    writeShard(UPPER_SLOTS, "b").markComplete();
+    assertRefused("different clusters");
+  }
+
+  @Test
+  void everyChangedByteAndEveryTruncationNamesTheFile() throws IOException {
+    Shard shard = writeShard(ALL_SLOTS, "a");
+    shard.markComplete();
+    Path file = shard.getFile(2).path();
+    byte[] intact = Files.readAllBytes(file);
+    for (int index = 0; index < intact.length; index++) {
+      byte[] changed = intact.clone();
+      changed[index] ^= (byte) (1 << (index % 8));
+      for (byte[] content : List.of(changed, Arrays.copyOf(intact, index))) {
+        Files.write(file, content);
+        assertRefused(file + " is damaged");
+      }
+    }
+    Files.write(file, Arrays.copyOf(intact, intact.length + 1));
+    assertRefused(file + " is damaged");
+  }
+
+  @Test
+  void repeatedBlockAndExchangedOrMissingFileAreRefused() throws IOException {
+    Shard shard = writeShard(ALL_SLOTS, "a");
+    shard.markComplete();
+    PartitionFile file = shard.getFile(1);
+    byte[] bytes = Files.readAllBytes(file.path());
+    int blockBytes = Integer.BYTES + createPage("a", false).toBytes().length + Long.BYTES;
+    int firstBlockIndex = file.header().length();
+    System.arraycopy(bytes, firstBlockIndex, bytes, firstBlockIndex + blockBytes, blockBytes);
+    Files.write(file.path(), bytes);
+    assertRefused(file.path() + " is damaged");
+
+    Files.copy(shard.getFile(0).path(), file.path(), StandardCopyOption.REPLACE_EXISTING);
+    assertRefused(file.path() + " is damaged");
+
+    Files.delete(file.path());
+    assertRefused(file.path().toString());
+  }
+
+  @Test
+  void damagedOrNewerManifestIsRefused() throws IOException {
+    Shard shard = writeShard(ALL_SLOTS, "a");
+    shard.markComplete();
+    Path file = shard.directory().resolve(Shard.MANIFEST_NAME);
+    String intact = Files.readString(file);
+
+    Files.writeString(file, intact.substring(0, 40));
+    assertRefused(file + " is damaged");
+    Files.writeString(file, intact.replace("\"partition_count\" : 4", "\"partition_count\" : 0"));
+    assertRefused(file + " is damaged");
+    Files.writeString(file, intact.replace("\"format_version\" : 1", "\"format_version\" : 2"));
+    assertRefused(file + " has format_version=2");
+    Files.writeString(file, intact.replace("2020", "2021"));
+    assertRefused("does not match its name and the manifest");
+  }
+
+  @Test
+  void rangeThatSplitsPartitionIsRefused() {
+    assertThatThrownBy(() -> SlotRange.parse("0-100").listPartitions(256))
+        .hasMessageContaining("multiples of 64");
+  }
+
+  private Shard writeShard(SlotRange slots, String clusterId) throws IOException {
+    Shard shard =
+        Shard.create(
+            Files.createDirectory(Shard.getDirectory(directory, slots)),
+            new Shard.Manifest(
+                Shard.FORMAT_VERSION, clusterId, PARTITION_COUNT, slots, "2020-01-01T00:00:00Z"));
+    for (int partitionIndex : shard.listPartitions()) {
+      Iterator<BackupPage> pages =
+          List.of(createPage("a", false), createPage("b", false), createPage("c", true)).iterator();
+      shard.getFile(partitionIndex).writePages(afterKey -> pages.next());
+    }
+    return shard;
+  }
+
+  private static BackupPage createPage(String name, boolean isLast) {
+    byte[] bytes = name.getBytes(UTF_8);
+    Version version =
+        Version.ofValue(new Dot(new Actor(true, bytes), 1, 0), 1, Version.NEVER_EXPIRES, bytes);
+    var entry = new KeyEntry(new Key(bytes), KeyState.ofWrite(version, VersionVector.EMPTY));
+    return new BackupPage(List.of(entry), isLast ? null : entry.key());
+  }
+
+  private long countKeys(SlotRange slots) {
+    var pass = new ParallelPass(1, new PrintWriter(Writer.nullWriter()));
+    return new BackupReader(directory, slots).verifyFiles(pass).totals().keyCount();
+  }
+
+  private void assertRefused(String expectedMessage) {
+    assertThatThrownBy(() -> countKeys(ALL_SLOTS))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.backup.BackupProtocol.WriteRequest;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and restores one page at a time, each with the quorum of a client's read or write. Nothing
+ * connects two calls, so the caller may repeat a failed one on any node, in any later ring.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class BackupCoordinator {
+  private final NodeContext context;
+  private final Topology topology;
+  private final Predicate<NodeId> isUsable;
+
+  public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
+    this.context = context;
+    this.topology = topology;
+    this.isUsable = isUsable;
+  }
+
+  /**
+   * Returns the keys that follow {@code afterKey}, or the first ones. Each state holds or replaces
+   * every write that was answered {@code OK} before the call.
+   */
+  public CompletableFuture<BackupPage> readPage(
+      ClusterView view, int partitionIndex, @Nullable Key afterKey) {
+    Placement placement = view.getPlacement(partitionIndex);
+    List<NodeId> sources =
+        listOwners(view, placement).stream()
+            .filter(node -> placement.isReplica(node) || Quorum.isFenced(placement))
+            .toList();
+    return new PageRead(context, placement, afterKey).readFrom(sources.iterator());
+  }
+
+  /**
+   * Merges {@code entries}, which belong to the partition, into a quorum of its replicas. They get
+   * the present as their timestamp, so the watermark and repair treat them as retried writes.
+   */
+  public CompletableFuture<Void> restoreEntries(
+      ClusterView view, int partitionIndex, List<KeyEntry> entries) {
+    Placement placement = view.getPlacement(partitionIndex);
+    long nowMs = context.clock().getMillis();
+    List<KeyEntry> stamped =
+        entries.stream()
+            .map(entry -> new KeyEntry(entry.key(), entry.state().restamp(nowMs)))
+            .toList();
+    var request = new WriteRequest(partitionIndex, nowMs, new BackupPage(stamped, null));
+    var quorum = new Quorum(placement);
+    // A sick replica is written only if the quorum needs it. Otherwise it pulls the keys later.
+    List<NodeId> owners = listOwners(view, placement);
+    List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
+    List<NodeId> otherOwners = owners.stream().filter(isUsable.negate()).toList();
+    return writeTo(usableOwners, request, quorum)
+        .thenCompose(
+            written -> writeTo(quorum.isReached() ? List.of() : otherOwners, request, quorum))
+        .thenRun(quorum::requireReached);
+  }
+
+  /** Waits for every node, which keeps the slowest replica's queue bounded. */
+  private CompletableFuture<Void> writeTo(List<NodeId> nodes, WriteRequest request, Quorum quorum) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (NodeId node : nodes) {
+      calls.add(
+          context
+              .rpc()
+              .call(node, BackupProtocol.WRITE, request, BackupProtocol.TIMEOUT_MS)
+              .thenAccept(
+                  epoch -> {
+                    if (epoch != quorum.getEpoch()) {
+                      topology.onEpochMismatch(node);
+                      throw new OperationException(
+                          "node %s is not caught up at placementEpoch=%d"
+                              .formatted(node, quorum.getEpoch()));
+                    }
+                    quorum.recordSuccess(node);
+                  })
+              .exceptionally(
+                  failure -> {
+                    quorum.recordFailure(context.loop().failIfUnexpected(failure));
+                    return null;
+                  }));
+    }
+    return Futures.awaitAll(calls);
+  }
+
+  /** Returns the replicas and the transfer target: usable nodes first, and among them this one. */
+  private List<NodeId> listOwners(ClusterView view, Placement placement) {
+    List<NodeId> owners = new ArrayList<>(placement.replicas());
+    if (placement.transfer() != null) {
+      owners.add(placement.requireTransfer().target());
+    }
+    owners.removeIf(view::isBanned);
+    owners.sort(
+        Comparator.comparing((NodeId node) -> !isUsable.test(node))
+            .thenComparing(node -> !node.equals(context.selfId())));
+    return owners;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.Network;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive keys of one partition, in {@link Key} order: the unit in which a backup is read,
+ * stored and restored.
+ *
+ * <pre>
+ * page = entry count, (key, state with values)..., has last key (1 byte), [last key], CRC-32C
+ * </pre>
+ *
+ * @param lastKey the key after which the next page starts; null if this page ends the range
+ */
+public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
+  /** A page of one key with many large siblings must still fit a peer frame. */
+  public static final int MAX_ENCODED_BYTES = Network.MAX_FRAME_BYTES - (1 << 20);
+
+  /** The scheduler's cost of one key, beyond its bytes. */
+  static final long KEY_COST_BYTES = 128;
+
+  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.VALUES_CODEC);
+
+  static final Codec<BackupPage> CODEC =
+      Codec.of(
+          (page, output) -> {
+            ENTRIES.encode(page.entries, output);
+            writeOptionalKey(page.lastKey, output);
+          },
+          input -> new BackupPage(ENTRIES.decode(input), readOptionalKey(input)));
+
+  public BackupPage {
+    entries = List.copyOf(entries);
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code bytes} is damaged. */
+  public static BackupPage fromBytes(byte[] bytes) {
+    int length = bytes.length - Integer.BYTES;
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    if (length < 0 || input.getInt(length) != computeChecksum(bytes, length)) {
+      throw new IllegalArgumentException(
+          "checksum mismatch in a page of byteCount=" + bytes.length);
+    }
+    try {
+      return CODEC.decode(input.writerIndex(length));
+    } catch (IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("malformed page of byteCount=" + bytes.length, e);
+    }
+  }
+
+  public byte[] toBytes() {
+    ByteBuf output = Unpooled.buffer((int) getCostBytes());
+    CODEC.encode(this, output);
+    output.writeInt(computeChecksum(output.array(), output.writerIndex()));
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Returns the scheduler's cost of reading or writing the entries, which is about their size. */
+  public long getCostBytes() {
+    return entries.stream().mapToLong(BackupPage::computeCostBytes).sum();
+  }
+
+  /** Returns the longest prefix that costs at most {@code maxBytes}, or else the first entry. */
+  public BackupPage truncate(long maxBytes) {
+    long costBytes = 0;
+    for (int i = 0; i < entries.size(); i++) {
+      costBytes += computeCostBytes(entries.get(i));
+      if (i > 0 && costBytes > maxBytes) {
+        return new BackupPage(entries.subList(0, i), entries.get(i - 1).key());
+      }
+    }
+    return this;
+  }
+
+  static void writeOptionalKey(@Nullable Key key, ByteBuf output) {
+    output.writeBoolean(key != null);
+    if (key != null) {
+      Key.CODEC.encode(key, output);
+    }
+  }
+
+  static @Nullable Key readOptionalKey(ByteBuf input) {
+    return input.readBoolean() ? Key.CODEC.decode(input) : null;
+  }
+
+  private static long computeCostBytes(KeyEntry entry) {
+    return KEY_COST_BYTES + entry.key().getBytes().length + entry.state().getValueBytes();
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

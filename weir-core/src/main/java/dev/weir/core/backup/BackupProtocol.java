@@ -1,0 +1,88 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.net.Codec;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.Wire;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests from a {@link BackupCoordinator} to a {@link BackupReplica}. */
+final class BackupProtocol {
+  /** Covers the queue of a scheduler that runs at its floor rate. */
+  static final long TIMEOUT_MS = 20_000;
+
+  static final long MAX_PAGE_BYTES = 512 << 10;
+
+  /**
+   * Asks for a prefix of the keys above {@code afterKey} and up to {@code lastKey}; a null bound is
+   * the partition's.
+   *
+   * @param knownEntries states that the reply leaves out
+   */
+  record ReadRequest(
+      int partitionIndex,
+      long placementEpoch,
+      @Nullable Key afterKey,
+      @Nullable Key lastKey,
+      List<KeyEntry> knownEntries) {
+    boolean contains(Key key) {
+      return (afterKey == null || key.compareTo(afterKey) > 0)
+          && (lastKey == null || key.compareTo(lastKey) <= 0);
+    }
+  }
+
+  /** {@code watermarkMs} is taken after {@code page} was read. */
+  record ReadResponse(long watermarkMs, BackupPage page) {}
+
+  /** No version in {@code page} is stamped below {@code timestampMs}. */
+  record WriteRequest(int partitionIndex, long timestampMs, BackupPage page) {}
+
+  private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
+
+  static final RpcMethod<ReadRequest, ReadResponse> READ =
+      new RpcMethod<>(
+          110,
+          "backup.read",
+          TrafficClass.BACKGROUND,
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                output.writeLong(request.placementEpoch());
+                BackupPage.writeOptionalKey(request.afterKey(), output);
+                BackupPage.writeOptionalKey(request.lastKey(), output);
+                METADATA.encode(request.knownEntries(), output);
+              },
+              input ->
+                  new ReadRequest(
+                      Wire.readVarInt(input),
+                      input.readLong(),
+                      BackupPage.readOptionalKey(input),
+                      BackupPage.readOptionalKey(input),
+                      METADATA.decode(input))),
+          Codec.of(
+              (response, output) ->
+                  BackupPage.CODEC.encode(
+                      response.page(), output.writeLong(response.watermarkMs())),
+              input -> new ReadResponse(input.readLong(), BackupPage.CODEC.decode(input))));
+
+  /** The response is the epoch in which the copy counts, taken once the entries are durable. */
+  static final RpcMethod<WriteRequest, Long> WRITE =
+      new RpcMethod<>(
+          111,
+          "backup.write",
+          TrafficClass.BACKGROUND,
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                BackupPage.CODEC.encode(request.page(), output.writeLong(request.timestampMs()));
+              },
+              input ->
+                  new WriteRequest(
+                      Wire.readVarInt(input), input.readLong(), BackupPage.CODEC.decode(input))),
+          Codec.of((epoch, output) -> output.writeLong(epoch), input -> input.readLong()));
+
+  private BackupProtocol() {}
+}

@@ -1,0 +1,248 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.backup.BackupProtocol.ReadRequest;
+import dev.weir.core.backup.BackupProtocol.ReadResponse;
+import dev.weir.core.backup.BackupProtocol.WriteRequest;
+import dev.weir.core.hint.Handoff;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.Scheduler;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.Store;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link BackupProtocol} from the local store, through the scheduler. It keeps no state
+ * between requests, so a backup that hangs holds nothing.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class BackupReplica {
+  /** Bounds the memory of queued steps, however many commands run. */
+  private static final int MAX_PENDING_STEP_COUNT = 64;
+
+  /** A page of 1 KB values, with its keys, is just under the byte limit. */
+  private static final int PAGE_KEY_COUNT = 416;
+
+  private final NodeContext context;
+  private final Store store;
+  private final Topology topology;
+  private final Scheduler scheduler;
+  private final Replica replica;
+  private final Handoff handoff;
+
+  /** A write that reaches the store later than this could fall below the next watermark. */
+  private final long maxWriteAgeMs;
+
+  private int pendingStepCount;
+
+  public BackupReplica(
+      NodeContext context,
+      Topology topology,
+      Scheduler scheduler,
+      Replica replica,
+      Handoff handoff) {
+    this.context = context;
+    this.store = context.store();
+    this.topology = topology;
+    this.scheduler = scheduler;
+    this.replica = replica;
+    this.handoff = handoff;
+    this.maxWriteAgeMs =
+        Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(Watermarks.GRACE) / 2);
+  }
+
+  public void start() {
+    context.rpc().register(BackupProtocol.READ, this::readRange);
+    context.rpc().register(BackupProtocol.WRITE, this::writeEntries);
+  }
+
+  private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
+    checkReadable(sender, request);
+    return scanRange(sender, request, null)
+        .thenCompose(
+            scanned -> {
+              Set<KeyEntry> known = new HashSet<>(request.knownEntries());
+              List<KeyEntry> unknown =
+                  scanned.entries().stream().filter(entry -> !known.contains(entry)).toList();
+              var page = new BackupPage(unknown, scanned.lastKey());
+              return unknown.isEmpty()
+                  ? CompletableFuture.completedFuture(page)
+                  : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
+            })
+        .thenApply(page -> new ReadResponse(store.getWatermarkMs(request.partitionIndex()), page));
+  }
+
+  /** Returns the metadata of at least one key of the range, unless the range has none. */
+  private CompletableFuture<BackupPage> scanRange(
+      NodeId sender, ReadRequest request, byte @Nullable [] cursor) {
+    Key afterKey = request.afterKey();
+    Key lastKey = request.lastKey();
+    // A bounded range is another replica's page; the slack covers the keys that it lacked.
+    int limit = lastKey == null ? PAGE_KEY_COUNT : 2 * PAGE_KEY_COUNT;
+    return submitRead(
+            sender,
+            request,
+            Math.max(request.knownEntries().size(), lastKey == null ? limit : 0)
+                * BackupPage.KEY_COST_BYTES,
+            () ->
+                store.scanByHash(
+                    request.partitionIndex(),
+                    afterKey == null ? 0 : afterKey.getHash(),
+                    lastKey == null ? -1 : lastKey.getHash(),
+                    cursor,
+                    limit))
+        .thenCompose(
+            page -> {
+              List<KeyEntry> entries =
+                  page.entries().stream().filter(entry -> request.contains(entry.key())).toList();
+              if (page.nextCursor() == null) {
+                return CompletableFuture.completedFuture(new BackupPage(entries, null));
+              }
+              return entries.isEmpty()
+                  ? scanRange(sender, request, page.nextCursor())
+                  : CompletableFuture.completedFuture(
+                      new BackupPage(entries, entries.get(entries.size() - 1).key()));
+            });
+  }
+
+  private CompletableFuture<BackupPage> loadValues(
+      NodeId sender, ReadRequest request, BackupPage metadata) {
+    List<Key> keys = metadata.entries().stream().map(KeyEntry::key).toList();
+    return submitRead(
+            sender,
+            request,
+            metadata.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES,
+            () -> store.readStates(request.partitionIndex(), keys))
+        .thenApply(
+            states -> {
+              List<KeyEntry> entries = new ArrayList<>();
+              for (int i = 0; i < keys.size(); i++) {
+                entries.add(new KeyEntry(keys.get(i), states.get(i)));
+              }
+              // The states may have grown since the scan.
+              return new BackupPage(entries, metadata.lastKey())
+                  .truncate(BackupProtocol.MAX_PAGE_BYTES);
+            });
+  }
+
+  /** The copy must count throughout {@code read}, or the result could lack acknowledged writes. */
+  private <T> CompletableFuture<T> submitRead(
+      NodeId sender, ReadRequest request, long costBytes, Supplier<CompletableFuture<T>> read) {
+    return submitStep(
+        costBytes,
+        BackupProtocol.TIMEOUT_MS,
+        () -> {
+          checkReadable(sender, request);
+          return read.get()
+              .thenApply(
+                  result -> {
+                    checkReadable(sender, request);
+                    return result;
+                  });
+        });
+  }
+
+  private void checkReadable(NodeId sender, ReadRequest request) {
+    checkOwnership(sender, request.partitionIndex());
+    if (replica.getQuorumEpoch(request.partitionIndex()) != request.placementEpoch()) {
+      topology.onEpochMismatch(sender);
+      throw new OperationException(
+          "node %s is not caught up at placementEpoch=%d"
+              .formatted(context.selfId(), request.placementEpoch()));
+    }
+  }
+
+  private void checkOwnership(NodeId sender, int partitionIndex) {
+    ClusterView view = topology.getView();
+    if (view == null
+        || partitionIndex >= view.getPartitionCount()
+        || view.isBanned(sender)
+        || view.isBanned(context.selfId())
+        || !view.getPlacement(partitionIndex).isOwner(context.selfId())) {
+      topology.onEpochMismatch(sender);
+      throw new OperationException("node %s has another ring".formatted(context.selfId()));
+    }
+  }
+
+  private CompletableFuture<Long> writeEntries(NodeId sender, WriteRequest request) {
+    int partitionIndex = request.partitionIndex();
+    return submitStep(
+            request.page().getCostBytes(),
+            maxWriteAgeMs,
+            () -> {
+              checkOwnership(sender, partitionIndex);
+              long ageMs = context.clock().getMillis() - request.timestampMs();
+              if (ageMs > maxWriteAgeMs) {
+                throw new OperationException(
+                    "node %s refused a write of ageMs=%d".formatted(context.selfId(), ageMs));
+              }
+              return Futures.awaitAll(
+                  request.page().entries().stream()
+                      .map(entry -> applyState(partitionIndex, entry.key(), entry.state()))
+                      .toList());
+            })
+        .thenApply(
+            durable -> {
+              // The store drops a version below the watermark, and still answers DURABLE.
+              if (store.getWatermarkMs(partitionIndex) > request.timestampMs()) {
+                throw new OperationException(
+                    "the watermark of node %s has passed timestampMs=%d"
+                        .formatted(context.selfId(), request.timestampMs()));
+              }
+              return replica.getQuorumEpoch(partitionIndex);
+            });
+  }
+
+  private CompletableFuture<Void> applyState(int partitionIndex, Key key, KeyState state) {
+    var durable = new CompletableFuture<Void>();
+    store.apply(
+        partitionIndex,
+        key,
+        state,
+        Origin.REPAIR,
+        result -> {
+          // The partition may have moved meanwhile.
+          handoff.recordHint(partitionIndex, key);
+          if (result.status() == ApplyResult.Status.DURABLE) {
+            durable.complete(null);
+          } else {
+            durable.completeExceptionally(
+                new OperationException(
+                    "the disk of node %s is full or failing".formatted(context.selfId())));
+          }
+        });
+    return durable;
+  }
+
+  /** A step that is still queued after {@code timeoutMs} is dropped, and costs no budget. */
+  private <T> CompletableFuture<T> submitStep(
+      long costBytes, long timeoutMs, Supplier<CompletableFuture<T>> step) {
+    if (pendingStepCount >= MAX_PENDING_STEP_COUNT) {
+      throw new OperationException(
+          "node %s has pendingStepCount=%d; lower --parallel"
+              .formatted(context.selfId(), pendingStepCount));
+    }
+    pendingStepCount++;
+    return scheduler
+        .submitWithTimeout(WorkClass.BACKUP, costBytes, timeoutMs, step)
+        .whenComplete((result, failure) -> pendingStepCount--);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.weir.server.admin;
+
+import static dev.weir.server.admin.OperatorRouter.requireNumber;
+
+import dev.weir.core.backup.BackupCoordinator;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
+import dev.weir.server.http.HttpCall;
+import dev.weir.server.http.HttpError;
+import dev.weir.server.http.HttpReply;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The operator API behind {@code weir backup} and {@code weir restore}; see docs/backup.md. */
+final class BackupRoutes {
+  /**
+   * @param clusterId hexadecimal, since it can exceed 2^53
+   * @param replicas the node names of each partition
+   */
+  record Layout(String clusterId, List<NodeAddress> nodes, List<List<String>> replicas) {}
+
+  record NodeAddress(String name, String host, int clientPort) {}
+
+  private final BackupCoordinator coordinator;
+  private final Supplier<ClusterView> views;
+
+  BackupRoutes(BackupCoordinator coordinator, Supplier<ClusterView> views) {
+    this.coordinator = coordinator;
+    this.views = views;
+  }
+
+  void addRoutes(OperatorRouter router) {
+    router.addQuery(
+        "/v1/backup/layout",
+        call -> CompletableFuture.completedFuture(describeLayout(views.get())));
+    router.addBulkRoute("GET", "/v1/backup/page", 0, this::readPage);
+    router.addBulkRoute(
+        "POST", "/v1/restore/page", BackupPage.MAX_ENCODED_BYTES, this::restorePage);
+  }
+
+  private CompletableFuture<HttpReply> readPage(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    String afterHex = call.getParameter("after");
+    Key afterKey =
+        afterHex == null
+            ? null
+            : parseInput("after", () -> new Key(HexFormat.of().parseHex(afterHex)));
+    return coordinator
+        .readPage(view, getPartitionIndex(call, view), afterKey)
+        .thenApply(
+            page ->
+                new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes()));
+  }
+
+  private CompletableFuture<HttpReply> restorePage(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    int partitionIndex = getPartitionIndex(call, view);
+    List<KeyEntry> entries = parseInput("body", () -> BackupPage.fromBytes(call.body())).entries();
+    for (KeyEntry entry : entries) {
+      if (view.getPartitionIndex(entry.key().getSlot()) != partitionIndex || !isValid(entry)) {
+        throw HttpError.createBadRequest(
+            "a key of slot %d is outside partition %d, has no version or exceeds a size limit"
+                .formatted(entry.key().getSlot(), partitionIndex));
+      }
+    }
+    return coordinator
+        .restoreEntries(view, partitionIndex, entries)
+        .thenApply(durable -> HttpReply.ofJson(200, Map.of("key_count", entries.size())));
+  }
+
+  private static boolean isValid(KeyEntry entry) {
+    List<Version> versions = entry.state().versions();
+    return entry.key().getBytes().length <= Limits.MAX_KEY_BYTES
+        && !versions.isEmpty()
+        && versions.stream()
+            .allMatch(
+                version ->
+                    version.valueLength() <= Limits.MAX_VALUE_BYTES
+                        && version.dot().actor().id().length <= Limits.MAX_WRITER_BYTES);
+  }
+
+  /** An address can pass to another cluster's node during a command that runs for hours. */
+  private ClusterView requireCluster(HttpCall call) {
+    ClusterView view = views.get();
+    if (!call.requireParameter("cluster_id").equals(formatClusterId(view))) {
+      throw new HttpError(409, "REFUSED", "this node has cluster_id " + formatClusterId(view));
+    }
+    return view;
+  }
+
+  private static int getPartitionIndex(HttpCall call, ClusterView view) {
+    return (int) requireNumber(call, "partition", 0, view.getPartitionCount() - 1);
+  }
+
+  private static <T> T parseInput(String name, Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (IllegalArgumentException e) {
+      throw HttpError.createBadRequest("invalid " + name + ": " + e.getMessage());
+    }
+  }
+
+  private static String formatClusterId(ClusterView view) {
+    return HexFormat.of().toHexDigits(view.getClusterId());
+  }
+
+  private static Layout describeLayout(ClusterView view) {
+    List<NodeDescriptor> nodes = view.getMembers().stream().map(Member::descriptor).toList();
+    return new Layout(
+        formatClusterId(view),
+        nodes.stream()
+            .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
+            .toList(),
+        view.getPlacements().stream()
+            .map(Placement::replicas)
+            .map(replicas -> replicas.stream().map(replica -> replica.name()).toList())
+            .toList());
+  }
+}

@@ -1,0 +1,344 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
+import static dev.weir.sim.repair.RepairFixture.configureThreeNodes;
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.Node;
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
+class BackupTest {
+  private static final int RESTORE_MESSAGE_ID = 111;
+  private static final int RESTORE_BATCH_KEY_COUNT = 20;
+  private static final int MAX_ATTEMPT_COUNT = 300;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void backupMergesWritesThatEachReplicaMissed() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.disableExchange();
+    source.storeKeys("a", 900, source.first, source.second);
+    source.storeKeys("b", 900, source.second, source.third);
+    source.storeKeys("c", 900, source.first, source.third);
+    source.storeState(
+        "a1", createWrite("other", 1, source.getNowMs()), source.second, source.third);
+    source.runSeconds(0.1);
+
+    List<KeyEntry> backup = readBackup(source, () -> {});
+
+    assertThat(backup).extracting(KeyEntry::key).hasSize(2700).doesNotHaveDuplicates();
+    assertThat(listValues(backup).get("a1")).containsExactly("other:1", "writer:1");
+  }
+
+  @Test
+  void pageFailsWithoutTwoCaughtUpReplicas() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.storeKeys("key", 10, source.second, source.third);
+    source.second.replaceDisk(new DiskImage());
+    source.third.crash();
+    source.second.start();
+    source.runSeconds(10);
+
+    SimulatedCluster cluster = source.cluster;
+    assertThatThrownBy(
+            () ->
+                cluster.callNode(
+                    source.first, node -> node.getBackup().readPage(cluster.getView(), 0, null)))
+        .hasMessageContaining("no quorum");
+    assertThatThrownBy(
+            () ->
+                cluster.callNode(
+                    source.first,
+                    node -> node.getBackup().restoreEntries(cluster.getView(), 0, List.of())))
+        .hasMessageContaining("no quorum");
+  }
+
+  @Test
+  void restoreKeepsSiblingsTombstonesTimesAndExpiry() {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "siblings", "older", "z", 7, 0).getResult();
+    submitWrite(source, "siblings", "newer", "a", 7, 0).getResult();
+    submitWrite(source, "deleted", "value", "a", 7, 0).getResult();
+    submitWrite(source, "deleted", null, "a", 8, 0).getResult();
+    submitWrite(source, "expiring", "value", "a", 1, 90).getResult();
+    List<Version> siblings = readSiblings(source, "siblings");
+    long expiresAtMs = readSiblings(source, "expiring").get(0).expiresAtMs();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(submitWrite(target, "siblings", "late", "a", 6, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(submitWrite(target, "deleted", "value", "a", 7, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(target.cluster.readValues(target.first, "siblings"))
+        .containsExactly("newer", "older");
+    assertThat(readSiblings(target, "siblings").stream().map(Version::writtenAtMs))
+        .containsExactlyElementsOf(siblings.stream().map(Version::timestampMs).toList());
+    assertThat(readSiblings(target, "expiring").get(0).expiresAtMs()).isEqualTo(expiresAtMs);
+    target.runSeconds(90);
+    assertThat(readSiblings(target, "expiring")).isEmpty();
+  }
+
+  @Test
+  void repeatedRestoreChangesNothingAndKeepsLaterWrites() {
+    var cluster = new RepairFixture(configureThreeNodes());
+    submitWrite(cluster, "kept", "value", "a", 1, 0).getResult();
+    submitWrite(cluster, "replaced", "old", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(cluster, () -> {});
+    submitWrite(cluster, "replaced", "new", "a", 2, 0).getResult();
+    List<KeyEntry> expected = readBackup(cluster, () -> {});
+
+    restoreBackup(cluster, backup, () -> {});
+
+    assertThat(readBackup(cluster, () -> {})).isEqualTo(expected);
+  }
+
+  @Test
+  void replicaThatMissedRestoreIsRepairedAboveWatermark() {
+    var source = new RepairFixture(configureThreeNodes());
+    source.storeKeys("key", 200, source.first, source.second, source.third);
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+    target
+        .cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != RESTORE_MESSAGE_ID || !receiver.equals(target.third.getId()));
+
+    restoreBackup(target, backup, () -> {});
+
+    assertRestored(target, backup);
+  }
+
+  @Test
+  void replicaRefusesRestoreThatWatermarkHasPassed() {
+    var target = new RepairFixture(configureThreeNodes());
+    for (SimulatedHost host : List.of(target.second, target.third)) {
+      host.getStore().setWatermarkMs(target.getPartitionIndex("key"), target.getNowMs() + 60_000);
+    }
+    var entry = new KeyEntry(Key.of("key"), createWrite("writer", 1, 1));
+
+    assertThatThrownBy(
+            () ->
+                target.cluster.callNode(
+                    target.first,
+                    node ->
+                        node.getBackup()
+                            .restoreEntries(
+                                target.cluster.getView(),
+                                target.getPartitionIndex("key"),
+                                List.of(entry))))
+        .hasMessageContaining("watermark");
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("backup.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acknowledgedWritesSurviveCrashesAndRingChanges(long seed) {
+    var faultRandom = new SplittableRandom(seed);
+    var source =
+        new RepairFixture(SimulatedCluster.builder().seed(seed).nodeCount(4).partitionCount(16));
+    Map<String, List<String>> acknowledged = new HashMap<>();
+    source.cluster.getHost(faultRandom.nextInt(4)).crash();
+    SimulatedHost coordinator = selectHost(source);
+    // Large values give each partition several pages.
+    String padding = "x".repeat(150_000);
+    for (int i = 0; i < 160; i++) {
+      String value = i % 2 == 0 ? i + padding : "small" + i;
+      if (source.cluster.writeValue(coordinator, "key" + i, value) == WriteOutcome.OK) {
+        acknowledged.put("key" + i, List.of(value));
+      }
+    }
+    assertThat(acknowledged).hasSizeGreaterThan(100);
+
+    List<KeyEntry> backup = readBackup(source, startFaults(source, faultRandom));
+    assertThat(listValues(backup).entrySet().containsAll(acknowledged.entrySet())).isTrue();
+
+    RepairFixture target = createTargetWithWatermark(seed, source.getNowMs());
+    restoreBackup(target, backup, startFaults(target, faultRandom));
+    target.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    target.cluster.getHosts().forEach(SimulatedHost::start);
+    assertRestored(target, backup);
+  }
+
+  /** Adds a node, and returns a step that restarts all nodes or cuts the power of one. */
+  private Runnable startFaults(RepairFixture fixture, SplittableRandom faultRandom) {
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedHost added = cluster.addHost();
+    fixture.runSeconds(2);
+    cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    return () -> {
+      fixture.runSeconds(faultRandom.nextDouble(0.2));
+      if (faultRandom.nextInt(12) == 0) {
+        cluster.getHosts().forEach(SimulatedHost::start);
+        SimulatedHost victim = cluster.getHost(faultRandom.nextInt(cluster.getHosts().size()));
+        cluster.getSimulator().scheduleMillis(faultRandom.nextInt(10), victim::cutPower);
+      }
+    };
+  }
+
+  /** Returns a cluster of another shape, whose watermarks are above {@code minWatermarkMs}. */
+  private static RepairFixture createTargetWithWatermark(long seed, long minWatermarkMs) {
+    var target =
+        new RepairFixture(
+            SimulatedCluster.builder()
+                .seed(seed)
+                .nodeCount(5)
+                .partitionCount(4)
+                .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+    waitForWatermark(target, minWatermarkMs);
+    return target;
+  }
+
+  private static void waitForWatermark(RepairFixture fixture, long minWatermarkMs) {
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.waitUntil(
+        () ->
+            cluster.getView().getPlacements().stream()
+                .allMatch(
+                    placement ->
+                        placement.replicas().stream()
+                            .map(replica -> cluster.getHost(replica).getStore())
+                            .allMatch(
+                                store ->
+                                    store.getWatermarkMs(placement.partitionIndex())
+                                        > minWatermarkMs)),
+        Duration.ofMinutes(10));
+  }
+
+  /** Checks every replica, after the watermark has passed the restore. */
+  private static void assertRestored(RepairFixture target, List<KeyEntry> backup) {
+    waitForWatermark(target, target.getNowMs());
+    target.cluster.waitUntilConverged();
+    listValues(backup)
+        .forEach(
+            (key, values) -> {
+              for (SimulatedHost replica : target.cluster.getReplicas(key)) {
+                assertThat(target.getValues(replica, key).equals(values))
+                    .as("%s on %s", key, replica)
+                    .isTrue();
+              }
+            });
+  }
+
+  private List<KeyEntry> readBackup(RepairFixture fixture, Runnable faults) {
+    List<KeyEntry> entries = new ArrayList<>();
+    for (int index = 0; index < fixture.cluster.getView().getPartitionCount(); index++) {
+      int partitionIndex = index;
+      Key lastKey = null;
+      do {
+        Key afterKey = lastKey;
+        BackupPage page =
+            callWithRetries(
+                fixture,
+                faults,
+                (node, view) -> node.getBackup().readPage(view, partitionIndex, afterKey));
+        entries.addAll(BackupPage.fromBytes(page.toBytes()).entries());
+        lastKey = page.lastKey();
+      } while (lastKey != null);
+    }
+    return entries;
+  }
+
+  private void restoreBackup(RepairFixture fixture, List<KeyEntry> backup, Runnable faults) {
+    Map<Integer, List<KeyEntry>> partitions = new TreeMap<>();
+    for (KeyEntry entry : backup) {
+      int partitionIndex = fixture.getPartitionIndex(entry.key().toString());
+      partitions.computeIfAbsent(partitionIndex, index -> new ArrayList<>()).add(entry);
+    }
+    partitions.forEach(
+        (partitionIndex, entries) -> {
+          for (int first = 0; first < entries.size(); first += RESTORE_BATCH_KEY_COUNT) {
+            List<KeyEntry> batch =
+                entries.subList(first, Math.min(entries.size(), first + RESTORE_BATCH_KEY_COUNT));
+            callWithRetries(
+                fixture,
+                faults,
+                (node, view) -> node.getBackup().restoreEntries(view, partitionIndex, batch));
+          }
+        });
+  }
+
+  private <T> T callWithRetries(
+      RepairFixture fixture,
+      Runnable faults,
+      BiFunction<Node, ClusterView, CompletableFuture<T>> call) {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      faults.run();
+      SimulatedHost host = selectHost(fixture);
+      CompletableFuture<T> result =
+          fixture.cluster.submitCall(host, node -> call.apply(node, node.getTopology().getView()));
+      fixture.cluster.runUntil(() -> result.isDone() || !host.isRunning(), Duration.ofMinutes(2));
+      if (result.isDone() && !result.isCompletedExceptionally()) {
+        return result.join();
+      }
+      fixture.runSeconds(0.5);
+    }
+    throw new AssertionError("no success in attemptCount=" + MAX_ATTEMPT_COUNT);
+  }
+
+  private SimulatedHost selectHost(RepairFixture fixture) {
+    List<SimulatedHost> hosts =
+        fixture.cluster.getHosts().stream().filter(host -> host.getView() != null).toList();
+    return hosts.get(random.nextInt(hosts.size()));
+  }
+
+  private static Map<String, List<String>> listValues(List<KeyEntry> entries) {
+    Map<String, List<String>> values = new TreeMap<>();
+    for (KeyEntry entry : entries) {
+      values.put(entry.key().toString(), SimulatedCluster.decodeValues(entry.state().versions()));
+    }
+    return values;
+  }
+
+  private static Response<WriteOutcome> submitWrite(
+      RepairFixture fixture, String key, String value, String writer, long sequence, long ttl) {
+    byte[] bytes = value == null ? null : value.getBytes(UTF_8);
+    var request = new WriteRequest(Key.of(key), bytes, writer.getBytes(UTF_8), sequence, null, ttl);
+    fixture.runSeconds(0.01);
+    return fixture.cluster.waitForResponse(fixture.cluster.submitWrite(fixture.first, request));
+  }
+
+  private static List<Version> readSiblings(RepairFixture fixture, String key) {
+    SimulatedCluster cluster = fixture.cluster;
+    return cluster
+        .waitForResponse(cluster.submitRead(fixture.first, key, false))
+        .getResult()
+        .siblings();
+  }
+}
