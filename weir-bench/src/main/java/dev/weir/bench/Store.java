@@ -41,7 +41,8 @@ public interface Store extends AutoCloseable {
   }
 
   /** {@code cpuSeconds} is user and system time since the node's process started. */
-  record NodeInfo(String name, int partitionCount, double cpuSeconds, long residentBytes) {}
+  record NodeInfo(
+      String name, long epoch, int partitionCount, double cpuSeconds, long residentBytes) {}
 
   /** Calls {@code onReply} once, with {@link #OK}, {@link #HINTED} or an error code. */
   void write(Write write, Consumer<String> onReply);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the sweeps of one generator's lanes, with or without load. Methods block. */
 final class Verifier implements AutoCloseable {
@@ -68,13 +69,23 @@ final class Verifier implements AutoCloseable {
             .map(CompletableFuture::join)
             .toList();
     CompletableFuture<Void> finished = startSweeps(sweeps);
+    var highestEpoch = new AtomicLong();
+    var loadedEpoch = new AtomicLong(-1);
     while (!waitUntilDone(finished)) {
       // INFO replies give the addresses of nodes that have joined or returned.
-      store.getNodeInfos();
+      List<CompletableFuture<Store.NodeInfo>> infos = store.getNodeInfos();
+      long previousEpoch = highestEpoch.get();
+      infos.forEach(
+          info -> info.thenAccept(node -> highestEpoch.accumulateAndGet(node.epoch(), Math::max)));
+      // The map costs one request per partition, so it is loaded only after a ring change.
+      if (loadedEpoch.get() == previousEpoch) {
+        continue;
+      }
       // A failed refresh leaves the previous map in use until the next one.
       ReplicaMap.load(store, replicaMap.getPartitionCount())
           .thenAccept(
               newMap -> {
+                loadedEpoch.set(previousEpoch);
                 for (int index = 0; index < lanes.size(); index++) {
                   ConvergenceSweep sweep = sweeps.get(index);
                   lanes.get(index).execute(() -> sweep.updateReplicaMap(newMap));

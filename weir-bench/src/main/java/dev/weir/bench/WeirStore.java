@@ -134,6 +134,7 @@ public final class WeirStore implements Store {
         .forEach(parts -> fields.put(parts[0], parts[1]));
     return new NodeInfo(
         getField(fields, "weir_node_name"),
+        Long.parseLong(getField(fields, "weir_epoch")),
         Integer.parseInt(getField(fields, "weir_partition_count")),
         Double.parseDouble(getField(fields, "used_cpu_sys"))
             + Double.parseDouble(getField(fields, "used_cpu_user")),

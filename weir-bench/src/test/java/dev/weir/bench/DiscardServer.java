@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.SlotTable;
 import dev.weir.protocol.Slots;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -95,7 +96,7 @@ final class DiscardServer implements AutoCloseable {
           RespWriter.writeBulkString(
               output,
               "# Server\r\nweir_node_name:n%d\r\nweir_partition_count:256\r\n".formatted(nodeIndex)
-                  + "used_cpu_sys:1.5\r\nused_cpu_user:2.25\r\nused_memory_rss:4096\r\n");
+                  + "weir_epoch:7\r\nused_cpu_sys:1.5\r\nused_cpu_user:2.25\r\nused_memory_rss:4096\r\n");
       case "KV.REPLICAS" -> output.writeCharSequence("*3\r\n+n0\r\n+n1\r\n+n2\r\n", UTF_8);
       case "KV.GET" -> writeAbsent(output, "QUORUM");
       case "KV.LOCAL" -> writeAbsent(output, "LOCAL");
@@ -115,17 +116,21 @@ final class DiscardServer implements AutoCloseable {
   }
 
   private void writeSlots(ByteBuf output) {
-    RespWriter.writeArrayHeader(output, NODE_COUNT);
-    for (int first = 0; first < NODE_COUNT; first++) {
-      RespWriter.writeArrayHeader(output, 2 + NODE_COUNT);
-      RespWriter.writeInteger(output, first * Slots.SLOT_COUNT / NODE_COUNT);
-      RespWriter.writeInteger(output, (first + 1) * Slots.SLOT_COUNT / NODE_COUNT - 1);
+    List<SlotTable.Range> ranges = new ArrayList<>();
+    for (int index = 0; index < NODE_COUNT; index++) {
+      List<InetSocketAddress> replicas = new ArrayList<>();
       for (int offset = 0; offset < NODE_COUNT; offset++) {
-        RespWriter.writeArrayHeader(output, 2);
-        RespWriter.writeBulkString(output, "127.0.0.1");
-        RespWriter.writeInteger(output, getPort((first + offset) % NODE_COUNT));
+        replicas.add(
+            InetSocketAddress.createUnresolved(
+                "127.0.0.1", getPort((index + offset) % NODE_COUNT)));
       }
+      ranges.add(
+          new SlotTable.Range(
+              index * Slots.SLOT_COUNT / NODE_COUNT,
+              (index + 1) * Slots.SLOT_COUNT / NODE_COUNT - 1,
+              replicas));
     }
+    RespWriter.writeBulkString(output, new SlotTable(ranges).encode());
   }
 
   @Override

@@ -211,7 +211,8 @@ final class FakeStore implements Store {
   @Override
   public List<CompletableFuture<NodeInfo>> getNodeInfos() {
     return IntStream.range(0, NODE_COUNT)
-        .mapToObj(node -> new NodeInfo("n" + node, PARTITION_COUNT, writeCount.get() * 5e-6, 1000))
+        .mapToObj(
+            node -> new NodeInfo("n" + node, 1, PARTITION_COUNT, writeCount.get() * 5e-6, 1000))
         .map(CompletableFuture::completedFuture)
         .toList();
   }

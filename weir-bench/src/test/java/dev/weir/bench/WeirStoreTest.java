@@ -15,7 +15,7 @@ class WeirStoreTest {
         Store store = WeirStore.connect(server.getHost(), null)) {
       assertThat(store.getNodeInfos().stream().map(CompletableFuture::join))
           .hasSize(3)
-          .contains(new Store.NodeInfo("n2", 256, 3.75, 4096));
+          .contains(new Store.NodeInfo("n2", 7, 256, 3.75, 4096));
     }
   }
 

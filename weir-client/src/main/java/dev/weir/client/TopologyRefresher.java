@@ -33,8 +33,8 @@ final class TopologyRefresher implements AutoCloseable {
   /** Merges the requests of one incident, and lets the servers notice the failure first. */
   private static final long REQUEST_DELAY_MS = 500;
 
-  private static final Command<Reply> CLUSTER_SLOTS =
-      QueryCommand.create(Function.identity(), "CLUSTER", "SLOTS");
+  private static final Command<Reply> SLOT_TABLE =
+      QueryCommand.create(Function.identity(), "CLUSTER", "SLOTTABLE");
 
   private final List<InetSocketAddress> seeds;
   private final Function<Operation<Reply>, CompletableFuture<Reply>> submitter;
@@ -94,13 +94,12 @@ final class TopologyRefresher implements AutoCloseable {
     Collections.shuffle(targets);
     targets.addAll(resolvedSeeds);
     try {
-      Reply reply =
-          submitter.apply(new Operation<>(CLUSTER_SLOTS, Operation.NO_SLOT, targets)).join();
+      Reply reply = submitter.apply(new Operation<>(SLOT_TABLE, Operation.NO_SLOT, targets)).join();
       topology = topology.applyReply(reply, resolvedSeeds);
     } catch (CompletionException failure) {
       throw (WeirException) requireNonNull(failure.getCause());
     } catch (RuntimeException malformed) {
-      throw new RefusedException(ErrorCode.ERR, "malformed CLUSTER SLOTS reply: " + malformed);
+      throw new RefusedException(ErrorCode.ERR, "malformed CLUSTER SLOTTABLE reply: " + malformed);
     }
     listener.accept(topology);
   }

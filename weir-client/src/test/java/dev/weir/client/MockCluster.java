@@ -3,12 +3,15 @@ package dev.weir.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.SlotTable;
 import dev.weir.protocol.Slots;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -53,20 +56,18 @@ final class MockCluster implements AutoCloseable {
   }
 
   void writeSlots(ByteBuf output) {
-    int replicaCount = Math.min(3, nodes.size());
-    RespWriter.writeArrayHeader(output, nodes.size());
-    for (int rangeIndex = 0; rangeIndex < nodes.size(); rangeIndex++) {
-      RespWriter.writeArrayHeader(output, 2 + replicaCount);
-      RespWriter.writeInteger(output, getFirstSlot(rangeIndex));
-      RespWriter.writeInteger(output, getFirstSlot(rangeIndex + 1) - 1);
-      for (int replica = 0; replica < replicaCount; replica++) {
-        int port = nodes.get((rangeIndex + rotation + replica) % nodes.size()).address.getPort();
-        RespWriter.writeArrayHeader(output, 3);
-        RespWriter.writeBulkString(output, "127.0.0.1");
-        RespWriter.writeInteger(output, port);
-        RespWriter.writeBulkString(output, "%040x".formatted(port));
+    List<SlotTable.Range> ranges = new ArrayList<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      List<InetSocketAddress> replicas = new ArrayList<>();
+      for (int offset = 0; offset < Math.min(3, nodes.size()); offset++) {
+        replicas.add(
+            InetSocketAddress.createUnresolved(
+                "127.0.0.1",
+                nodes.get((index + rotation + offset) % nodes.size()).address.getPort()));
       }
+      ranges.add(new SlotTable.Range(getFirstSlot(index), getFirstSlot(index + 1) - 1, replicas));
     }
+    RespWriter.writeBulkString(output, new SlotTable(ranges).encode());
   }
 
   @Override

@@ -1,13 +1,13 @@
 package dev.weir.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,20 +22,20 @@ class RouterTest {
   void silenceAllReplicas() {
     List<InetSocketAddress> seeds =
         List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 4));
-    Reply slots = new Reply.Array(List.of(createRange(1, 2, 3)));
+    Reply slots = new Reply.BulkString(new SlotTable(List.of(createRange(1, 2, 3))).encode());
     router.installTopology(Topology.createFromSeeds(seeds).applyReply(slots, seeds));
     for (Node replica : router.getReplicas(0)) {
       replica.health.recordUnresponsive(0);
     }
   }
 
-  private static Reply createRange(int... ports) {
-    List<Reply> fields = new ArrayList<>(List.of(new Reply.Int(0), new Reply.Int(0)));
-    for (int port : ports) {
-      Reply host = new Reply.BulkString("127.0.0.1".getBytes(UTF_8));
-      fields.add(new Reply.Array(List.of(host, new Reply.Int(port))));
-    }
-    return new Reply.Array(fields);
+  private static SlotTable.Range createRange(int... ports) {
+    return new SlotTable.Range(
+        0,
+        0,
+        IntStream.of(ports)
+            .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
+            .toList());
   }
 
   @Test

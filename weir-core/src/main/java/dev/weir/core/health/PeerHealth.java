@@ -61,6 +61,10 @@ public final class PeerHealth {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerHealth.class);
   private static final long INTERVAL_MS = 100;
+
+  /** Heartbeats that report a healthy disk are sent in every third interval only. */
+  private static final int QUIET_HEARTBEAT_INTERVAL_COUNT = 3;
+
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(200);
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
@@ -78,6 +82,7 @@ public final class PeerHealth {
   private Set<NodeId> replicationPeers = new LinkedHashSet<>();
   private long medianLatencyNanos;
   private long lastTickNanos;
+  private int skippedHeartbeatCount;
   private long coolDownCount;
 
   public PeerHealth(NodeContext context, Topology topology) {
@@ -212,12 +217,24 @@ public final class PeerHealth {
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
     var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
-    for (NodeId node : replicationPeers) {
-      context.messenger().send(node, Heartbeat.TYPE, heartbeat);
-    }
     Peer self = getPeer(context.selfId());
+    if (!isQuiet(heartbeat)
+        || !isQuiet(self.lastHeartbeat)
+        || ++skippedHeartbeatCount >= QUIET_HEARTBEAT_INTERVAL_COUNT) {
+      skippedHeartbeatCount = 0;
+      for (NodeId node : replicationPeers) {
+        context.messenger().send(node, Heartbeat.TYPE, heartbeat);
+      }
+    }
     self.lastHeartbeat = heartbeat;
     self.lastHeardNanos = lastTickNanos;
+  }
+
+  /** Returns whether {@code heartbeat} gives its recipient no reason for a cool-down. */
+  private static boolean isQuiet(@Nullable Heartbeat heartbeat) {
+    return heartbeat != null
+        && !heartbeat.hasDiskError()
+        && MILLISECONDS.toNanos(heartbeat.oldestPendingSyncMs()) <= MIN_STALL_NANOS;
   }
 
   private void evaluatePeer(Peer peer, long nowNanos) {

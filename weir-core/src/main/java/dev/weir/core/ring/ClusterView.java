@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,14 @@ public final class ClusterView {
       next.invalidateShares(placement);
       next.placements[placement.partitionIndex()] = placement;
     }
+    next.transferringPlacements =
+        Stream.concat(getTransferringPlacements().stream(), changed.stream())
+            .map(Placement::partitionIndex)
+            .distinct()
+            .sorted()
+            .map(next::getPlacement)
+            .filter(placement -> placement.transfer() != null)
+            .toList();
     return next;
   }
 
@@ -122,6 +131,21 @@ public final class ClusterView {
   /** Returns all placements, ordered by partition index. */
   public List<Placement> getPlacements() {
     return Collections.unmodifiableList(Arrays.asList(placements));
+  }
+
+  /** Returns the placements that this view does not share with {@code base}; all if it is null. */
+  @SuppressWarnings("ReferenceEquality") // Views share what is unchanged.
+  public List<Placement> listChangedPlacements(@Nullable ClusterView base) {
+    if (base == null) {
+      return getPlacements();
+    }
+    List<Placement> changed = new ArrayList<>();
+    for (int index = 0; base != this && index < placements.length; index++) {
+      if (placements[index] != base.placements[index]) {
+        changed.add(placements[index]);
+      }
+    }
+    return changed;
   }
 
   /** Returns the placements that have an unfinished transfer, ordered by partition index. */

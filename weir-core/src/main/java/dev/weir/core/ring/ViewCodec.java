@@ -39,10 +39,7 @@ public final class ViewCodec {
   /** Encodes the difference between {@code base} and {@code next}, which derives from it. */
   @SuppressWarnings("ReferenceEquality") // Views share what is unchanged.
   public static byte[] encodeDelta(ClusterView base, ClusterView next) {
-    List<Placement> changed =
-        next.getPlacements().stream()
-            .filter(placement -> placement != base.getPlacement(placement.partitionIndex()))
-            .toList();
+    List<Placement> changed = next.listChangedPlacements(base);
     return encodeUpdate(base.getEpoch(), next, base.getRoster() != next.getRoster(), changed);
   }
 

@@ -35,7 +35,7 @@ public interface EventLoop extends Executor {
     return schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }
 
-  /** Runs {@code task} for the life of the loop, with {@code intervalMs} before each run. */
+  /** Runs {@code task} for the life of the loop, with about {@code intervalMs} before each run. */
   default void scheduleRepeating(long intervalMs, Runnable task) {
     scheduleMillis(
         intervalMs,

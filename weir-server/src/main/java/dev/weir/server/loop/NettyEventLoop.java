@@ -47,6 +47,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public record Status(
       long passCount, long flushCount, double batchIntervalSeconds, long taskCount) {}
 
+  private final long creationNanos = System.nanoTime();
   private final Thread thread;
   private final ManualIoEventLoop netty;
   private final BatchingPolicy batchingPolicy;
@@ -155,6 +156,23 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public Cancellable schedule(long delayNanos, Runnable task) {
     Future<?> timer = netty.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  /**
+   * Rounds each run to a multiple of {@code intervalMs} since the loop started, so that the
+   * periodic tasks share their wake-ups and their packets. Runs are at least half an interval
+   * apart.
+   */
+  @Override
+  public void scheduleRepeating(long intervalMs, Runnable task) {
+    long periodNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    long delayNanos = periodNanos - (getNanos() - creationNanos) % periodNanos;
+    schedule(
+        delayNanos < periodNanos / 2 ? delayNanos + periodNanos : delayNanos,
+        () -> {
+          task.run();
+          scheduleRepeating(intervalMs, task);
+        });
   }
 
   private void runTask(Runnable task) {

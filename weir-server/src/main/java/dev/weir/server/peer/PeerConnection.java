@@ -17,9 +17,9 @@ import java.util.function.Consumer;
  *
  * <p>A frame is a 4-byte length, its complement and that many bytes. The complement exposes a
  * damaged length at once, which the frame's checksum cannot. The length 0 alone is an
- * acknowledgement, sent when input has arrived and nothing else went back for a tick; -1 asks for
- * one. Output that stays unanswered therefore means a dead connection, long before TCP would say
- * so. Time is counted in ticks, so a pause of this process expires nothing.
+ * acknowledgement, sent when input has arrived and nothing else went back for a whole tick; -1 asks
+ * for one. Output that stays unanswered therefore means a dead connection, long before TCP would
+ * say so. Time is counted in ticks, so a pause of this process expires nothing.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -41,6 +41,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private long countedBytes;
   private boolean isAwaitingInput;
   private boolean owesAcknowledgement;
+  private int owedTickCount;
   private long unansweredTickCount;
   private long idleTickCount;
   private long ageTickCount;
@@ -100,6 +101,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void finishOutput() {
     isAwaitingInput = true;
+    owedTickCount = 0;
     owesAcknowledgement = false;
     idleTickCount = 0;
     output.finishMessage();
@@ -147,7 +149,9 @@ final class PeerConnection extends ByteToMessageDecoder {
   /** Returns false if output has stayed unanswered for more than {@code timeoutMs}. */
   boolean runTick(long timeoutMs) {
     ageTickCount++;
-    if (owesAcknowledgement) {
+    owedTickCount = owesAcknowledgement ? owedTickCount + 1 : 0;
+    if (owedTickCount > 1) {
+      owedTickCount = 0;
       owesAcknowledgement = false;
       output.startMessage().writeInt(ACKNOWLEDGEMENT);
       output.finishMessage();

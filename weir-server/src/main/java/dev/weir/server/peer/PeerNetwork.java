@@ -19,9 +19,11 @@ import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,6 +80,7 @@ public final class PeerNetwork implements Network {
   private final SecureRandom random = new SecureRandom();
   private final long processId = random.nextLong();
   private final Map<NodeId, Peer> peers = new HashMap<>();
+  private final Set<Link> connectedLinks = new HashSet<>();
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private @Nullable Messenger messenger;
@@ -280,6 +283,7 @@ public final class PeerNetwork implements Network {
     var connection = new PeerConnection(loop, getMessenger(), counters, handshake);
     Link link = peer.links[handshake.dialler().trafficClass().ordinal()];
     link.addConnection(connection);
+    connectedLinks.add(link);
     Stream.of(peer.links).forEach(Link::resetBackoff);
     handshake.channel().closeFuture().addListener(closed -> removeConnection(link, connection));
     getMessenger().onPeerIdentified(remote.node());
@@ -289,6 +293,9 @@ public final class PeerNetwork implements Network {
 
   private void removeConnection(Link link, PeerConnection connection) {
     link.removeConnection(connection);
+    if (!link.isConnected()) {
+      connectedLinks.remove(link);
+    }
     if (connection.wasRecentlyUsed()) {
       NodeId id = connection.getRemote().node().id();
       counters.lostConnectionCount++;
@@ -303,11 +310,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void runTick() {
-    for (Peer peer : peers.values()) {
-      for (Link link : peer.links) {
-        link.runTick(connector.timeoutMs());
-      }
-    }
+    List.copyOf(connectedLinks).forEach(link -> link.runTick(connector.timeoutMs()));
   }
 
   private Peer getPeer(NodeId id) {
@@ -320,7 +323,7 @@ public final class PeerNetwork implements Network {
 
   public Status getStatus() {
     List<PeerConnection> connections =
-        peers.values().stream().flatMap(Peer::streamConnections).toList();
+        connectedLinks.stream().flatMap(link -> link.getConnections().stream()).toList();
     return new Status(
         connections.size(),
         counters.pendingBytes,

@@ -32,6 +32,9 @@ final class ClusterCommands {
     if (matchesSubcommand(arguments, "SLOTS", 0)) {
       return getSlotMap().getSlotsReply();
     }
+    if (matchesSubcommand(arguments, "SLOTTABLE", 0)) {
+      return getSlotMap().getTableReply();
+    }
     if (matchesSubcommand(arguments, "SHARDS", 0)) {
       return getSlotMap().createShardsReply();
     }
@@ -48,7 +51,7 @@ final class ClusterCommands {
       return ReplyWriter.ofInteger(Slots.getSlot(arguments[2]));
     }
     throw SessionCommands.createSubcommandError(
-        arguments, "CLUSTER SLOTS|SHARDS|NODES|INFO|MYID|KEYSLOT key");
+        arguments, "CLUSTER SLOTS|SLOTTABLE|SHARDS|NODES|INFO|MYID|KEYSLOT key");
   }
 
   ReplyWriter listReplicas(byte[] key) {

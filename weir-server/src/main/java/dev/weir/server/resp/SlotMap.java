@@ -8,8 +8,10 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.SlotTable;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.resp.ReplyWriter.Field;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ final class SlotMap {
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final List<SlotRange> ranges = new ArrayList<>();
   private @Nullable ReplyWriter slotsReply;
+  private @Nullable ReplyWriter tableReply;
   private @Nullable ReplyWriter nodesReply;
 
   SlotMap(NodeId selfId, ClusterView view, Set<NodeId> unusableIds) {
@@ -85,6 +88,23 @@ final class SlotMap {
       slotsReply = ReplyWriter.ofEncoded(output -> reply.writeTo(output, RespVersion.RESP2));
     }
     return slotsReply;
+  }
+
+  ReplyWriter getTableReply() {
+    if (tableReply == null) {
+      var table = new SlotTable(ranges.stream().map(SlotMap::createTableRange).toList());
+      tableReply = ReplyWriter.ofBytes(table.encode());
+    }
+    return tableReply;
+  }
+
+  private static SlotTable.Range createTableRange(SlotRange range) {
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (Endpoint replica : range.replicas()) {
+      addresses.add(
+          InetSocketAddress.createUnresolved(replica.node().host(), replica.node().clientPort()));
+    }
+    return new SlotTable.Range(range.firstSlot(), range.lastSlot(), addresses);
   }
 
   private static ReplyWriter describeRange(SlotRange range) {

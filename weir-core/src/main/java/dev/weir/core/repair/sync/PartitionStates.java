@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this node can claim about its own copy of each partition.
@@ -127,7 +128,7 @@ public final class PartitionStates {
   private final BitSet foreignPartitions = new BitSet();
 
   private final BitSet resetPartitions = new BitSet();
-  private boolean hasCheckedWatermarks;
+  private @Nullable ClusterView appliedView;
 
   public PartitionStates(NodeContext context, Topology topology) {
     this.context = context;
@@ -262,7 +263,8 @@ public final class PartitionStates {
     if (view == null) {
       return;
     }
-    for (Placement placement : view.getPlacements()) {
+    boolean hasCheckedWatermarks = appliedView != null;
+    for (Placement placement : view.listChangedPlacements(appliedView)) {
       int index = placement.partitionIndex();
       boolean isForeign = !placement.isOwner(context.selfId());
       if (isForeign && !foreignPartitions.get(index)) {
@@ -276,7 +278,7 @@ public final class PartitionStates {
       }
       foreignPartitions.set(index, isForeign);
     }
-    hasCheckedWatermarks = true;
+    appliedView = view;
   }
 
   private void resetPartition(int partitionIndex) {

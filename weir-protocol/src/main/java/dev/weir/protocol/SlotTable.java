@@ -1,0 +1,63 @@
+package dev.weir.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The reply of {@code CLUSTER SLOTTABLE}: the ranges of {@code CLUSTER SLOTS}, with each address
+ * written once. docs/protocol.md has the layout.
+ */
+public record SlotTable(List<Range> ranges) {
+  /** The first replica is the node to try first. Decoded addresses are unresolved. */
+  public record Range(int firstSlot, int lastSlot, List<InetSocketAddress> replicas) {}
+
+  public byte[] encode() {
+    Map<InetSocketAddress, Integer> indexes = new LinkedHashMap<>();
+    ByteBuf encodedRanges = Unpooled.buffer();
+    for (Range range : ranges) {
+      encodedRanges.writeShort(range.firstSlot()).writeShort(range.lastSlot());
+      encodedRanges.writeByte(range.replicas().size());
+      for (InetSocketAddress replica : range.replicas()) {
+        encodedRanges.writeShort(indexes.computeIfAbsent(replica, unused -> indexes.size()));
+      }
+    }
+    ByteBuf output = Unpooled.buffer().writeShort(indexes.size());
+    for (InetSocketAddress address : indexes.keySet()) {
+      byte[] host = address.getHostString().getBytes(UTF_8);
+      output.writeShort(host.length).writeBytes(host).writeShort(address.getPort());
+    }
+    return ByteBufUtil.getBytes(output.writeBytes(encodedRanges));
+  }
+
+  /** Throws {@link IllegalArgumentException} or {@link IndexOutOfBoundsException} if malformed. */
+  public static SlotTable decode(byte[] bytes) {
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    List<InetSocketAddress> addresses = new ArrayList<>();
+    for (int count = input.readUnsignedShort(); count > 0; count--) {
+      String host = input.readCharSequence(input.readUnsignedShort(), UTF_8).toString();
+      if (host.isEmpty()) {
+        throw new IllegalArgumentException("a replica has an empty host");
+      }
+      addresses.add(InetSocketAddress.createUnresolved(host, input.readUnsignedShort()));
+    }
+    List<Range> ranges = new ArrayList<>();
+    while (input.isReadable()) {
+      int firstSlot = input.readUnsignedShort();
+      int lastSlot = input.readUnsignedShort();
+      List<InetSocketAddress> replicas = new ArrayList<>();
+      for (int count = input.readUnsignedByte(); count > 0; count--) {
+        replicas.add(addresses.get(input.readUnsignedShort()));
+      }
+      ranges.add(new Range(firstSlot, lastSlot, replicas));
+    }
+    return new SlotTable(ranges);
+  }
+}
