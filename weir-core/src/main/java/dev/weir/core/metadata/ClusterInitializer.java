@@ -45,7 +45,7 @@ final class ClusterInitializer {
 
   private static final long CALL_TIMEOUT_MS = 3_000;
   private static final long POLL_INTERVAL_MS = 100;
-  private static final long JOIN_TIMEOUT_MS = 10_000;
+  private static final long JOIN_TIMEOUT_MS = 20_000;
   private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final RpcMethod<Boolean, Boolean> RESERVE =

@@ -38,7 +38,7 @@ public final class ClusterOperations implements TransferLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterOperations.class);
   public static final List<Setting<?>> SETTINGS = TransferPlanner.SETTINGS;
 
-  private static final long QUERY_TIMEOUT_MS = 700;
+  private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
   private static final long DESCRIPTOR_CHECK_INTERVAL_MS = 1_000;

@@ -16,6 +16,7 @@ public final class Roster {
   private final Map<NodeId, Integer> indexesById = new HashMap<>();
   private final List<NodeId> bannedIds;
   private final Set<NodeId> bannedSet;
+  private final List<NodeId> sortedUnbannedIds;
   private final boolean spansThreeHosts;
 
   public Roster(Collection<Member> members, Collection<NodeId> bannedIds) {
@@ -23,6 +24,8 @@ public final class Roster {
     this.bannedIds = List.copyOf(bannedIds);
     this.bannedSet = Set.copyOf(bannedIds);
     members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
+    this.sortedUnbannedIds =
+        members.stream().map(Member::id).filter(id -> !bannedSet.contains(id)).sorted().toList();
     this.spansThreeHosts =
         members.stream()
                 .filter(member -> member.state() != MemberState.LOST)
@@ -48,6 +51,11 @@ public final class Roster {
   /** Returns the index of {@code node} in {@link #getMembers()}, or -1. */
   public int getIndex(NodeId node) {
     return indexesById.getOrDefault(node, -1);
+  }
+
+  /** Returns the members that are not banned, sorted by name. */
+  public List<NodeId> getSortedUnbannedIds() {
+    return sortedUnbannedIds;
   }
 
   public boolean hasState(NodeId node, MemberState state) {

@@ -8,14 +8,12 @@ import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.HandoffStatus;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.scheduler.SchedulerStatus;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.protocol.ErrorCode;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The core components' status records at one moment, and their metric names. Immutable. */
@@ -131,8 +129,7 @@ record CoreMetrics(
   }
 
   private static void addRingMetrics(MetricSet metrics, ClusterView view) {
-    long transferCount =
-        view.getPlacements().stream().map(Placement::transfer).filter(Objects::nonNull).count();
+    long transferCount = view.getTransferringPlacements().size();
     metrics
         .addGauge("weir_ring_epoch", "Epoch of this node's view.", view.getEpoch())
         .addGauge("weir_ring_members", "Nodes in the cluster.", view.getMembers().size())

@@ -9,10 +9,10 @@ import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.Store;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,13 +115,8 @@ final class HorizonAggregator {
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, HintHorizon local) {
-    List<NodeId> members =
-        view.getMembers().stream()
-            .map(Member::id)
-            .filter(id -> !view.isBanned(id))
-            .sorted()
-            .toList();
-    int selfIndex = members.indexOf(context.node().selfId());
+    List<NodeId> members = view.getRoster().getSortedUnbannedIds();
+    int selfIndex = Collections.binarySearch(members, context.node().selfId());
     if (selfIndex < 0) {
       return CompletableFuture.completedFuture(null);
     }
