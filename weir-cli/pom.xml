@@ -160,6 +160,8 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
+              <!-- The load generator runs in this JVM, with the heap of "weir bench". -->
+              <argLine>-Xms1536m -Xmn1g -XX:+UseParallelGC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages</argLine>
               <includes>
                 <include>dev/weir/cli/faults/*IT.java</include>
               </includes>

@@ -164,6 +164,11 @@ public final class BenchRun implements AutoCloseable {
    * writes continue and coordinated reads, which could trigger read repair, are suspended.
    */
   public CompletableFuture<Verdict> checkConvergence() {
+    return checkConvergence(config.convergenceRate);
+  }
+
+  /** Like {@link #checkConvergence()}, with {@code readRate} local reads per second. */
+  public CompletableFuture<Verdict> checkConvergence(double readRate) {
     waitForConvergenceCheck();
     long nowNanos = System.nanoTime();
     forEachGenerator(generator -> generator.load.setCheckingConvergence(true));
@@ -171,7 +176,7 @@ public final class BenchRun implements AutoCloseable {
         CompletableFuture.supplyAsync(
             () -> {
               try {
-                return verifier.checkConvergence(nowNanos);
+                return verifier.checkConvergence(nowNanos, readRate);
               } finally {
                 forEachGenerator(generator -> generator.load.setCheckingConvergence(false));
               }
@@ -247,7 +252,7 @@ public final class BenchRun implements AutoCloseable {
     run.config().validate();
     try (Verifier verifier = new Verifier(run.config(), store, run.histories())) {
       if (checkConvergence) {
-        verifier.checkConvergence(System.nanoTime());
+        verifier.checkConvergence(System.nanoTime(), run.config().convergenceRate);
       }
       verifier.readBack();
       RunResults results = RunResults.createEmpty(run.config());

@@ -19,13 +19,9 @@ final class ConvergenceSweep extends Sweep {
   private final BitSet changedPartitions = new BitSet();
   private ReplicaMap replicaMap;
 
-  ConvergenceSweep(Lane lane, BenchConfig config, long startNanos, ReplicaMap replicaMap) {
-    super(
-        lane,
-        config,
-        startNanos,
-        config.convergenceShare,
-        config.convergenceRate * config.getLaneShare());
+  ConvergenceSweep(
+      Lane lane, BenchConfig config, long startNanos, double readRate, ReplicaMap replicaMap) {
+    super(lane, config, startNanos, config.convergenceShare, readRate * config.getLaneShare());
     this.replicaMap = replicaMap;
     timeoutSeconds = config.convergenceTimeoutSeconds;
     selectedPartitions.set(0, replicaMap.getPartitionCount());

@@ -60,12 +60,14 @@ final class Verifier implements AutoCloseable {
   }
 
   /** Checks promise 3, with times measured from {@code startNanos}. */
-  Verdict checkConvergence(long startNanos) {
+  Verdict checkConvergence(long startNanos, double readRate) {
     ReplicaMap replicaMap = loadReplicaMap(store);
     List<ConvergenceSweep> sweeps =
         lanes.stream()
             .map(
-                lane -> lane.call(() -> new ConvergenceSweep(lane, config, startNanos, replicaMap)))
+                lane ->
+                    lane.call(
+                        () -> new ConvergenceSweep(lane, config, startNanos, readRate, replicaMap)))
             .map(CompletableFuture::join)
             .toList();
     CompletableFuture<Void> finished = startSweeps(sweeps);

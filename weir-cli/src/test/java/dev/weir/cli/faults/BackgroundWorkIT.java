@@ -68,7 +68,6 @@ class BackgroundWorkIT extends Scenario {
 
   @LongTest
   void hintsOfAnOutageDoNotSlowWrites() throws IOException {
-    settings.put("hint.spare_copy", "true");
     startClusterWithLoad();
 
     load.beginCheckedPhase("outage");
@@ -86,7 +85,6 @@ class BackgroundWorkIT extends Scenario {
   void throughputRecoversAfterOverload() throws IOException {
     enableDiskFaults();
     settings.put("admission.max_requests", "128");
-    loadConfig.convergenceShare = 0.125;
     startClusterWithLoad();
 
     load.beginPhase("overload");

@@ -32,7 +32,10 @@ class ClusterOperationIT extends Scenario {
     network.closeBackgroundConnectionsAfter("n1", 1_000_000);
     nodes.start("n1", "n4");
     waitForAssertion(
-        () -> assertThat(nodes.getStatus().path("health").toString()).contains("HANDOFF_FAILING"));
+        () ->
+            assertThat(nodes.getStatus().path("health").toString())
+                .containsPattern(
+                    "HANDOFF_FAILING[^}]*n1 has been failing for \\d+ s, last with: \\w"));
     waitForAssertion(() -> keys.assertNodeHolds("n4", missed));
     load.runForSeconds(120);
     assertThat(network.getClosedConnectionCount()).isPositive();

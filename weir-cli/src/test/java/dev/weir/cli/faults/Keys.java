@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.LocalNode;
 import dev.weir.client.ReadResult;
 import dev.weir.client.WeirClient;
@@ -22,9 +23,12 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,6 +37,7 @@ import java.util.stream.IntStream;
 final class Keys implements AutoCloseable {
   static final WriteOptions FIRST_REPORT = WriteOptions.ofWriter("vehicle", 1);
   private static final int BATCH_SIZE = 250;
+  private static final int SWEEP_MARGIN_SECONDS = 15;
   private static final int VALUE_BYTES = 1024;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -49,6 +54,8 @@ final class Keys implements AutoCloseable {
 
   final WeirClient client;
   private final Nodes nodes;
+  private final Map<String, InetSocketAddress> addressesByName = new ConcurrentHashMap<>();
+  private final List<String> storedKeys = new CopyOnWriteArrayList<>();
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -92,9 +99,11 @@ final class Keys implements AutoCloseable {
         .orElseThrow();
   }
 
+  /** Writes keys that never change again, which {@link #waitForAllCopies} then expects. */
   List<String> writeAll(String prefix, int count) {
     List<String> keys = createKeys(prefix, count);
     writeAll(keys, FIRST_REPORT);
+    storedKeys.addAll(keys);
     return keys;
   }
 
@@ -112,10 +121,16 @@ final class Keys implements AutoCloseable {
   }
 
   List<ReadResult> readLocal(String name, List<String> keys) {
-    var address =
-        new InetSocketAddress(
-            InetAddress.getLoopbackAddress(), nodes.cluster.getNode(name).clientPort());
-    return callAll(keys, key -> client.getLocal(address, encode(key)));
+    return callAll(keys, key -> readCopy(name, key));
+  }
+
+  private CompletableFuture<ReadResult> readCopy(String name, String key) {
+    return client.getLocal(addressesByName.computeIfAbsent(name, this::getAddress), encode(key));
+  }
+
+  private InetSocketAddress getAddress(String name) {
+    return new InetSocketAddress(
+        InetAddress.getLoopbackAddress(), nodes.cluster.getNode(name).clientPort());
   }
 
   /** Asserts the values in each preferred replica's own copy of {@code key}. */
@@ -137,6 +152,46 @@ final class Keys implements AutoCloseable {
             .toList();
     assertThat(ownedKeys).as("keys that %s replicates", name).isNotEmpty();
     assertValues("copy on " + name, ownedKeys, readLocal(name, ownedKeys));
+  }
+
+  /**
+   * Waits until each replica holds each key of {@link #writeAll(String, int)} and each acknowledged
+   * key of {@link #putAllThrough}, and fails if that is not confirmed by {@code deadlineNanos}.
+   */
+  void waitForAllCopies(long deadlineNanos) {
+    List<String> keys = List.copyOf(storedKeys);
+    for (int start = 0; start < keys.size(); start += BATCH_SIZE) {
+      long startNanos = System.nanoTime();
+      List<String> batch = keys.subList(start, Math.min(keys.size(), start + BATCH_SIZE));
+      Waits.waitForAssertion(
+          Duration.ofNanos(deadlineNanos - startNanos), () -> assertCopies(batch));
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("nanoseconds left to confirm the copies of %d keys", keys.size() - start)
+          .isPositive();
+      double secondsLeft = Math.max(1, (deadlineNanos - startNanos) / 1e9 - SWEEP_MARGIN_SECONDS);
+      double rate = Parameters.getSweepRate(keys.size() - start, secondsLeft);
+      long batchNanos = (long) (1e9 * Parameters.REPLICA_COUNT * batch.size() / rate);
+      Polling.sleep(Duration.ofNanos(Math.max(0, startNanos + batchNanos - System.nanoTime())));
+    }
+  }
+
+  private void assertCopies(List<String> keys) {
+    List<List<ReadResult>> copies = callAll(keys, this::readCopies);
+    for (int index = 0; index < Parameters.REPLICA_COUNT; index++) {
+      int replicaIndex = index;
+      List<ReadResult> results = copies.stream().map(each -> each.get(replicaIndex)).toList();
+      assertValues("copy on replica " + index, keys, results);
+    }
+  }
+
+  private CompletableFuture<List<ReadResult>> readCopies(String key) {
+    return client
+        .getReplicas(encode(key))
+        .thenApply(names -> names.stream().map(name -> readCopy(name, key)).toList())
+        .thenCompose(
+            reads ->
+                CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(unused -> reads.stream().map(CompletableFuture::join).toList()));
   }
 
   /** Asserts that a quorum read of each key returns exactly its written value. */
@@ -178,6 +233,7 @@ final class Keys implements AutoCloseable {
     if (Parameters.CHECKS_TIMING) {
       assertThat(outcomes).as("replies of %s", name).allMatch(each -> each.elapsedMs <= 2_000);
     }
+    storedKeys.addAll(selectAcknowledged(keys, outcomes));
     return outcomes;
   }
 

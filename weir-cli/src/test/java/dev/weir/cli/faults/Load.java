@@ -1,10 +1,9 @@
 package dev.weir.cli.faults;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
 import dev.weir.bench.Figures;
+import dev.weir.bench.Progress;
 import dev.weir.bench.Report;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.WeirStore;
@@ -12,6 +11,7 @@ import dev.weir.cli.api.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.assertj.core.api.SoftAssertions;
 
@@ -19,23 +19,30 @@ import org.assertj.core.api.SoftAssertions;
 final class Load implements AutoCloseable {
   private static final String BASELINE_PHASE = "baseline";
 
-  /** A longer phase is split, so that a good start cannot hide a later collapse. */
+  /** A longer checked phase is split, so that a good start cannot hide a later collapse. */
   private static final Duration MAX_PHASE_DURATION = Duration.ofSeconds(30);
 
+  /** Leaves the rest of the 60 s limit for the repeated reads of copies that were behind. */
+  private static final double SWEEP_SECONDS = 35;
+
   private final WeirStore store;
+  private final int vehicleCount;
   private final BenchRun run;
   private final Consumer<String> log;
   private final List<String> checkedPhases = new ArrayList<>();
   private String phaseName = BASELINE_PHASE;
   private boolean isPhaseChecked;
   private int phaseCount;
+  private long phaseStartNanos;
+  private long acceptedCount;
 
   /** Starts the load, and returns after the baseline phase. */
   Load(String seeds, BenchConfig config, Consumer<String> log) {
     this.log = log;
+    vehicleCount = config.vehicleCount;
     store = Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connect(seeds, null));
-    run = BenchRun.start(config, store, "warmup", progress -> log.accept(progress.format()));
-    Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 10 : 1));
+    run = BenchRun.start(config, store, "warmup", this::handleProgress);
+    Polling.sleep(Parameters.WARMUP_DURATION);
     run.beginPhase(BASELINE_PHASE);
     Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 5 : 1));
   }
@@ -46,33 +53,34 @@ final class Load implements AutoCloseable {
     config.readRate = Parameters.WRITE_RATE / 4;
     config.vehicleCount = (int) (Parameters.WRITE_RATE * 5);
     config.sharedShare = 0.05;
-    // A full sweep within the limit would be ten times the load whose latency is being checked.
-    config.convergenceShare = Parameters.CHECKS_TIMING ? 0.125 : 1;
-    config.convergenceRate = Parameters.WRITE_RATE * (Parameters.CHECKS_TIMING ? 3 : 25);
     return config;
   }
 
-  /** Lets the convergence check of a long run finish, where no latency is checked meanwhile. */
-  static void configureFastSweep(BenchConfig config) {
-    config.convergenceShare = 0.125;
-    config.convergenceRate = Parameters.WRITE_RATE * 25;
-  }
-
   /** Begins a phase in which writes may fail. */
-  void beginPhase(String name) {
+  synchronized void beginPhase(String name) {
     phaseName = name;
     isPhaseChecked = false;
     splitPhase();
   }
 
   /** Begins a phase to which the throughput check applies. */
-  void beginCheckedPhase(String name) {
+  synchronized void beginCheckedPhase(String name) {
     phaseName = name;
     isPhaseChecked = true;
     splitPhase();
   }
 
-  private void splitPhase() {
+  /** Called once a second, on the generator's thread. */
+  private synchronized void handleProgress(Progress progress) {
+    log.accept(progress.format());
+    acceptedCount += progress.writes().accepted();
+    if (isPhaseChecked && System.nanoTime() - phaseStartNanos >= MAX_PHASE_DURATION.toNanos()) {
+      splitPhase();
+    }
+  }
+
+  private synchronized void splitPhase() {
+    phaseStartNanos = System.nanoTime();
     String uniqueName = ++phaseCount + "-" + phaseName;
     run.beginPhase(uniqueName);
     if (isPhaseChecked) {
@@ -82,14 +90,7 @@ final class Load implements AutoCloseable {
 
   /** Lets the load run for a documented duration, which {@code faults.scale} multiplies. */
   void runForSeconds(int seconds) {
-    Duration duration = Parameters.scaleSeconds(seconds);
-    long partCount = duration.minusMillis(1).dividedBy(MAX_PHASE_DURATION) + 1;
-    for (int i = 0; i < partCount; i++) {
-      if (i > 0) {
-        splitPhase();
-      }
-      Polling.sleep(duration.dividedBy(partCount));
-    }
+    Polling.sleep(Parameters.scaleSeconds(seconds));
   }
 
   void setWriteRate(double writeRate) {
@@ -97,20 +98,24 @@ final class Load implements AutoCloseable {
   }
 
   /** The writes of the current phase that have a result. */
-  Figures getPhaseWrites() {
+  synchronized Figures getPhaseWrites() {
     return run.getReport().getPhase(phaseCount + "-" + phaseName).writes();
   }
 
   /** Call this as soon as the faults have ended. The load continues. */
-  void checkConvergence() {
+  synchronized CompletableFuture<Verdict> startConvergenceCheck() {
     splitPhase();
-    Verdict verdict = run.checkConvergence().join();
-    log.accept(verdict.format());
-    assertThat(verdict.status()).as(verdict.format()).isEqualTo(Verdict.Status.PASS);
+    // Half of the writes create a history key.
+    long keyCount = acceptedCount / 2 + vehicleCount;
+    return run.checkConvergence(Parameters.getSweepRate(keyCount, SWEEP_SECONDS));
   }
 
   /** Stops the load and runs the durability, deadline and throughput checks. */
   void verifyHistory() {
+    synchronized (this) {
+      // Prevents a split after the load has stopped.
+      isPhaseChecked = false;
+    }
     run.verify();
     Report report = run.getReport();
     SoftAssertions checks = new SoftAssertions();

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 
 /** The {@code faults.*} system properties; docs/fault-tests.md describes them. */
 final class Parameters {
+  private static final double MIN_SWEEP_RATE = 7_500;
   private static final boolean IS_LONG_SET = Boolean.getBoolean("faults.long");
 
   /** Multiplies the documented durations and key counts. */
@@ -15,7 +16,13 @@ final class Parameters {
   static final boolean CHECKS_TIMING =
       Boolean.parseBoolean(System.getProperty("faults.timing", String.valueOf(IS_LONG_SET)));
   static final double WRITE_RATE = getNumber("faults.rate", IS_LONG_SET ? 2_000 : 300);
+
+  /** The load before the baseline, during which the JVMs compile the write path. */
+  static final Duration WARMUP_DURATION =
+      Duration.ofSeconds(Integer.getInteger("faults.warmup_seconds", CHECKS_TIMING ? 60 : 1));
+
   static final int NODE_COUNT = IS_LONG_SET ? 6 : 4;
+  static final int REPLICA_COUNT = 3;
   static final long SEED = Long.getLong("faults.seed", 1);
   static final int BASE_PORT = Integer.getInteger("faults.base_port", 30_000);
   static final Duration SOAK_DURATION =
@@ -32,6 +39,14 @@ final class Parameters {
     return System.getProperties().stringPropertyNames().stream()
         .filter(name -> name.startsWith(prefix))
         .collect(Collectors.toMap(name -> name.substring(prefix.length()), System::getProperty));
+  }
+
+  /**
+   * The local reads per second that cover {@code keyCount} keys in {@code seconds}. Latency is
+   * checked during the convergence check, so it adds no more load than its time limit requires.
+   */
+  static double getSweepRate(long keyCount, double seconds) {
+    return Math.max(MIN_SWEEP_RATE, REPLICA_COUNT * keyCount / seconds);
   }
 
   static Duration scaleSeconds(int seconds) {

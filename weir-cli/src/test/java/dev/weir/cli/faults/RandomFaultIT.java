@@ -55,7 +55,6 @@ class RandomFaultIT extends Scenario {
     loadConfig.distribution = BenchConfig.Distribution.ZIPF;
     loadConfig.sharedShare = 0.2;
     loadConfig.seed = Parameters.SEED;
-    Load.configureFastSweep(loadConfig);
     enableDiskFaults();
     enableNetworkFaults();
     startClusterWithLoad();
@@ -68,6 +67,7 @@ class RandomFaultIT extends Scenario {
       for (int i = 0; i < scaleCount(6); i++) {
         injectOverlappingFaults(departingName);
       }
+      load.beginCheckedPhase(change + "-recovery");
       nodes.waitForTransfers();
       if (departingName != null) {
         waitForAssertion(
@@ -76,7 +76,7 @@ class RandomFaultIT extends Scenario {
                     .doesNotContain(departingName));
         nodes.destroy(departingName);
       }
-      load.checkConvergence();
+      verifyConvergence();
       nodes.waitUntilHealthy();
       assertReplicasAgree();
     }
@@ -126,6 +126,11 @@ class RandomFaultIT extends Scenario {
     List<String> names = nodes.listNames();
     Collections.shuffle(names, random);
     List<String> affectedNames = names.subList(0, 1 + random.nextInt(3));
+    if (affectedNames.size() == 1) {
+      load.beginCheckedPhase("one-fault");
+    } else {
+      load.beginPhase("several-faults");
+    }
     List<String> killedNames = new ArrayList<>();
     for (String name : affectedNames) {
       int kind = random.nextInt(DISK_FAULTS.size() + 6);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.bench.BenchConfig;
+import dev.weir.bench.Verdict;
 import dev.weir.cli.fault.RingWatcher;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
@@ -22,6 +23,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,8 +71,6 @@ abstract class Scenario {
     System.setProperty(
         "weir.launcher", project.resolve("weir-cli/src/test/scripts/start-faulty-node").toString());
     environment.put("WEIR_LAUNCHER", project.resolve("bin/weir"));
-    // The optimizing compilers of six new processes would saturate eight cores for a minute.
-    environment.put("WEIR_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     settings.put("fault_injection.enabled", "true");
     disks = new Disks(directory, nodes);
   }
@@ -125,13 +125,23 @@ abstract class Scenario {
 
   /** Call this as soon as the faults have ended. It runs every check and ends the load. */
   final void verifyRecovery() {
-    load.checkConvergence();
+    verifyConvergence();
     nodes.waitUntilHealthy();
     load.verifyHistory();
     waitForAssertion(
         () -> assertThat(nodes.getRepairStatus().path("hint_key_count").asLong(-1)).isZero());
     assertReplicasAgree();
     assertThat(ringWatcher.stop().conflicts()).as("partitions with two owners").isEmpty();
+  }
+
+  /** Reads every replica's copy of the load's keys and the scenario's, within one time limit. */
+  final void verifyConvergence() {
+    long deadlineNanos = System.nanoTime() + Waits.TIMEOUT.toNanos();
+    CompletableFuture<Verdict> convergence = load.startConvergenceCheck();
+    keys.waitForAllCopies(deadlineNanos);
+    Verdict verdict = convergence.join();
+    logEvent(verdict.format());
+    assertThat(verdict.status()).as(verdict.format()).isEqualTo(Verdict.Status.PASS);
   }
 
   /** Runs {@code weir repair verify}. */

@@ -46,7 +46,7 @@ class SlowHostIT extends Scenario {
     nodes.start(SICK_NODE);
     runWithFullRepair(300);
     assertThat(nodes.getReport(SICK_NODE).at("/repair/keys_repaired").asLong()).isPositive();
-    nodes.waitForHealthCode("DISK_SLOW");
+    assertThat(nodes.listHealthCodes()).contains("DISK_SLOW");
     disks.heal(SICK_NODE);
 
     verifyRecovery();

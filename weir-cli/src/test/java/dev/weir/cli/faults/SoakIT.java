@@ -50,11 +50,10 @@ class SoakIT extends Scenario {
   void resourceUseLevelsOff() throws IOException {
     settings.put("tombstone.grace_ms", "30000");
     loadConfig.ttlSeconds = 60;
-    Load.configureFastSweep(loadConfig);
     enableDiskFaults();
     startClusterWithLoad();
 
-    load.beginPhase("soak");
+    load.beginCheckedPhase("soak");
     Random random = new Random(Parameters.SEED);
     long endNanos = System.nanoTime() + Parameters.SOAK_DURATION.toNanos();
     try (var output =
@@ -68,16 +67,21 @@ class SoakIT extends Scenario {
       }
     }
 
+    // The sweep of the whole history is 80 times the load.
+    load.beginPhase("sweep");
     verifyRecovery();
     int count = samples.size();
     SoftAssertions checks = new SoftAssertions();
     for (Measure measure : Measure.values()) {
-      // Growth at a constant rate would make the last third's maximum 1.5 times the middle one's.
+      long middleMaximum = getMaximum(measure, count / 3, 2 * count / 3);
+      // Growth from zero at a constant rate would make the last third's maximum 1.5 times the
+      // middle
+      // one's. Most of the RSS is the heap, which is touched at the start and is no such growth.
+      double factor = measure == Measure.RSS_MIB ? 1 : 1.15;
       checks
           .assertThat(getMaximum(measure, 2 * count / 3, count))
           .as("maximum of %s in the last third", measure)
-          .isLessThanOrEqualTo(
-              (long) (1.15 * getMaximum(measure, count / 3, 2 * count / 3)) + measure.tolerance);
+          .isLessThanOrEqualTo((long) (factor * middleMaximum) + measure.tolerance);
     }
     checks.assertAll();
   }
