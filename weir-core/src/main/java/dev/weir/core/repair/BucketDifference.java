@@ -5,7 +5,7 @@ package dev.weir.core.repair;
  *
  * @param hasEqualAdditions whether the same key states have entered the range on both nodes, so
  *     that only overwrites, which belong to other buckets, can explain the difference
- * @param hasMoreLocalVersions whether this node holds more versions in the range
+ * @param missingVersionCount the peer's versions in the range minus this node's
  */
 public record BucketDifference(
-    BucketDigest remote, boolean hasEqualAdditions, boolean hasMoreLocalVersions) {}
+    BucketDigest remote, boolean hasEqualAdditions, long missingVersionCount) {}

@@ -105,7 +105,7 @@ final class TimeBuckets {
               new BucketDifference(
                   bucket,
                   remote.addedHash() == local.addedHash(),
-                  local.versionCount() > remote.versionCount()));
+                  remote.versionCount() - local.versionCount()));
         }
       }
       first = end;

@@ -27,10 +27,40 @@ final class BucketTracker {
    */
   private static final int PEER_BEHIND_ROUND_COUNT = 30;
 
+  /** Overwrites in flight can hide a small real difference for at most this many rounds. */
+  private static final int MAX_EXPLAINED_ROUND_COUNT = 12;
+
+  /** Overwrites are in flight for at most about a quarter of a round. */
+  private static final int OVERWRITES_PER_IN_FLIGHT = 4;
+
+  /**
+   * A bucket that has differed in consecutive rounds.
+   *
+   * @param explainedRoundCount those of the rounds in which overwrites in flight could be the cause
+   */
+  private record Mismatch(int roundCount, int explainedRoundCount, long remoteVersionCount) {
+    Mismatch addRound(BucketDifference difference) {
+      long versionCount = difference.remote().versionCount();
+      long overwriteCount = remoteVersionCount - versionCount;
+      boolean isExplained =
+          explainedRoundCount < MAX_EXPLAINED_ROUND_COUNT
+              && Math.abs(difference.missingVersionCount()) * OVERWRITES_PER_IN_FLIGHT
+                  < overwriteCount;
+      return new Mismatch(
+          roundCount + 1, explainedRoundCount + (isExplained ? 1 : 0), versionCount);
+    }
+
+    boolean hasLasted(int unexplainedRoundCount) {
+      return roundCount - explainedRoundCount >= unexplainedRoundCount;
+    }
+  }
+
+  private static final Mismatch NO_MISMATCH = new Mismatch(0, 0, 0);
+
   private Cursor cursor;
 
-  /** By bucket start: the consecutive rounds in which the bucket was unresolved. */
-  private Map<Long, Integer> mismatchRoundCounts = new HashMap<>();
+  /** By bucket start. */
+  private Map<Long, Mismatch> mismatches = new HashMap<>();
 
   /** By bucket start: the last change that a completed pull covered. */
   private final Map<Long, Long> pulledSequences = new HashMap<>();
@@ -59,7 +89,7 @@ final class BucketTracker {
       pulledSequences.clear();
     }
     long resolvedSequence = position.changeSequence();
-    Map<Long, Integer> roundCounts = new HashMap<>();
+    Map<Long, Mismatch> nextMismatches = new HashMap<>();
     List<BucketDigest> confirmed = new ArrayList<>();
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
@@ -68,15 +98,16 @@ final class BucketTracker {
         continue;
       }
       resolvedSequence = Math.min(resolvedSequence, bucket.changeSequence() - 1);
-      int roundCount = mismatchRoundCounts.getOrDefault(bucket.startMs(), 0) + 1;
-      roundCounts.put(bucket.startMs(), roundCount);
-      if (roundCount
-          >= (difference.hasMoreLocalVersions() ? deferredRoundCount : CONFIRMATION_ROUND_COUNT)) {
+      Mismatch mismatch =
+          mismatches.getOrDefault(bucket.startMs(), NO_MISMATCH).addRound(difference);
+      nextMismatches.put(bucket.startMs(), mismatch);
+      if (mismatch.hasLasted(
+          difference.missingVersionCount() < 0 ? deferredRoundCount : CONFIRMATION_ROUND_COUNT)) {
         confirmed.add(bucket);
       }
     }
     cursor = new Cursor(position.partitionIndex(), position.treeId(), resolvedSequence);
-    mismatchRoundCounts = roundCounts;
+    mismatches = nextMismatches;
     pulledSequences.values().removeIf(sequence -> sequence <= cursor.changeSequence());
     confirmedBucketCount = confirmed.size();
     return confirmed;
@@ -95,7 +126,7 @@ final class BucketTracker {
     if (treeId == cursor.treeId()) {
       for (BucketDigest bucket : pulledBuckets) {
         pulledSequences.put(bucket.startMs(), bucket.changeSequence());
-        mismatchRoundCounts.remove(bucket.startMs());
+        mismatches.remove(bucket.startMs());
       }
     }
   }

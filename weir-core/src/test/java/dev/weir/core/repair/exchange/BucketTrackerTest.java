@@ -1,0 +1,34 @@
+package dev.weir.core.repair.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.repair.BucketDifference;
+import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BucketTrackerTest {
+  /** Returns the first round that pulls a bucket of 10,000 versions that always differs. */
+  private static int findPullRound(int overwritesPerRound, int missingVersionCount) {
+    var tracker = new BucketTracker(0);
+    for (int round = 1; round < 50; round++) {
+      var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 1);
+      var difference = new BucketDifference(bucket, false, missingVersionCount);
+      if (!tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false).isEmpty()) {
+        return round;
+      }
+    }
+    throw new AssertionError("the bucket was never pulled");
+  }
+
+  @Test
+  void defersDifferenceThatOverwritesInFlightExplain() {
+    assertThat(findPullRound(100, 2)).isEqualTo(findPullRound(0, 2) + 12);
+  }
+
+  @Test
+  void doesNotDeferLargeDifference() {
+    assertThat(findPullRound(100, 5_000)).isEqualTo(findPullRound(0, 5_000));
+  }
+}
