@@ -19,6 +19,7 @@
     <module>weir-bench</module>
     <module>weir-sim</module>
     <module>weir-cli</module>
+    <module>weir-ycsb</module>
   </modules>
 
   <properties>
