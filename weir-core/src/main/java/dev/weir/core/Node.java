@@ -81,7 +81,9 @@ public final class Node {
             repair.getPartitionStates(),
             repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
-    backupReplica = new BackupReplica(context, topology, scheduler, replica, handoff);
+    backupReplica =
+        new BackupReplica(
+            context, topology, scheduler, replica, handoff, repair.getPartitionStates());
     backup = new BackupCoordinator(context, topology, health::isUsable);
     admin =
         new ClusterAdmin(

@@ -5,6 +5,7 @@ import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.ring.ClusterView;
@@ -47,9 +48,10 @@ public final class BackupReplica {
   private final Scheduler scheduler;
   private final Replica replica;
   private final Handoff handoff;
+  private final PartitionStates partitions;
 
-  /** A write that reaches the store later than this could fall below the next watermark. */
-  private final long maxWriteAgeMs;
+  /** A write that queues for longer may be refused by the seal, after using up budget. */
+  private final long writeTimeoutMs;
 
   private int pendingStepCount;
 
@@ -58,14 +60,16 @@ public final class BackupReplica {
       Topology topology,
       Scheduler scheduler,
       Replica replica,
-      Handoff handoff) {
+      Handoff handoff,
+      PartitionStates partitions) {
     this.context = context;
     this.store = context.store();
     this.topology = topology;
     this.scheduler = scheduler;
     this.replica = replica;
     this.handoff = handoff;
-    this.maxWriteAgeMs =
+    this.partitions = partitions;
+    this.writeTimeoutMs =
         Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(Watermarks.GRACE) / 2);
   }
 
@@ -186,29 +190,22 @@ public final class BackupReplica {
     int partitionIndex = request.partitionIndex();
     return submitStep(
             request.page().getCostBytes(),
-            maxWriteAgeMs,
+            writeTimeoutMs,
             () -> {
               checkOwnership(sender, partitionIndex);
-              long ageMs = context.clock().getMillis() - request.timestampMs();
-              if (ageMs > maxWriteAgeMs) {
+              // As for a client's write. Below the seal it would be dropped, or never repaired.
+              long sealMs = partitions.getSealTimeMs(partitionIndex);
+              if (request.timestampMs() < sealMs) {
                 throw new OperationException(
-                    "node %s refused a write of ageMs=%d".formatted(context.selfId(), ageMs));
+                    "node %s refused timestampMs=%d below sealTimeMs=%d"
+                        .formatted(context.selfId(), request.timestampMs(), sealMs));
               }
               return Futures.awaitAll(
                   request.page().entries().stream()
                       .map(entry -> applyState(partitionIndex, entry.key(), entry.state()))
                       .toList());
             })
-        .thenApply(
-            durable -> {
-              // The store drops a version below the watermark, and still answers DURABLE.
-              if (store.getWatermarkMs(partitionIndex) > request.timestampMs()) {
-                throw new OperationException(
-                    "the watermark of node %s has passed timestampMs=%d"
-                        .formatted(context.selfId(), request.timestampMs()));
-              }
-              return replica.getQuorumEpoch(partitionIndex);
-            });
+        .thenApply(durable -> replica.getQuorumEpoch(partitionIndex));
   }
 
   private CompletableFuture<Void> applyState(int partitionIndex, Key key, KeyState state) {

@@ -143,10 +143,14 @@ class BackupTest {
   }
 
   @Test
-  void replicaRefusesRestoreThatWatermarkHasPassed() {
+  void replicaRefusesRestoreBelowItsSeal() {
     var target = new RepairFixture(configureThreeNodes());
     for (SimulatedHost host : List.of(target.second, target.third)) {
-      host.getStore().setWatermarkMs(target.getPartitionIndex("key"), target.getNowMs() + 60_000);
+      host.getNode()
+          .getRepair()
+          .getPartitionStates()
+          .getTimes(target.getPartitionIndex("key"))
+          .raiseCompleteTime(target.getNowMs() + 60_000);
     }
     var entry = new KeyEntry(Key.of("key"), createWrite("writer", 1, 1));
 
@@ -160,7 +164,7 @@ class BackupTest {
                                 target.cluster.getView(),
                                 target.getPartitionIndex("key"),
                                 List.of(entry))))
-        .hasMessageContaining("watermark");
+        .hasMessageContaining("below sealTimeMs");
   }
 
   static LongStream listSeeds() {
@@ -192,6 +196,8 @@ class BackupTest {
     RepairFixture target = createTargetWithWatermark(seed, source.getNowMs());
     restoreBackup(target, backup, startFaults(target, faultRandom));
     target.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    // Lets a power cut that is still scheduled pass.
+    target.runSeconds(0.1);
     target.cluster.getHosts().forEach(SimulatedHost::start);
     assertRestored(target, backup);
   }
