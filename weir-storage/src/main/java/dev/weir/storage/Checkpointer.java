@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,7 @@ final class Checkpointer {
   private final CommitLog log;
   private final DiskSpace diskSpace;
   private final DataLoss dataLoss;
-  private final Supplier<ReplayPosition> replayStartSupplier;
+  private final ClientWrites clientWrites;
   private final long maxLogBytes;
   private final long maxCacheBytes;
   private final long intervalNanos;
@@ -64,7 +63,7 @@ final class Checkpointer {
       Recovery recovery,
       CommitLog log,
       DiskSpace diskSpace,
-      Supplier<ReplayPosition> replayStartSupplier) {
+      ClientWrites clientWrites) {
     this.resources = resources;
     this.index = recovery.index;
     this.dataLoss = recovery.dataLoss;
@@ -72,7 +71,7 @@ final class Checkpointer {
     this.snapshotLogBytes = -recovery.getReplayedBytes();
     this.log = log;
     this.diskSpace = diskSpace;
-    this.replayStartSupplier = replayStartSupplier;
+    this.clientWrites = clientWrites;
     maxLogBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
     // A replay may look up each changed key, so their number bounds its time as the log's size
     // does.
@@ -134,7 +133,7 @@ final class Checkpointer {
     return log.getAppendedBytes() > snapshotLogBytes
         || durableManifest.hasDataLoss() != dataLoss.isLossRecent()
         || index.summaries.values().stream().anyMatch(PartitionSummary::isDirty)
-        || !listFreeSegments(replayStartSupplier.get()).isEmpty();
+        || !listFreeSegments(clientWrites.getReplayStart()).isEmpty();
   }
 
   boolean isFree(Segment segment) {
@@ -167,7 +166,7 @@ final class Checkpointer {
         partitions.add(summary.takeSnapshot(partitionIndex, expiryTimeMs));
       }
     }
-    ReplayPosition replayStart = replayStartSupplier.get();
+    ReplayPosition replayStart = clientWrites.getReplayStart();
     List<Segment> freeSegments = listFreeSegments(replayStart);
     List<Segment> retainedSegments = resources.segments.listSegments();
     retainedSegments.removeAll(new HashSet<>(freeSegments));
@@ -177,6 +176,7 @@ final class Checkpointer {
             generation.number,
             replayStart,
             log.getPosition().address(),
+            clientWrites.listUnmergedAddresses(),
             index.valueLog.getNextSegmentId(),
             dataLoss.isLossRecent(),
             retainedSegments);

@@ -318,6 +318,16 @@ final class ClientWrites {
         .collect(Collectors.toSet());
   }
 
+  List<Long> listUnmergedAddresses() {
+    var addresses = new ArrayList<Long>();
+    for (Write firstWrite : firstWriteByKey.values()) {
+      for (Write write = firstWrite; write != null; write = write.nextOfKey) {
+        addresses.add(write.deltaAddress);
+      }
+    }
+    return addresses;
+  }
+
   /** Returns the position of the oldest log record whose effect may be missing from the index. */
   ReplayPosition getReplayStart() {
     Write oldest = unmergedWrites.getOldestUnfinished();

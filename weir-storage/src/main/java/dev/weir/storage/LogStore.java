@@ -84,8 +84,7 @@ public final class LogStore implements Store, AutoCloseable {
     remover = new KeyRemover(index);
     reader = new ValueReader(resources, index, dataLoss);
     scanner = new KeyScanner(resources, index);
-    checkpointer =
-        new Checkpointer(resources, recovery, log, diskSpace, clientWrites::getReplayStart);
+    checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index, log, clientWrites);
     maintenance =
         new Maintenance(

@@ -55,6 +55,7 @@ final class Recovery {
   /** Deltas that a client write would be refused for. They wait for a possible REFUSAL record. */
   private final Map<PartitionKey, List<LoggedDelta>> deferredDeltas = new LinkedHashMap<>();
 
+  private final LongSet unmergedAddresses;
   private final LongSet refusedAddresses = new LongOpenHashSet();
 
   private long nextSequence;
@@ -64,6 +65,7 @@ final class Recovery {
   Recovery(StoreResources resources) throws IOException {
     this.resources = resources;
     manifest = Manifest.load(resources.database);
+    unmergedAddresses = new LongOpenHashSet(manifest.unmergedAddresses());
     nextSequence = manifest.replayStart().sequence();
     int nextValueSegmentId = manifest.nextValueSegmentId();
     lastLogSegmentId = manifest.replayStart().getSegmentId();
@@ -163,14 +165,19 @@ final class Recovery {
   }
 
   private void replayFrame(Frame frame, long address) throws IOException {
+    // A second merge of a delta could replace a sequence that restarted after a collection.
+    if (address < manifest.snapshotAddress()
+        && frame.type() != RecordFormat.STAGED_VALUE
+        && !unmergedAddresses.contains(address)) {
+      return;
+    }
     switch (frame.type()) {
       case RecordFormat.VALUE, RecordFormat.SYNC -> {}
       case RecordFormat.STAGED_VALUE -> stagedValues.put(address, frame.copyBody());
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         KeyState delta = Rows.decodeState(frame.copyBody());
         PartitionKey key = frame.owner();
-        boolean isNewKey =
-            frame.type() == RecordFormat.FIRST_DELTA && address >= manifest.snapshotAddress();
+        boolean isNewKey = frame.type() == RecordFormat.FIRST_DELTA;
         replayDelta(
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));

@@ -15,18 +15,23 @@ import java.util.TreeMap;
  *
  * @param replayStart the index holds the effect of every log record before it
  * @param snapshotAddress the index holds the effect of no log record from it on
+ * @param unmergedAddresses the only deltas before {@code snapshotAddress} that the index lacks
  * @param hasDataLoss data was lost so recently that the node may not have recorded it elsewhere
  */
 public record Manifest(
     long generation,
     ReplayPosition replayStart,
     long snapshotAddress,
+    List<Long> unmergedAddresses,
     int nextValueSegmentId,
     boolean hasDataLoss,
     List<Segment> segments) {
 
   private static final Manifest INITIAL =
-      new Manifest(0, ReplayPosition.FIRST, 0, 1, false, List.of());
+      new Manifest(0, ReplayPosition.FIRST, 0, List.of(), 1, false, List.of());
+
+  private static final Codec<List<Long>> ADDRESSES_CODEC =
+      Codec.listOf(Codec.of((address, output) -> output.writeLong(address), ByteBuf::readLong));
 
   private static final Codec<List<Segment>> SEGMENTS_CODEC =
       Codec.listOf(
@@ -43,7 +48,8 @@ public record Manifest(
 
   void encode(ByteBuf output) {
     output.writeLong(generation).writeLong(replayStart.address()).writeLong(replayStart.sequence());
-    output.writeLong(snapshotAddress).writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
+    ADDRESSES_CODEC.encode(unmergedAddresses, output.writeLong(snapshotAddress));
+    output.writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
     SEGMENTS_CODEC.encode(segments, output);
   }
 
@@ -58,6 +64,7 @@ public record Manifest(
         input.readLong(),
         new ReplayPosition(input.readLong(), input.readLong()),
         input.readLong(),
+        ADDRESSES_CODEC.decode(input),
         input.readInt(),
         input.readBoolean(),
         SEGMENTS_CODEC.decode(input));

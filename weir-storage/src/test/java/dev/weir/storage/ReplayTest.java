@@ -1,0 +1,152 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.getKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Collection makes merges depend on their order, so a replay must repeat the order of the running
+ * store. Writers here reuse low sequences, and watermarks follow closely.
+ */
+class ReplayTest extends StoreTestBase {
+  private static final int KEY_COUNT = 40;
+  private static final long ROUND_MS = 60_000;
+
+  /** A replay may store a refused write, which then replaces what its vector covers. */
+  private final Map<Key, VersionVector> refusedVectors = new ConcurrentHashMap<>();
+
+  private Random random;
+  private long nowMs = Writes.START_MS;
+  private Map<Key, KeyState> contexts = Map.of();
+
+  static LongStream listSeeds() {
+    return StoreModelTest.listSeeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void replayKeepsEveryValue(long seed) throws IOException {
+    random = new Random(seed);
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      for (int round = 0; round < 5; round++) {
+        runRound();
+      }
+      fixture.loop.call(fixture.store::sync);
+      Map<Key, KeyState> expectedStates = fixture.scanPartition(0);
+      fixture.restartAfterPowerLoss();
+      expectedStates.forEach(this::verifyValuesSurvived);
+      refusedVectors.clear();
+      emptyCaches();
+    }
+  }
+
+  @Test
+  void mergesSupersededRepairDeltaBeforeLaterCollection() throws IOException {
+    KeyState sibling = Writes.createPut("other", 2);
+    KeyState delete =
+        Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);
+    KeyState superseded =
+        KeyState.ofWrite(Writes.createPut("other", 1).versions().get(0), delete.vector());
+    KeyState restarted = Writes.createPut("writer", 25);
+    fixture.apply(KEY, sibling);
+    fixture.loop.await(fixture.startApply(0, KEY, superseded, Origin.REPAIR));
+    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1));
+    assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(restarted));
+  }
+
+  @Test
+  void doesNotMergeCheckpointedDeltaAgain() throws IOException {
+    KeyState delete =
+        Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);
+    KeyState restarted = Writes.createPut("writer", 25);
+    fixture.apply(getKey(1), createFirstPut(1));
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    // This write stays unmerged, so the replay starts before the records of KEY.
+    fixture.startApply(0, getKey(1), createFirstPut(1), Origin.CLIENT);
+    fixture.read(0, KEY);
+    fixture.apply(KEY, delete);
+    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1));
+    assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
+    fixture.writeCheckpoint();
+    release.complete(null);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(restarted);
+  }
+
+  private void verifyValuesSurvived(Key key, KeyState expectedState) {
+    VersionVector refused = refusedVectors.getOrDefault(key, VersionVector.EMPTY);
+    KeyState required =
+        expectedState.retainVersions(it -> it.isLive(nowMs) && !refused.covers(it.dot()));
+    assertThat(fixture.read(0, key).versions())
+        .as("versions of %s", expectedState)
+        .containsAll(required.versions());
+  }
+
+  private void runRound() {
+    fixture.setWatermarkMs(nowMs - ROUND_MS / 2);
+    nowMs += ROUND_MS;
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var writes = new ArrayList<CompletableFuture<?>>();
+    LogStore store = fixture.store;
+    for (int i = 0; i < KEY_COUNT; i++) {
+      Key key = getKey(random.nextInt(KEY_COUNT));
+      switch (random.nextInt(16)) {
+        case 0 -> fixture.runMaintenance();
+        case 1, 2 ->
+            fixture.loop.call(() -> store.collectKeys(0, List.of(key), store.getWatermarkMs(0)));
+        default -> writes.add(startRandomWrite(key));
+      }
+    }
+    if (random.nextInt(4) == 0) {
+      fixture.writeCheckpoint();
+    }
+    release.complete(null);
+    writes.forEach(fixture.loop::await);
+    contexts = fixture.scanPartition(0);
+  }
+
+  private CompletableFuture<?> startRandomWrite(Key key) {
+    Dot dot = Writes.createDot("writer-" + random.nextInt(3), random.nextInt(50));
+    Version version =
+        dot.sequence() % 2 == 0
+            ? Version.ofTombstone(dot, nowMs)
+            : Version.ofValue(dot, nowMs, Version.NEVER_EXPIRES, Writes.createValue(dot, 10));
+    VersionVector context = contexts.getOrDefault(key, KeyState.EMPTY).vector();
+    if (random.nextInt(4) > 0 || context.covers(dot)) {
+      context = VersionVector.EMPTY;
+    }
+    Origin origin = random.nextInt(4) == 0 ? Origin.REPAIR : Origin.CLIENT;
+    KeyState delta = KeyState.ofWrite(version, context);
+    return fixture
+        .startApply(0, key, delta, origin)
+        .thenAccept(
+            result -> {
+              if (!result.equals(ApplyResult.DURABLE)) {
+                refusedVectors.merge(key, delta.vector(), VersionVector::merge);
+              }
+            });
+  }
+}
