@@ -100,6 +100,20 @@ class HandoffTest {
   }
 
   @Test
+  void offersSpareCopiesOncePerSecond() {
+    crashReplicas(2);
+    writeKeys(0, 1);
+    cluster.runFor(Duration.ofSeconds(30));
+    long responseCount = cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID);
+    for (int i = 1; i <= 100; i++) {
+      writeKeys(i, i + 1);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    assertThat(cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID) - responseCount)
+        .isBetween(2 * 8L, 2 * 12L);
+  }
+
+  @Test
   void deliversToSlowReplica() {
     replicas.get(2).getDisk().setSyncLatency(Duration.ofMillis(100));
     writeKeys(0, 2_000);

@@ -25,11 +25,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the scheduler against a disk that serves foreground and background requests in order. */
 class SchedulerTest {
   private static final long MIB = 1 << 20;
   private static final long DISK_BYTES_PER_SECOND = 400 * MIB;
+  private static final long CLIENT_WRITE_BYTES = 10 << 10;
   private static final long STEP_BYTES = 256 << 10;
 
   private final Simulator simulator = new Simulator(1);
@@ -73,7 +76,7 @@ class SchedulerTest {
   void halvesRateWithin100Milliseconds() {
     startScheduler(Map.of());
     startForegroundWrites();
-    startBackgroundWork(WorkClass.TRANSFER);
+    startBackgroundWork(WorkClass.REBUILD);
     measureFor(Duration.ofSeconds(3));
     long limitBefore = scheduler.getStatus().limitBytesPerSecond();
     syncLatencyNanos = 5_000_000;
@@ -98,9 +101,52 @@ class SchedulerTest {
     startForegroundWrites();
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(10));
-    scheduler.recordForegroundLatency(Duration.ofSeconds(100).toNanos());
+    scheduler.recordForegroundWrite(0, Duration.ofSeconds(100).toNanos());
     measureFor(Duration.ofSeconds(1));
     assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(380 * MIB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CATCH_UP, 3", "TRANSFER, 1"})
+  void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(WorkClass workClass, int multiple) {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    measureFor(Duration.ofSeconds(3));
+    syncLatencyNanos = 15_000_000;
+    startBackgroundWork(workClass);
+    measureFor(Duration.ofSeconds(5));
+    measureFor(Duration.ofSeconds(10));
+    long clientBytes = 10 * 1_000 * CLIENT_WRITE_BYTES;
+    assertThat(completedBytes.get(workClass))
+        .isBetween(multiple * clientBytes, (multiple + 1) * clientBytes);
+  }
+
+  @Test
+  void keepsTransferRateWhenEveryFourthIntervalIsSlow() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    loop.scheduleRepeating(200, () -> scheduler.recordForegroundWrite(0, 500_000_000));
+    startBackgroundWork(WorkClass.TRANSFER);
+    measureFor(Duration.ofSeconds(10));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.TRANSFER)).isGreaterThan(10 * 200 * MIB);
+  }
+
+  @Test
+  void startsCatchUpGraduallyAfterLightWork() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    loop.scheduleRepeating(
+        20,
+        () -> {
+          for (int i = 0; i < 4; i++) {
+            scheduler.submit(WorkClass.CATCH_UP, 0, () -> runDiskStep(WorkClass.CATCH_UP, 0));
+          }
+        });
+    measureFor(Duration.ofSeconds(60));
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofMillis(100));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isLessThan(20 * MIB);
   }
 
   @Test
@@ -231,12 +277,14 @@ class SchedulerTest {
         1,
         () -> {
           long latencyNanos =
-              loop.getRandom().nextLong(2_000_000) + reserveDisk(10 << 10) + syncLatencyNanos;
+              loop.getRandom().nextLong(2_000_000)
+                  + reserveDisk(CLIENT_WRITE_BYTES)
+                  + syncLatencyNanos;
           loop.schedule(
               latencyNanos,
               () -> {
                 latenciesNanos.recordValue(latencyNanos);
-                scheduler.recordForegroundLatency(latencyNanos);
+                scheduler.recordForegroundWrite(CLIENT_WRITE_BYTES, latencyNanos);
               });
         });
   }

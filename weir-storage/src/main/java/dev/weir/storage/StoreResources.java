@@ -43,6 +43,10 @@ final class StoreResources implements AutoCloseable {
   final IoExecutor lookupThread;
   final IoExecutor clientReaders;
   final IoExecutor backgroundReaders;
+
+  /** Repair reads values at random, so its rate follows the depth of the disk queue. */
+  final IoExecutor repairReaders;
+
   final IoExecutor checkpointThread;
   final IoExecutor fileThread;
   final IndexDatabase database;
@@ -72,6 +76,7 @@ final class StoreResources implements AutoCloseable {
     lookupThread = createExecutor("lookup", 1);
     clientReaders = createExecutor("read", 4);
     backgroundReaders = createExecutor("scan", 4);
+    repairReaders = createExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
     fileThread = createExecutor("files", 2);
     database =

@@ -5,7 +5,6 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.Addresses;
-import dev.weir.storage.log.ReadAhead;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,14 +23,13 @@ final class ValueReader {
   /** One value's frame; the first {@code missingBytes} are still to be read from disk. */
   private record FrameRead(int keyIndex, Version version, byte[] frame, int missingBytes) {}
 
-  /** Who reads. Only repair reads ahead: a scrub must see the disk, and a client must not wait. */
+  /** Who reads, which selects the threads. */
   enum Purpose {
     CLIENT,
     REPAIR,
     SCRUB
   }
 
-  private final ReadAhead readAhead;
   private final StoreResources resources;
   private final KeyIndex index;
   private final DataLoss dataLoss;
@@ -40,7 +38,6 @@ final class ValueReader {
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;
-    this.readAhead = new ReadAhead(resources.files, resources.format);
   }
 
   /** Reads for a client, and caches the state for the next time. */
@@ -92,7 +89,7 @@ final class ValueReader {
     for (int first = 0; first < diskReads.size(); first += FRAMES_PER_TASK) {
       List<FrameRead> part =
           diskReads.subList(first, Math.min(diskReads.size(), first + FRAMES_PER_TASK));
-      tasks.add(getReaders(purpose).run(() -> readFrames(part, purpose)));
+      tasks.add(getValueReaders(purpose).run(() -> readFrames(part)));
     }
     return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
         .thenCompose(unused -> attachValues(keys, states, reads, purpose));
@@ -102,13 +99,12 @@ final class ValueReader {
     return purpose == Purpose.CLIENT ? resources.clientReaders : resources.backgroundReaders;
   }
 
-  private void readFrames(List<FrameRead> reads, Purpose purpose) throws IOException {
+  private IoExecutor getValueReaders(Purpose purpose) {
+    return purpose == Purpose.REPAIR ? resources.repairReaders : getReaders(purpose);
+  }
+
+  private void readFrames(List<FrameRead> reads) throws IOException {
     for (FrameRead read : reads) {
-      if (purpose == Purpose.REPAIR
-          && read.missingBytes() == read.frame().length
-          && readAhead.tryReadFrame(read.version().location(), read.frame())) {
-        continue;
-      }
       try {
         resources.files.readBytes(read.version().location(), read.frame(), read.missingBytes());
       } catch (NoSuchFileException | ClosedChannelException | EOFException e) {

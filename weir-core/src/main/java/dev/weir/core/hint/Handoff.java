@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Handoff {
   private static final long TIMER_INTERVAL_MS = 100;
   private static final int BATCH_KEY_COUNT = 256;
+
+  /** Each offer costs every owner a lookup and a sync, so spare copies wait for a larger batch. */
+  private static final long SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** One index entry: its bytes, and the CPU time to look it up and to encode it. */
   private static final long KEY_COST_BYTES = 128;
@@ -76,12 +80,16 @@ public final class Handoff {
     loop.scheduleRepeating(TIMER_INTERVAL_MS, this::refreshPartitions);
   }
 
-  /** Reports a completed write to a partition that this node does not own. */
-  public void recordHint(int partitionIndex, Key key) {
+  /**
+   * Reports a completed write to a partition that this node does not own.
+   *
+   * @param isSpare whether two replicas were sent the write too, so that its offer can wait
+   */
+  public void recordHint(int partitionIndex, Key key, boolean isSpare) {
     HintedPartition partition = partitions.get(partitionIndex);
     // The first scan covers a partition that is not listed yet.
     if (partition != null) {
-      partition.addNewKey(key);
+      partition.addNewKey(key, loop.getNanos() + (isSpare ? SPARE_DELAY_NANOS : 0));
     }
   }
 
@@ -149,7 +157,7 @@ public final class Handoff {
   }
 
   private void offerNewKeys(HintedPartition partition) {
-    if (partition.isOfferingNewKeys || !partition.hasNewKeys()) {
+    if (partition.isOfferingNewKeys || !partition.hasDueKeys(loop.getNanos(), BATCH_KEY_COUNT)) {
       return;
     }
     partition.isOfferingNewKeys = true;

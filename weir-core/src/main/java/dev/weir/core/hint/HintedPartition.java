@@ -29,6 +29,7 @@ final class HintedPartition {
 
   final Set<NodeId> laggingOwners;
   private final Set<Key> newKeys = new LinkedHashSet<>();
+  private long newKeysDueNanos;
   boolean isOfferingNewKeys;
 
   /** The owners that the running scan serves; empty between scans. */
@@ -55,7 +56,10 @@ final class HintedPartition {
     laggingOwners = new LinkedHashSet<>(owners);
   }
 
-  void addNewKey(Key key) {
+  void addNewKey(Key key, long dueNanos) {
+    if (newKeys.isEmpty() || dueNanos - newKeysDueNanos < 0) {
+      newKeysDueNanos = dueNanos;
+    }
     newKeys.add(key);
     if (newKeys.size() > MAX_NEW_KEY_COUNT) {
       newKeys.clear();
@@ -63,8 +67,9 @@ final class HintedPartition {
     }
   }
 
-  boolean hasNewKeys() {
-    return !newKeys.isEmpty();
+  boolean hasDueKeys(long nowNanos, int batchKeyCount) {
+    return newKeys.size() >= batchKeyCount
+        || (!newKeys.isEmpty() && nowNanos - newKeysDueNanos >= 0);
   }
 
   List<Key> takeNewKeys(int limit) {

@@ -100,6 +100,8 @@ public final class Replica {
     writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
     Key key = write.key();
+    long valueBytes = write.delta().getValueBytes();
+    boolean isSpare = write.isSpare();
     long startNanos = context.loop().getNanos();
     context
         .store()
@@ -109,8 +111,8 @@ public final class Replica {
             write.delta(),
             isOwner ? Origin.CLIENT : Origin.HINT,
             result -> {
-              scheduler.recordForegroundLatency(context.loop().getNanos() - startNanos);
-              handoff.recordHint(partitionIndex, key);
+              scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
+              handoff.recordHint(partitionIndex, key, isSpare);
               sendWriteReply(coordinator, requestId, partitionIndex, result);
             });
   }

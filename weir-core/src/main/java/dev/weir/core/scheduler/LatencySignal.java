@@ -62,11 +62,11 @@ final class LatencySignal {
     return meanNanos > (double) limitNanos;
   }
 
-  double getMeanMs() {
-    return meanNanos / 1e6;
+  double getMeanNanos() {
+    return meanNanos;
   }
 
-  double getBaselineMs() {
-    return baselineNanos / 1e6;
+  double getBaselineNanos() {
+    return baselineNanos;
   }
 }

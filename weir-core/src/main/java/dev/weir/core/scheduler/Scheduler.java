@@ -21,10 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step starts in one of two ways. Each class has a floor rate and one slot of its own, so it
  * progresses whatever the others do. Beyond that, classes compete in {@link WorkClass} order for
- * the shared slots and the shared rate, which follows foreground latency. Floor work is charged to
- * the shared rate too, so repair yields when maintenance falls behind.
- *
- * <p>Handoff and catch-up have a deadline, so their rate falls only at {@link #LATENCY_LIMIT}.
+ * the shared slots, each within the rate limit of its {@link Urgency}. Every step is charged to all
+ * limits, floor work too, so repair yields when maintenance falls behind.
  *
  * <p>The queues are bounded by their callers, each of which has a fixed number of steps
  * outstanding.
@@ -59,6 +57,9 @@ public final class Scheduler {
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
 
+  /** What repairing a write costs beyond its value: its key, its listing and its lookups. */
+  private static final long WRITE_OVERHEAD_BYTES = 400;
+
   /** Two intervals bound the reaction time. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -70,8 +71,8 @@ public final class Scheduler {
   /** The maintenance floor at full backlog, as a multiple of the common floor. */
   private static final double MAX_MAINTENANCE_BOOST = 4096;
 
-  /** From this maintenance backlog on, recovery work is held to the shared rate too. */
-  private static final double MAX_RECOVERY_BACKLOG = 0.5;
+  /** From this maintenance backlog on, urgent work is held to the routine limit too. */
+  private static final double MAX_URGENT_BACKLOG = 0.5;
 
   private static final class ClassQueue {
     final WorkClass workClass;
@@ -96,12 +97,11 @@ public final class Scheduler {
   private final EventLoop loop;
   private final Store store;
   private final Mode mode;
-  private final long fixedBytesPerSecond;
   private final long floorBytesPerSecond;
   private final long latencyLimitMs;
   private final RateController controller;
-  private final TokenBucket shared = new TokenBucket();
-  private final TokenBucket recovery = new TokenBucket();
+  private final RateLimit fixedLimit;
+  private final List<RateLimit> limits;
   private final List<ClassQueue> queues =
       Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
 
@@ -113,17 +113,18 @@ public final class Scheduler {
   private long lastRefillNanos;
   private long intervalStartNanos;
   private long intervalBytes;
-  private boolean wasThrottled;
+  private long intervalClientBytes;
   private double usedBytesPerSecond;
 
   public Scheduler(NodeContext context) {
     loop = context.loop();
     store = context.store();
     mode = context.settings().get(MODE);
-    fixedBytesPerSecond = context.settings().get(FIXED_RATE);
+    fixedLimit = new RateLimit((double) context.settings().get(FIXED_RATE));
     floorBytesPerSecond = context.settings().get(FLOOR_RATE);
     latencyLimitMs = context.settings().get(LATENCY_LIMIT);
     controller = new RateController(floorBytesPerSecond, latencyLimitMs);
+    limits = Arrays.stream(Urgency.values()).map(this::getLimit).distinct().toList();
     lastRefillNanos = loop.getNanos();
   }
 
@@ -164,18 +165,20 @@ public final class Scheduler {
   }
 
   /** Records how long one client write took to become durable on this node. */
-  public void recordForegroundLatency(long nanos) {
-    controller.writeLatency.recordSample(nanos);
+  public void recordForegroundWrite(long valueBytes, long latencyNanos) {
+    intervalClientBytes += WRITE_OVERHEAD_BYTES + valueBytes;
+    controller.writeLatency.recordSample(latencyNanos);
   }
 
   public SchedulerStatus getStatus() {
     return new SchedulerStatus(
         mode,
-        mode == Mode.UNTHROTTLED ? 0 : (long) getSharedBytesPerSecond(),
+        getLimitBytesPerSecond(Urgency.ROUTINE),
+        getLimitBytesPerSecond(Urgency.RECOVERY),
         (long) usedBytesPerSecond,
-        controller.writeLatency.getMeanMs(),
-        controller.writeLatency.getBaselineMs(),
-        controller.loopLag.getMeanMs(),
+        controller.writeLatency.getMeanNanos() / 1e6,
+        controller.writeLatency.getBaselineNanos() / 1e6,
+        controller.loopLag.getMeanNanos() / 1e6,
         controller.getBackoffCount(),
         queues.stream()
             .map(
@@ -193,8 +196,14 @@ public final class Scheduler {
     return queues.get(workClass.ordinal());
   }
 
-  private double getSharedBytesPerSecond() {
-    return mode == Mode.FIXED ? (double) fixedBytesPerSecond : controller.getBytesPerSecond();
+  private long getLimitBytesPerSecond(Urgency urgency) {
+    return mode == Mode.UNTHROTTLED ? 0 : (long) getLimit(urgency).getBytesPerSecond();
+  }
+
+  private RateLimit getLimit(Urgency urgency) {
+    return mode == Mode.FIXED
+        ? fixedLimit
+        : controller.getLimit(maintenanceBacklog < MAX_URGENT_BACKLOG ? urgency : Urgency.ROUTINE);
   }
 
   private void requestDispatch() {
@@ -222,7 +231,6 @@ public final class Scheduler {
     if (queue != null) {
       requestDispatch();
     } else if (runningCount < SHARED_SLOT_COUNT) {
-      wasThrottled = true;
       setTimer(getBucket(mostUrgent).getNanosUntilTokens());
     } else {
       setTimer(MAX_TIMER_NANOS);
@@ -253,11 +261,7 @@ public final class Scheduler {
   }
 
   private TokenBucket getBucket(ClassQueue queue) {
-    boolean usesRecoveryRate =
-        queue.workClass.isRecovery()
-            && mode == Mode.ADAPTIVE
-            && maintenanceBacklog < MAX_RECOVERY_BACKLOG;
-    return usesRecoveryRate ? recovery : shared;
+    return getLimit(queue.workClass.urgency).bucket;
   }
 
   private <T> void startStep(ClassQueue queue, Step<T> step) {
@@ -282,8 +286,7 @@ public final class Scheduler {
 
   private void chargeBytes(ClassQueue queue, long bytes) {
     queue.floor.charge(bytes);
-    shared.charge(bytes);
-    recovery.charge(bytes);
+    limits.forEach(limit -> limit.bucket.charge(bytes));
     queue.admittedBytes += bytes;
     intervalBytes += bytes;
   }
@@ -292,8 +295,7 @@ public final class Scheduler {
     long nowNanos = loop.getNanos();
     double elapsedSeconds = (nowNanos - lastRefillNanos) / 1e9;
     lastRefillNanos = nowNanos;
-    shared.refill(getSharedBytesPerSecond(), elapsedSeconds);
-    recovery.refill(controller.getRecoveryBytesPerSecond(), elapsedSeconds);
+    limits.forEach(limit -> limit.bucket.refill(limit.getBytesPerSecond(), elapsedSeconds));
     for (ClassQueue queue : queues) {
       double boost = queue.workClass == WorkClass.MAINTENANCE ? maintenanceBoost : 1;
       queue.floor.refill(floorBytesPerSecond * boost, elapsedSeconds);
@@ -325,7 +327,7 @@ public final class Scheduler {
   private void startInterval() {
     intervalStartNanos = loop.getNanos();
     intervalBytes = 0;
-    wasThrottled = false;
+    intervalClientBytes = 0;
     scheduleMeasuringLag(INTERVAL_NANOS, this::closeInterval);
   }
 
@@ -334,9 +336,13 @@ public final class Scheduler {
     StoreStatus storeStatus = store.getStatus();
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceBoost = Math.pow(MAX_MAINTENANCE_BOOST, maintenanceBacklog);
-    usedBytesPerSecond = intervalBytes * 1e9 / (loop.getNanos() - intervalStartNanos);
+    double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
+    usedBytesPerSecond = intervalBytes / elapsedSeconds;
     controller.closeInterval(
-        usedBytesPerSecond, wasThrottled, storeStatus.oldestPendingSyncMs() > latencyLimitMs);
+        new RateController.Interval(
+            usedBytesPerSecond,
+            intervalClientBytes / elapsedSeconds,
+            storeStatus.oldestPendingSyncMs() > latencyLimitMs));
     startInterval();
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 public record SchedulerStatus(
     Scheduler.Mode mode,
     long limitBytesPerSecond,
+    long recoveryLimitBytesPerSecond,
     long usedBytesPerSecond,
     double writeLatencyMs,
     double baselineWriteLatencyMs,

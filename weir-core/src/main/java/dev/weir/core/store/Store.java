@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * loop, in a later task; futures fail only with {@link StoreException}.
  */
 public interface Store {
+  /** {@link #scanByTime} reads all keys of each period of this width that its range touches. */
+  long TIME_INDEX_WIDTH_MS = 16_384;
+
   /**
    * Applies {@code delta}, whose values are loaded, as {@link WriteRule} decides. {@link
    * ApplyResult#DURABLE} follows the sync, also for a duplicate whose original was not yet synced.

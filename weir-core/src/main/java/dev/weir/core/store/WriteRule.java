@@ -31,6 +31,9 @@ public final class WriteRule {
    * vector entries go too: one could cover a writer's restarted sequence.
    */
   public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
+    if (!hasVersionBelow(delta, watermarkMs)) {
+      return delta;
+    }
     KeyState retained =
         delta.retainVersions(
             version ->
@@ -40,6 +43,15 @@ public final class WriteRule {
     }
     KeyState collected = retained.collect(watermarkMs);
     return collected.versions().isEmpty() ? KeyState.EMPTY : collected;
+  }
+
+  private static boolean hasVersionBelow(KeyState state, long timeMs) {
+    for (Version version : state.versions()) {
+      if (version.timestampMs() < timeMs) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {

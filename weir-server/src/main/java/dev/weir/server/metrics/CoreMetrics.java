@@ -99,6 +99,14 @@ record CoreMetrics(
             "weir_background_limit_bytes_per_second",
             "Current limit on background work.",
             scheduler.limitBytesPerSecond())
+        .addGauge(
+            "weir_background_recovery_limit_bytes_per_second",
+            "Current limit on handoff and catch-up.",
+            scheduler.recoveryLimitBytesPerSecond())
+        .addGauge(
+            "weir_replica_write_latency_seconds",
+            "Recent mean time until a write is durable on this node.",
+            scheduler.writeLatencyMs() / 1e3)
         .addCounter("weir_background_backoffs", "Cuts of that limit.", scheduler.backoffCount())
         .addGauge("weir_loop_lag_seconds", "Recent timer delay.", scheduler.loopLagMs() / 1e3);
     for (var work : scheduler.classes()) {

@@ -34,6 +34,28 @@ class ExchangeTest {
     assertThat(fixture.sumStatus(RepairStatus::divergentBucketCount)).isZero();
   }
 
+  @Test
+  void listsBacklogAtOnePeerOnlyWhileItsKeysAreOverwritten() {
+    fixture.waitUntil(() -> getStatus(third).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    fixture.storeKeys("key", 10_000, first, second);
+    var random = new SplittableRandom(1);
+    var sequence = new AtomicLong(1);
+    fixture.repeatTask(
+        1,
+        () ->
+            fixture.storeState(
+                "key" + random.nextInt(10_000),
+                createWrite("writer", sequence.incrementAndGet(), fixture.getNowMs()),
+                first,
+                second,
+                third));
+    fixture.runSeconds(15);
+
+    assertThat(getStatus(third).divergentBucketCount()).isZero();
+    assertThat(getStatus(third).keysRepaired()).isGreaterThan(5_000);
+    assertThat(getStatus(third).keysScanned()).isLessThan(getStatus(third).keysRepaired() * 6 / 5);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-86_400_000, -30_000, 3_600_000})
   void repairsLateAndFutureDatedWrite(long offsetMs) {

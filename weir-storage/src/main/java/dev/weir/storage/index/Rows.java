@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -28,8 +29,7 @@ public final class Rows {
   static final byte PARTITION = 4;
   static final byte[] MANIFEST_KEY = {5};
 
-  /** A bucket spans 16,384 ms. */
-  private static final int BUCKET_SHIFT = 14;
+  private static final int BUCKET_SHIFT = Long.numberOfTrailingZeros(Store.TIME_INDEX_WIDTH_MS);
 
   private static final int POSITION_OFFSET = 3;
   private static final int SUFFIX_OFFSET = POSITION_OFFSET + Long.BYTES;

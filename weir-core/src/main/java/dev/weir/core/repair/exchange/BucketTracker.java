@@ -66,6 +66,7 @@ final class BucketTracker {
   private final Map<Long, Long> pulledSequences = new HashMap<>();
 
   private boolean isPulling;
+  private boolean wasPullSkipped;
   private int confirmedBucketCount;
 
   BucketTracker(int partitionIndex) {
@@ -118,6 +119,18 @@ final class BucketTracker {
     boolean wasIdle = !isPulling;
     isPulling = true;
     return wasIdle;
+  }
+
+  /**
+   * Returns true if a queued pull is to be skipped, because another has probably repaired its
+   * buckets meanwhile. They must then be confirmed again. Two pulls in a row are never skipped.
+   */
+  boolean tryRestartConfirmation(boolean hasOtherPullEnded) {
+    wasPullSkipped = hasOtherPullEnded && !wasPullSkipped;
+    if (wasPullSkipped) {
+      mismatchRoundCounts.clear();
+    }
+    return wasPullSkipped;
   }
 
   /** Ends a pull that covered {@code pulledBuckets} of the tree {@code treeId}. */

@@ -123,14 +123,8 @@ public final class Exchange {
         .node()
         .rpc()
         .call(peer, ExchangeProtocol.SUMMARIZE, cursors, SUMMARY_TIMEOUT_MS)
-        .thenCompose(
-            summaries ->
-                context
-                    .scheduler()
-                    .submit(
-                        WorkClass.CATCH_UP,
-                        0,
-                        () -> compareSummaries(peer, summaries, askingTrackers)));
+        // Not queued in the scheduler: each overwrite meanwhile would look like a difference.
+        .thenCompose(summaries -> compareSummaries(peer, summaries, askingTrackers));
   }
 
   private CompletableFuture<List<Void>> compareSummaries(
@@ -156,7 +150,10 @@ public final class Exchange {
       } else if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync can adopt the peer's watermark. Catch-up runs one for any other partition.
         SyncOptions options = SyncOptions.of(WorkClass.CATCH_UP);
-        startPull(peer, tracker, List.of(), () -> sync.syncFrom(partitionIndex, peer, options));
+        startPull(
+            peer,
+            tracker,
+            () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
       }
     }
     return AsyncLoops.collectResults(comparisons);
@@ -178,30 +175,36 @@ public final class Exchange {
         tracker.recordRound(summary.position(), differences, summary.isBehind());
     if (!buckets.isEmpty()) {
       int partitionIndex = summary.position().partitionIndex();
-      startPull(peer, tracker, buckets, () -> pullBuckets(partitionIndex, peer, buckets));
+      long endedSessionCount = sync.getEndedSessionCount(partitionIndex);
+      startPull(
+          peer,
+          tracker,
+          () ->
+              tracker.tryRestartConfirmation(
+                      sync.getEndedSessionCount(partitionIndex) != endedSessionCount)
+                  ? CompletableFuture.completedFuture(List.of())
+                  : pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
     }
   }
 
-  private <T> void startPull(
-      NodeId peer,
-      BucketTracker tracker,
-      List<BucketDigest> buckets,
-      Supplier<CompletableFuture<T>> pull) {
+  /** {@code pull} returns the buckets that it has covered. */
+  private void startPull(
+      NodeId peer, BucketTracker tracker, Supplier<CompletableFuture<List<BucketDigest>>> pull) {
     if (!tracker.beginPull()) {
       return;
     }
     Cursor cursor = tracker.getCursor();
-    Supplier<CompletableFuture<T>> pullIfOwned =
+    Supplier<CompletableFuture<List<BucketDigest>>> pullIfOwned =
         () ->
             source.isOwned(cursor.partitionIndex())
                 ? pull.get()
-                : CompletableFuture.completedFuture(null);
+                : CompletableFuture.completedFuture(List.of());
     AsyncLoops.detachFuture(
         loop,
         queue
             .submitSync(cursor.partitionIndex(), peer, pullIfOwned)
             .whenComplete(
-                (result, failure) ->
+                (buckets, failure) ->
                     tracker.endPull(cursor.treeId(), failure == null ? buckets : List.of())));
   }
 

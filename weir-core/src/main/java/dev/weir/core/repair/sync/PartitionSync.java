@@ -44,6 +44,7 @@ public final class PartitionSync {
   private final Puller recoveryPuller;
   private final Puller routinePuller;
   private final List<SyncSession> runningSessions = new ArrayList<>();
+  private final Map<Integer, Long> endedSessionCounts = new HashMap<>();
 
   public PartitionSync(RepairContext context) {
     this.context = context;
@@ -131,6 +132,11 @@ public final class PartitionSync {
         .thenCompose(result -> run.recheckSuspects());
   }
 
+  /** Returns how many syncs and pulls of the partition have ended, from any source. */
+  public long getEndedSessionCount(int partitionIndex) {
+    return endedSessionCounts.getOrDefault(partitionIndex, 0L);
+  }
+
   public SyncQueue createQueue() {
     return new SyncQueue(context.loop(), this::isPartitionBusy);
   }
@@ -149,7 +155,11 @@ public final class PartitionSync {
       SyncSession session, Supplier<CompletableFuture<T>> work) {
     runningSessions.add(session);
     return AsyncLoops.startAction(work)
-        .whenComplete((result, failure) -> runningSessions.remove(session));
+        .whenComplete(
+            (result, failure) -> {
+              runningSessions.remove(session);
+              endedSessionCounts.merge(session.partitionIndex, 1L, Long::sum);
+            });
   }
 
   private Puller getPuller(WorkClass workClass) {

@@ -46,9 +46,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
       long firstMs = Math.max(fromMs, bucket.startMs());
       long keyCount = bucket.versionCount();
       int last = ranges.size() - 1;
-      if (last >= 0
-          && ranges.get(last).expectedKeyCount() + keyCount <= MAX_JOINED_KEY_COUNT
-          && firstMs - ranges.get(last).last() <= MAX_JOINED_GAP_MS) {
+      if (last >= 0 && ranges.get(last).canJoin(firstMs, keyCount)) {
         ScanRange previous = ranges.remove(last);
         firstMs = previous.first();
         keyCount += previous.expectedKeyCount();
@@ -56,6 +54,13 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
       ranges.add(new ScanRange(Dimension.WRITE_TIME, firstMs, bucket.endMs() - 1, keyCount));
     }
     return ranges;
+  }
+
+  /** Two ranges in one period of the store's time index would both read all of its keys. */
+  private boolean canJoin(long nextFirstMs, long nextKeyCount) {
+    return nextFirstMs - last <= MAX_JOINED_GAP_MS
+        && (expectedKeyCount + nextKeyCount <= MAX_JOINED_KEY_COUNT
+            || nextFirstMs / Store.TIME_INDEX_WIDTH_MS == last / Store.TIME_INDEX_WIDTH_MS);
   }
 
   /** Returns ranges over the selected leaves of a partition of about {@code keyCount} keys. */

@@ -92,8 +92,9 @@ final class SyncSession {
             });
   }
 
+  /** Bypasses the scheduler, because each overwrite meanwhile would look like a difference. */
   <T> CompletableFuture<T> readLocalTree(Function<HashTree, T> reader) {
-    return submitStep(0, () -> context.store().readTree(partitionIndex, reader));
+    return context.store().readTree(partitionIndex, reader);
   }
 
   <T> CompletableFuture<T> submitStep(long costBytes, Supplier<CompletableFuture<T>> step) {

@@ -1,0 +1,11 @@
+package dev.weir.core.scheduler;
+
+/** How much foreground latency a {@link WorkClass} may cost. Each value has its own rate limit. */
+enum Urgency {
+  /** Restores missing copies, which has a deadline. */
+  RECOVERY,
+  /** Moves partitions, which an operator waits for. */
+  TRANSFER,
+  /** Has no deadline. */
+  ROUTINE
+}
