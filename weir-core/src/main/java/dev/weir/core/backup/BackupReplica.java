@@ -217,7 +217,7 @@ public final class BackupReplica {
         Origin.REPAIR,
         result -> {
           // The partition may have moved meanwhile.
-          handoff.recordHint(partitionIndex, key);
+          handoff.recordHint(partitionIndex, key, false);
           if (result.status() == ApplyResult.Status.DURABLE) {
             durable.complete(null);
           } else {

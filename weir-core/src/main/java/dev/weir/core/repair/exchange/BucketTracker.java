@@ -128,7 +128,7 @@ final class BucketTracker {
   boolean tryRestartConfirmation(boolean hasOtherPullEnded) {
     wasPullSkipped = hasOtherPullEnded && !wasPullSkipped;
     if (wasPullSkipped) {
-      mismatchRoundCounts.clear();
+      mismatches.clear();
     }
     return wasPullSkipped;
   }
