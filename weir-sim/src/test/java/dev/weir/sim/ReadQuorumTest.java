@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReadQuorumTest {
   private static final String KEY = "vehicle-17";
+
+  private static final String LARGE_VALUE = "v".repeat(Limits.MAX_VALUE_BYTES);
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().build();
   private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
@@ -54,6 +58,49 @@ class ReadQuorumTest {
     ReadResult stale = cluster.waitForResponse(cluster.submitRead(fallback, KEY, true)).getResult();
 
     assertThat(SimulatedCluster.decodeValues(stale.siblings())).containsExactly("speed=40");
+  }
+
+  private List<Response<ReadResult>> submitReads(int readCount, boolean allowsStale) {
+    return Stream.generate(() -> cluster.submitRead(coordinator, KEY, allowsStale))
+        .limit(readCount)
+        .toList();
+  }
+
+  private void assertLargeValue(Response<ReadResult> read, ReadSource expectedSource) {
+    ReadResult result = cluster.waitForResponse(read).getResult();
+    assertThat(result.source()).isEqualTo(expectedSource);
+    assertThat(SimulatedCluster.decodeValues(result.siblings())).containsExactly(LARGE_VALUE);
+  }
+
+  @Test
+  void concurrentReadsOfALargeValueAreFetchedAFewAtATime() {
+    cluster.writeValue(coordinator, KEY, LARGE_VALUE);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    List<Response<ReadResult>> reads = submitReads(40, false);
+    cluster.waitForResponse(reads.get(1));
+    int readMessageId = 3;
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != readMessageId);
+    cluster.runFor(Duration.ofMillis(100));
+    // The first read, and up to three groups of 4 that started before the filter.
+    assertThat(reads).filteredOn(Response::isDone).hasSizeLessThanOrEqualTo(13);
+
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(reads.get(39).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    cluster.runFor(Duration.ofSeconds(3));
+    submitReads(40, false).forEach(read -> assertLargeValue(read, ReadSource.QUORUM));
+  }
+
+  @Test
+  void staleReadsReturnALargeValueBesideReadsWithoutAQuorum() {
+    cluster.writeValue(coordinator, KEY, LARGE_VALUE);
+    cluster.runFor(Duration.ofSeconds(1));
+    replicas.get(1).getLoop().pause();
+    replicas.get(2).getLoop().pause();
+
+    submitReads(20, false);
+    submitReads(10, true).forEach(read -> assertLargeValue(read, ReadSource.STALE));
   }
 
   @Test

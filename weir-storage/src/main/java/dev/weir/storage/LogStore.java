@@ -184,7 +184,8 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
+  public void read(
+      int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
     if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
       resources.mailbox.post(() -> callback.accept(null));
       return;
@@ -193,7 +194,7 @@ public final class LogStore implements Store, AutoCloseable {
     pendingReadCount++;
     var owner = new PartitionKey(partitionIndex, key);
     (clientWrites.hasUnmergedAnswers(owner) ? clientWrites.awaitMerged() : COMPLETED)
-        .thenCompose(unused -> reader.readForClient(owner))
+        .thenCompose(unused -> reader.readForClient(owner, maxValueBytes))
         .whenComplete(
             (states, failure) -> {
               pendingReadCount--;

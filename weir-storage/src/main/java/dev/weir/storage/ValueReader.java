@@ -41,19 +41,26 @@ final class ValueReader {
   }
 
   /** Reads for a client, and caches the state for the next time. */
-  CompletableFuture<List<KeyState>> readForClient(PartitionKey key) {
+  CompletableFuture<List<KeyState>> readForClient(PartitionKey key, long maxValueBytes) {
     List<PartitionKey> keys = List.of(key);
     KeyState known = index.getKnownState(key);
     if (known != null) {
-      return loadValues(keys, List.of(known), Purpose.CLIENT);
+      return loadClientValues(keys, known, maxValueBytes);
     }
     return index
         .loadStates(keys, resources.clientReaders)
         .thenCompose(
             states -> {
               index.cacheLoadedState(key, states.get(0));
-              return loadValues(keys, states, Purpose.CLIENT);
+              return loadClientValues(keys, states.get(0), maxValueBytes);
             });
+  }
+
+  private CompletableFuture<List<KeyState>> loadClientValues(
+      List<PartitionKey> keys, KeyState state, long maxValueBytes) {
+    return state.getValueBytes() > maxValueBytes
+        ? CompletableFuture.completedFuture(List.of(state))
+        : loadValues(keys, List.of(state), Purpose.CLIENT);
   }
 
   CompletableFuture<List<KeyState>> readStates(List<PartitionKey> keys, Purpose purpose) {

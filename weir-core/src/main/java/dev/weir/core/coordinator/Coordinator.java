@@ -55,6 +55,7 @@ public final class Coordinator {
   private final Topology topology;
   private final Dispatcher dispatcher;
   private final DeltaFactory deltaFactory;
+  private final ReadBudget readBudget;
   private final ReadRepair readRepair;
   private final Admission writeAdmission;
   private final Admission readAdmission;
@@ -68,6 +69,7 @@ public final class Coordinator {
     this.topology = topology;
     dispatcher = new Dispatcher(context, topology, health);
     deltaFactory = new DeltaFactory(context);
+    readBudget = new ReadBudget(context.loop());
     readRepair = new ReadRepair(context, health);
     int maxRequestCount = context.settings().get(MAX_REQUEST_COUNT);
     writeAdmission =
@@ -128,7 +130,8 @@ public final class Coordinator {
     ReadOperation operation;
     try {
       Operation.Start<ReadResult> start = admitRequest(key, readAdmission, receivedNanos, metered);
-      operation = new ReadOperation(dispatcher, start, readAdmission, readRepair, allowsStale);
+      operation =
+          new ReadOperation(dispatcher, start, readAdmission, readBudget, readRepair, allowsStale);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;
@@ -146,7 +149,7 @@ public final class Coordinator {
       callback.onFailure(e.code, e.reason);
       return;
     }
-    new LocalRead(context, view.getClusterId(), key, callback)
+    new LocalRead(context, readBudget, view.getClusterId(), key, callback)
         .start(view.getPartitionIndex(key.getSlot()), timeoutNanos);
   }
 

@@ -11,13 +11,21 @@ import org.jspecify.annotations.Nullable;
 /** Reads one key from this node's store, with a timeout because its disk may be stalled. */
 final class LocalRead {
   private final NodeContext context;
+  private final ReadBudget budget;
   private final long clusterId;
   private final Key key;
   private final ResultCallback<ReadResult> callback;
+  private ReadBudget.@Nullable Reservation reservation;
   private boolean isFinished;
 
-  LocalRead(NodeContext context, long clusterId, Key key, ResultCallback<ReadResult> callback) {
+  LocalRead(
+      NodeContext context,
+      ReadBudget budget,
+      long clusterId,
+      Key key,
+      ResultCallback<ReadResult> callback) {
     this.context = context;
+    this.budget = budget;
     this.clusterId = clusterId;
     this.key = key;
     this.callback = callback;
@@ -25,14 +33,26 @@ final class LocalRead {
 
   void start(int partitionIndex, long timeoutNanos) {
     Cancellable timeout = context.loop().schedule(timeoutNanos, () -> finish(null));
+    readStore(partitionIndex, ReadBudget.MIN_ALLOWANCE_BYTES, timeout);
+  }
+
+  private void readStore(int partitionIndex, long maxValueBytes, Cancellable timeout) {
     context
         .store()
         .read(
             partitionIndex,
             key,
+            maxValueBytes,
             state -> {
-              timeout.cancel();
-              finish(state);
+              if (state != null && state.getValueBytes() > maxValueBytes && !isFinished) {
+                reservation =
+                    budget.reserve(
+                        state.getValueBytes(),
+                        () -> readStore(partitionIndex, Long.MAX_VALUE, timeout));
+              } else {
+                timeout.cancel();
+                finish(state);
+              }
             });
   }
 
@@ -41,6 +61,9 @@ final class LocalRead {
       return;
     }
     isFinished = true;
+    if (reservation != null) {
+      reservation.release();
+    }
     if (state == null) {
       callback.onFailure(
           ErrorCode.UNAVAILABLE,

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * ring change or a replica that is catching up is repeated with the latest view.
  *
  * <p>Invariant: a {@code QUORUM} result merges counted replies only. Any other replica may hold a
- * value whose tombstone has been collected.
+ * value whose tombstone has been collected. No result merges a reply whose values were omitted: the
+ * round is repeated once {@link ReadBudget} has room for them.
  */
 final class ReadOperation extends Operation<ReadResult> {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -30,11 +31,21 @@ final class ReadOperation extends Operation<ReadResult> {
   /** How long a read that allows a stale result waits for a quorum. */
   private static final long STALE_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Leaves time for the values to arrive, so that a reservation outlasts their transfer. */
+  private static final long MAX_BUDGET_WAIT_NANOS = MILLISECONDS.toNanos(750);
+
   private final Admission admission;
+  private final ReadBudget budget;
   private final ReadRepair readRepair;
   private final boolean allowsStale;
   private List<ReadRepair.Copy> countedCopies = new ArrayList<>(QUORUM_SIZE);
   private @Nullable KeyState staleState;
+  private ReadBudget.@Nullable Reservation reservation;
+  private long maxValueBytes;
+
+  /** The largest size that a reply in {@link #countedCopies} or {@link #staleState} omitted. */
+  private long omittedBytes;
+
   private long roundStartNanos;
   private int roundCount;
   private boolean isRetryUseful;
@@ -43,16 +54,19 @@ final class ReadOperation extends Operation<ReadResult> {
       Dispatcher dispatcher,
       Start<ReadResult> start,
       Admission admission,
+      ReadBudget budget,
       ReadRepair readRepair,
       boolean allowsStale) {
     super(dispatcher, start);
     this.admission = admission;
+    this.budget = budget;
     this.readRepair = readRepair;
     this.allowsStale = allowsStale;
     this.roundStartNanos = startNanos;
   }
 
   void start() {
+    maxValueBytes = ReadBudget.getAllowanceBytes(admission.getActiveCount());
     admission.acquire(0);
     advance(startNanos);
   }
@@ -66,13 +80,15 @@ final class ReadOperation extends Operation<ReadResult> {
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
       countedCopies.add(new ReadRepair.Copy(node, reply.state()));
+      omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
       isRetryUseful |= isOwner;
     }
     // That a fallback lacks the key says nothing about it.
     if (allowsStale
         && reply.status() != ReadStatus.FAILED
-        && (isOwner || !reply.state().isEmpty())) {
+        && (isOwner || !reply.state().isEmpty() || reply.omittedBytes() > 0)) {
+      omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
       staleState = staleState == null ? reply.state() : staleState.merge(reply.state());
     }
     advance(nowNanos);
@@ -80,6 +96,16 @@ final class ReadOperation extends Operation<ReadResult> {
 
   @Override
   void advance(long nowNanos) {
+    if (reservation != null && !reservation.isGranted()) {
+      if (nowNanos - roundStartNanos >= MAX_BUDGET_WAIT_NANOS) {
+        expire();
+      }
+      return;
+    }
+    if (omittedBytes > 0 && hasQuorum()) {
+      waitForBudget(nowNanos);
+      return;
+    }
     if (hasQuorum()) {
       KeyState merged = KeyState.EMPTY;
       for (ReadRepair.Copy copy : countedCopies) {
@@ -124,9 +150,32 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     boolean isStaleDue = staleState != null && nowNanos - startNanos >= STALE_DELAY_NANOS;
     if (isStaleDue || (!isRetryUseful && !hasPendingAttempt())) {
-      expire();
+      if (staleState != null && omittedBytes > 0) {
+        waitForBudget(nowNanos);
+      } else {
+        expire();
+      }
     } else if (isRetryUseful && nowNanos - roundStartNanos >= RETRY_DELAY_NANOS << roundCount) {
       startRound(nowNanos);
+    }
+  }
+
+  /** Only a read that has enough replies reserves, so that one without a quorum delays no other. */
+  private void waitForBudget(long nowNanos) {
+    releaseReservation();
+    reservation =
+        budget.reserve(omittedBytes, () -> startRound(dispatcher.context.loop().getNanos()));
+    maxValueBytes = reservation.getSizeBytes();
+    attempts.clear();
+    countedCopies.clear();
+    staleState = null;
+    omittedBytes = 0;
+    roundStartNanos = nowNanos;
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.release();
     }
   }
 
@@ -146,7 +195,9 @@ final class ReadOperation extends Operation<ReadResult> {
 
   @Override
   void expire() {
-    if (staleState != null) {
+    if (reservation != null && !reservation.isGranted()) {
+      fail(ErrorCode.OVERLOADED, "too many large values are being read; retry later");
+    } else if (staleState != null && omittedBytes == 0) {
       succeedWith(staleState, ReadSource.STALE);
     } else {
       fail(
@@ -161,6 +212,7 @@ final class ReadOperation extends Operation<ReadResult> {
   @Override
   void releaseResources() {
     admission.release(0);
+    releaseReservation();
     countedCopies = List.of();
     staleState = null;
   }
@@ -204,7 +256,8 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private void sendRead(Peer peer, long nowNanos) {
     Attempt attempt = addAttempt(peer);
-    var read = new ReplicaProtocol.Read(attempt.requestId, placement.partitionIndex(), key);
+    var read =
+        new ReplicaProtocol.Read(attempt.requestId, placement.partitionIndex(), key, maxValueBytes);
     dispatcher.send(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
   }
 }

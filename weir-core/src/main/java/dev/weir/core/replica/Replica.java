@@ -144,6 +144,7 @@ public final class Replica {
         .read(
             partitionIndex,
             read.key(),
+            read.maxValueBytes(),
             state -> {
               long epoch =
                   getReplyEpoch(partitionIndex) == startEpoch
@@ -161,7 +162,11 @@ public final class Replica {
 
   private void sendReadReply(
       NodeId coordinator, Read read, long epoch, ReadStatus status, KeyState state) {
-    var reply = new ReadReply(read.requestId(), epoch, status, state);
+    long valueBytes = state.getValueBytes();
+    ReadReply reply =
+        valueBytes > read.maxValueBytes()
+            ? new ReadReply(read.requestId(), epoch, status, KeyState.EMPTY, valueBytes)
+            : new ReadReply(read.requestId(), epoch, status, state, 0);
     context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
   }
 

@@ -60,13 +60,19 @@ public final class ReplicaProtocol {
     }
   }
 
-  public record Read(long requestId, int partitionIndex, Key key) {
+  /** Larger values than {@code maxValueBytes} in total are not sent. */
+  public record Read(long requestId, int partitionIndex, Key key, long maxValueBytes) {
     private void encode(ByteBuf output) {
       Key.CODEC.encode(key, output.writeLong(requestId).writeShort(partitionIndex));
+      Wire.writeVarLong(output, maxValueBytes);
     }
 
     private static Read decode(ByteBuf input) {
-      return new Read(input.readLong(), input.readUnsignedShort(), Key.CODEC.decode(input));
+      return new Read(
+          input.readLong(),
+          input.readUnsignedShort(),
+          Key.CODEC.decode(input),
+          Wire.readVarLong(input));
     }
   }
 
@@ -78,12 +84,20 @@ public final class ReplicaProtocol {
     FAILED
   }
 
-  public record ReadReply(long requestId, long epoch, ReadStatus status, KeyState state) {
+  /**
+   * The answer to a {@link Read}.
+   *
+   * @param omittedBytes 0, or the size of the values if they exceed the read's limit; {@code state}
+   *     is then empty and says nothing about the key
+   */
+  public record ReadReply(
+      long requestId, long epoch, ReadStatus status, KeyState state, long omittedBytes) {
     private static final ReadStatus[] STATUSES = ReadStatus.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(status.ordinal());
       KeyStateCodec.WITH_VALUES.encode(state, output);
+      Wire.writeVarLong(output, omittedBytes);
     }
 
     private static ReadReply decode(ByteBuf input) {
@@ -91,7 +105,8 @@ public final class ReplicaProtocol {
           input.readLong(),
           input.readLong(),
           Wire.readEnum(input, STATUSES),
-          KeyStateCodec.WITH_VALUES.decode(input));
+          KeyStateCodec.WITH_VALUES.decode(input),
+          Wire.readVarLong(input));
     }
   }
 

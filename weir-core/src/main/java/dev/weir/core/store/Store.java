@@ -34,9 +34,14 @@ public interface Store {
 
   /**
    * Reads a state with its values, for a client. A version whose bytes were freed is {@code
-   * EXPIRED}. The callback gets {@link KeyState#EMPTY} for an absent key, and null on failure.
+   * EXPIRED}. The callback gets {@link KeyState#EMPTY} for an absent key, and null on failure. A
+   * state whose {@link KeyState#getValueBytes} exceeds {@code maxValueBytes} may lack its values.
    */
-  void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback);
+  void read(int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback);
+
+  default void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
+    read(partitionIndex, key, Long.MAX_VALUE, callback);
+  }
 
   /** As {@link #read}, in the order of {@code keys}, without delaying client reads. */
   CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys);

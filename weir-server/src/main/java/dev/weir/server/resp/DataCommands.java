@@ -165,7 +165,7 @@ final class DataCommands {
 
     private void finishWrite(ReplyWriter reply) {
       session.replies.finishCall(call, reply);
-      session.sequencer.finishOperation(this, 0);
+      session.sequencer.finishOperation(this);
     }
   }
 
@@ -196,7 +196,9 @@ final class DataCommands {
 
     @Override
     void start() {
-      if (command == Command.KV_LOCAL) {
+      if (!session.replies.isOpen()) {
+        onFailure(ErrorCode.ERR, "the connection is closed");
+      } else if (command == Command.KV_LOCAL) {
         service.readLocal(key, this);
       } else {
         startedNanos = loop.getNanos();
@@ -226,14 +228,15 @@ final class DataCommands {
       } else {
         receiver.accept((output, version) -> writeResult(output, version, result));
       }
-      session.sequencer.finishOperation(this, replyBytes);
+      session.sequencer.recordResult(replyBytes);
+      session.sequencer.finishOperation(this);
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
       session.recordFailure(code, loop.getNanos());
       receiver.accept(ReplyWriter.ofError(code, message));
-      session.sequencer.finishOperation(this, 0);
+      session.sequencer.finishOperation(this);
     }
   }
 

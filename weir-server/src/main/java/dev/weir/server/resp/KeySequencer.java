@@ -90,11 +90,15 @@ final class KeySequencer {
     }
   }
 
-  void finishOperation(Operation operation, long resultBytes) {
+  /** Call for each successful read. A failure says nothing about the size, and widens no window. */
+  void recordResult(long resultBytes) {
+    expectedResultBytes = Math.max(resultBytes, expectedResultBytes - expectedResultBytes / 8);
+  }
+
+  void finishOperation(Operation operation) {
     operationCount--;
     if (!operation.isWrite) {
       runningReadCount--;
-      expectedResultBytes = Math.max(resultBytes, expectedResultBytes - expectedResultBytes / 8);
     }
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);

@@ -142,6 +142,10 @@ final class ReplyQueue {
     progressListener.run();
   }
 
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
   boolean isOutputFull() {
     long pendingBytes = output.getPendingBytes();
     return pendingBytes >= MAX_OUTPUT_BYTES || budget.isExhausted(pendingBytes);

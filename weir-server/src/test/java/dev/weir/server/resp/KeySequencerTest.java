@@ -42,7 +42,8 @@ class KeySequencerTest {
   private void finishOperation(int runningIndex, long resultBytes) {
     TestOperation operation = running.remove(runningIndex);
     unfinished.remove(operation);
-    sequencer.finishOperation(operation, resultBytes);
+    sequencer.recordResult(resultBytes);
+    sequencer.finishOperation(operation);
   }
 
   @Property(tries = 200)

@@ -120,7 +120,8 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
+  public void read(
+      int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
     readDisk(() -> getState(partitionIndex, key))
         .whenComplete((state, failure) -> loop.execute(() -> callback.accept(state)));
   }

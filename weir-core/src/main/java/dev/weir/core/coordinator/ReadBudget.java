@@ -1,0 +1,87 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.protocol.Limits;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Bounds the value bytes that this node's reads have in flight. They take heap on every replica,
+ * and share the peer connections with writes (journal/overload.md).
+ *
+ * <p>A size is unknown until a replica has looked, so a read starts with a small allowance. A
+ * replica answers with the size alone if that is too small, and the read then waits here.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class ReadBudget {
+  static final long MIN_ALLOWANCE_BYTES = 8 << 10;
+  private static final long MAX_RESERVED_BYTES = 4 << 20;
+
+  /** One read's bytes, waiting or granted. */
+  final class Reservation {
+    private final long sizeBytes;
+    private final Runnable grantListener;
+    private boolean isGranted;
+
+    private Reservation(long sizeBytes, Runnable grantListener) {
+      this.sizeBytes = sizeBytes;
+      this.grantListener = grantListener;
+    }
+
+    long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    boolean isGranted() {
+      return isGranted;
+    }
+
+    /** Returns the bytes, or ends the wait. */
+    void release() {
+      reservedBytes -= isGranted ? sizeBytes : 0;
+      isGranted = false;
+      waiting.remove(this);
+      scheduleGrants();
+    }
+  }
+
+  private final Executor loop;
+  private final Set<Reservation> waiting = new LinkedHashSet<>();
+  private long reservedBytes;
+
+  ReadBudget(Executor loop) {
+    this.loop = loop;
+  }
+
+  /** Lets a lone read take one round trip, whatever its value's size. */
+  static long getAllowanceBytes(int otherReadCount) {
+    return Math.max(MIN_ALLOWANCE_BYTES, Limits.MAX_VALUE_BYTES / (otherReadCount + 1));
+  }
+
+  /**
+   * Reserves {@code valueBytes} and room for growth. {@code grantListener} runs in a later task.
+   */
+  Reservation reserve(long valueBytes, Runnable grantListener) {
+    var reservation = new Reservation(valueBytes + valueBytes / 8, grantListener);
+    waiting.add(reservation);
+    scheduleGrants();
+    return reservation;
+  }
+
+  private void scheduleGrants() {
+    if (!waiting.isEmpty() && reservedBytes < MAX_RESERVED_BYTES) {
+      loop.execute(this::grantReservations);
+    }
+  }
+
+  private void grantReservations() {
+    while (!waiting.isEmpty() && reservedBytes < MAX_RESERVED_BYTES) {
+      Reservation first = waiting.iterator().next();
+      waiting.remove(first);
+      first.isGranted = true;
+      reservedBytes += first.sizeBytes;
+      first.grantListener.run();
+    }
+  }
+}
