@@ -36,3 +36,4 @@
 - Review: a write behind a failing commit never started its index lookup, so reads of its key and every scan hung until the next checkpoint began or the disk recovered. Fix: waiting for a merge starts the lookups (`DiskErrorTest.servesReadsAfterWriteFailedBehindFailingCommit`).
 - Review: the delayed request of an earlier voter recovery could replace a later fence with an id that the leader had already seen, so the leader did not step down. Shown on the class alone. Fix: fence ids accumulate (`RecoveryFencesTest`).
 - `ReplayTest`, 3 of 250 seeds: a replay starts at the oldest unmerged write, and merged the later records that the checkpoint already held a second time. An old vector entry then replaced a sequence that had restarted after its collection. Fix: the checkpoint lists its unmerged writes, and a replay skips the rest (`ReplayTest.doesNotMergeCheckpointedDeltaAgain`).
+- Review of the Redis documentation: with TLS, `CLUSTER SHARDS` reported the client port as `port`, which means a plaintext port. Fix: `tls-port` (`SecurityTest`).

@@ -112,7 +112,7 @@ public final class WeirServer implements AutoCloseable {
         listen,
         listen.getHttpPort(),
         listen.getPeerPort(),
-        tls.isEnabled() ? "on" : "off");
+        Tls.isEnabled(settings) ? "on" : "off");
   }
 
   /**

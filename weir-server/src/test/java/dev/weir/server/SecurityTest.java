@@ -104,6 +104,11 @@ class SecurityTest {
         String request = HttpTestClient.formatRequest("GET /v1/kv/k", "", "Connection: close");
         assertThat(HttpTestClient.exchange(https, request).getBody()).contains("aGk=");
         assertThat(plaintext.appendCommand("GET", "k").readRawToEnd()).doesNotContain("hi");
+        assertThat(client.call("CLUSTER", "SHARDS").toString())
+            .contains("tls-port, " + firstPort)
+            .doesNotContain(" port,");
+        // Sends close_notify and half-closes the socket before the reply exists.
+        assertThat(client.appendCommand("KV.PUT", "k", "last").readRawToEnd()).isEqualTo("+OK\r\n");
       }
     }
   }

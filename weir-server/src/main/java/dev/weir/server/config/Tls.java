@@ -55,8 +55,8 @@ public final class Tls {
     }
   }
 
-  public boolean isEnabled() {
-    return serverContext != null;
+  public static boolean isEnabled(Settings settings) {
+    return !settings.get(CERTIFICATE_FILE).isEmpty();
   }
 
   public void addServerHandler(Channel channel) {

@@ -20,12 +20,14 @@ final class ClusterCommands {
   private final NodeId selfId;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final boolean usesTls;
   private @Nullable SlotMap cachedSlotMap;
 
-  ClusterCommands(NodeId selfId, Topology topology, Predicate<NodeId> isUsable) {
+  ClusterCommands(NodeId selfId, Topology topology, Predicate<NodeId> isUsable, boolean usesTls) {
     this.selfId = selfId;
     this.topology = topology;
     this.isUsable = isUsable;
+    this.usesTls = usesTls;
   }
 
   ReplyWriter runSubcommand(byte[][] arguments) {
@@ -36,7 +38,7 @@ final class ClusterCommands {
       return getSlotMap().getTableReply();
     }
     if (matchesSubcommand(arguments, "SHARDS", 0)) {
-      return getSlotMap().createShardsReply();
+      return getSlotMap().createShardsReply(usesTls);
     }
     if (matchesSubcommand(arguments, "NODES", 0)) {
       return getSlotMap().getNodesReply();

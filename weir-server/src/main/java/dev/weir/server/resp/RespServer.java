@@ -7,6 +7,7 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Configuration;
+import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataService;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
@@ -77,7 +78,8 @@ public final class RespServer {
         new CommandDispatcher(
             new DataCommands(loop, service),
             new SessionCommands(configuration.credentials().clientPassword()),
-            new ClusterCommands(self.id(), topology, isUsable),
+            new ClusterCommands(
+                self.id(), topology, isUsable, Tls.isEnabled(configuration.settings())),
             new InfoCommand(self, loop, topology, worker, connections::size));
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }

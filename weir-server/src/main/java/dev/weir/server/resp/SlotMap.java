@@ -125,14 +125,16 @@ final class SlotMap {
   }
 
   /** A Redis node has one role, so this form and {@code NODES} show every node as a primary. */
-  ReplyWriter createShardsReply() {
+  ReplyWriter createShardsReply(boolean usesTls) {
     return (output, version) -> {
       RespWriter.writeArrayHeader(output, endpoints.size());
-      endpoints.values().forEach(endpoint -> describeShard(endpoint).writeTo(output, version));
+      endpoints
+          .values()
+          .forEach(endpoint -> describeShard(endpoint, usesTls).writeTo(output, version));
     };
   }
 
-  private ReplyWriter describeShard(Endpoint endpoint) {
+  private ReplyWriter describeShard(Endpoint endpoint, boolean usesTls) {
     List<ReplyWriter> bounds = new ArrayList<>();
     endpoint
         .primaryRangeIndexes()
@@ -140,7 +142,7 @@ final class SlotMap {
     ReplyWriter node =
         ReplyWriter.ofMap(
             new Field("id", endpoint.hexId()),
-            new Field("port", endpoint.node().clientPort()),
+            new Field(usesTls ? "tls-port" : "port", endpoint.node().clientPort()),
             new Field("ip", endpoint.node().host()),
             new Field("endpoint", endpoint.node().host()),
             new Field("role", "master"),
