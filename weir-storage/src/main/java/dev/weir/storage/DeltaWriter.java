@@ -76,13 +76,13 @@ final class DeltaWriter {
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
   }
 
-  void collectKey(PartitionKey key, KeyState current, long watermarkMs) {
+  void pruneKey(PartitionKey key, KeyState current, Pruning pruning, long timeMs) {
     if (!canAccept(KeyState.EMPTY, Origin.REPAIR)) {
       throw new StoreException(
-          "the store refused to collect a key of partitionIndex=" + key.partitionIndex());
+          "the store refused to prune a key of partitionIndex=" + key.partitionIndex());
     }
-    resources.records.appendCollection(log, key, watermarkMs);
-    index.collectState(key, current, watermarkMs);
+    resources.records.appendPruning(log, key, pruning, timeMs);
+    index.pruneState(key, current, pruning, timeMs);
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {

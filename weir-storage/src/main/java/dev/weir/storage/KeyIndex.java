@@ -237,10 +237,10 @@ final class KeyIndex {
     }
   }
 
-  /** Applies a logged collection to {@code current}. */
-  void collectState(PartitionKey key, KeyState current, long watermarkMs) {
-    if (current.getCollectionTimeMs() < watermarkMs) {
-      replaceState(key, current, current.collect(watermarkMs), false);
+  void pruneState(PartitionKey key, KeyState current, Pruning pruning, long timeMs) {
+    KeyState pruned = pruning.pruneState(current, timeMs);
+    if (!pruned.equals(current)) {
+      replaceState(key, current, pruned, false);
     }
   }
 

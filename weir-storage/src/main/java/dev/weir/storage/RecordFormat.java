@@ -24,6 +24,7 @@ import java.util.Objects;
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
  * COLLECTION     body = the watermarkMs:i64 at which the key was collected
+ * DISCARD        body = the timeMs:i64 before which the key's writes were discarded
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
  * </pre>
@@ -37,6 +38,7 @@ final class RecordFormat {
   static final byte REFUSAL = 6;
   static final byte FIRST_DELTA = 7;
   static final byte COLLECTION = 8;
+  static final byte DISCARD = 9;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -119,11 +121,11 @@ final class RecordFormat {
     appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
   }
 
-  void appendCollection(CommitLog log, PartitionKey owner, long watermarkMs) {
+  void appendPruning(CommitLog log, PartitionKey owner, Pruning pruning, long timeMs) {
     appendRecord(
         log,
-        encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes())
-            .writeLong(watermarkMs));
+        encodeHead(pruning.recordType, owner.partitionIndex(), owner.key().getBytes())
+            .writeLong(timeMs));
   }
 
   void appendSync(CommitLog log) {

@@ -182,11 +182,8 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION -> {
-        // The key's writes were merged first, so their REFUSAL records precede this one.
-        mergeDeferredDeltas(frame.owner());
-        index.collectState(frame.owner(), loadState(frame.owner()), frame.body().getLong());
-      }
+      case RecordFormat.COLLECTION -> replayPruning(frame, Pruning.COLLECTION);
+      case RecordFormat.DISCARD -> replayPruning(frame, Pruning.DISCARD);
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
@@ -222,6 +219,12 @@ final class Recovery {
     } else if (!current.merge(delta).equals(current)) {
       deferredDeltas.computeIfAbsent(logged.key(), key -> new ArrayList<>()).add(logged);
     }
+  }
+
+  /** The key's writes were merged first, so their REFUSAL records precede {@code frame}. */
+  private void replayPruning(Frame frame, Pruning pruning) throws IOException {
+    mergeDeferredDeltas(frame.owner());
+    index.pruneState(frame.owner(), loadState(frame.owner()), pruning, frame.body().getLong());
   }
 
   private void mergeDeferredDeltas(PartitionKey key) throws IOException {

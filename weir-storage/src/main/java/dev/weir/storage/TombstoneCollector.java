@@ -138,7 +138,7 @@ final class TombstoneCollector {
     KeyState state = clientWrites.mergeLoggedWrites(key, loadedState);
     long watermarkMs = summary.getCollectionWatermarkMs();
     if (state.getCollectionTimeMs() < watermarkMs) {
-      resources.records.appendCollection(log, key, watermarkMs);
+      resources.records.appendPruning(log, key, Pruning.COLLECTION, watermarkMs);
     }
     if (state.getCollectionTimeMs() != Long.MAX_VALUE) {
       index.replaceState(key, state, state.collect(watermarkMs), true);

@@ -142,6 +142,23 @@ class ReclamationTest extends StoreTestBase {
   }
 
   @Test
+  void replayRestoresVersionThatDiscardedWriteHadReplaced() throws IOException {
+    KeyState live = createPut("writer", 1);
+    KeyState recent = createPut("other", 100);
+    fixture.writeKeys(0, 2, number -> recent);
+    fixture.apply(getKey(0), createPut("writer", 2));
+    fixture.writeCheckpoint();
+    fixture.apply(getKey(1), createPut("writer", 2));
+    fixture.loop.call(
+        () -> fixture.store.discardWritesBefore(0, List.of(getKey(0), getKey(1)), START_MS + 50));
+    fixture.writeKeys(0, 2, number -> live);
+    fixture.restartAfterPowerLoss();
+
+    fixture.verifyKeys(0, 2, number -> recent.merge(live));
+    fixture.verifySummary(0);
+  }
+
+  @Test
   void replayDoesNotRestoreCollectedSiblingThatExceededTheLimit() throws IOException {
     for (int i = 0; i < Limits.MAX_SIBLING_COUNT; i++) {
       fixture.apply(KEY, createPut("writer-" + i, 5));

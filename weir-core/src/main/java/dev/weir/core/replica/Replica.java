@@ -152,11 +152,16 @@ public final class Replica {
                       : ReplicaProtocol.NO_EPOCH;
               if (state == null) {
                 sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, KeyState.EMPTY);
-              } else if (wasCaughtUp && isCaughtUp.test(partitionIndex)) {
-                sendReadReply(coordinator, read, epoch, ReadStatus.CAUGHT_UP, state);
-              } else {
-                sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, state);
+                return;
               }
+              ReadStatus status =
+                  wasCaughtUp && isCaughtUp.test(partitionIndex)
+                      ? ReadStatus.CAUGHT_UP
+                      : ReadStatus.NOT_CAUGHT_UP;
+              // An uncollected tombstone would hide a restarted sequence that another replica
+              // holds.
+              KeyState collected = state.collect(context.store().getWatermarkMs(partitionIndex));
+              sendReadReply(coordinator, read, epoch, status, collected);
             });
   }
 

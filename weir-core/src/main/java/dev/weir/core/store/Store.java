@@ -98,6 +98,9 @@ public interface Store {
    */
   CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs);
 
+  /** As {@link #collectKeys}, but applies {@link KeyState#discardWritesBefore}. */
+  CompletableFuture<Void> discardWritesBefore(int partitionIndex, List<Key> keys, long timeMs);
+
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();
 

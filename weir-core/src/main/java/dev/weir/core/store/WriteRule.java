@@ -26,32 +26,20 @@ public final class WriteRule {
   }
 
   /**
-   * Removes from {@code delta} the versions below the watermark that {@code current} lacks. The
-   * store once held each of them or its successor, so they were replaced and then collected. Their
-   * vector entries go too: one could cover a writer's restarted sequence.
+   * Removes from {@code delta} what it would change below the watermark. The store once held every
+   * acknowledged write there, so such a change was replaced and collected, or never acknowledged.
+   * The replacements that it made must not take effect either.
    */
   public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
-    if (!hasVersionBelow(delta, watermarkMs)) {
-      return delta;
+    KeyState retained = delta.collect(watermarkMs);
+    boolean changesOldWrites = retained.replacedVersionBefore(current, watermarkMs);
+    for (Version version : retained.versions()) {
+      changesOldWrites |= version.timestampMs() < watermarkMs && current.lacksVersion(version);
     }
-    KeyState retained =
-        delta.retainVersions(
-            version ->
-                version.timestampMs() >= watermarkMs || current.findVersion(version.dot()) != null);
-    if (retained.versions().size() == delta.versions().size()) {
-      return delta;
+    if (changesOldWrites) {
+      retained = retained.discardWritesBefore(watermarkMs);
     }
-    KeyState collected = retained.collect(watermarkMs);
-    return collected.versions().isEmpty() ? KeyState.EMPTY : collected;
-  }
-
-  private static boolean hasVersionBelow(KeyState state, long timeMs) {
-    for (Version version : state.versions()) {
-      if (version.timestampMs() < timeMs) {
-        return true;
-      }
-    }
-    return false;
+    return retained.versions().isEmpty() ? KeyState.EMPTY : retained;
   }
 
   private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {

@@ -97,6 +97,45 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return earliestMs;
   }
 
+  /**
+   * Undoes the writes stamped before {@code timeMs}. A vector does not record which write replaced
+   * which dot, so the later versions keep only their own dots and lose their contexts.
+   */
+  public KeyState discardWritesBefore(long timeMs) {
+    List<Version> retained =
+        versions.stream().filter(version -> version.timestampMs() >= timeMs).toList();
+    VersionVector ownDots = VersionVector.EMPTY;
+    for (Version version : retained) {
+      ownDots = ownDots.merge(VersionVector.of(version));
+    }
+    return new KeyState(ownDots, retained);
+  }
+
+  /** Returns the earliest time of any version or vector entry, or {@link Long#MAX_VALUE}. */
+  public long getOldestTimeMs() {
+    long oldestMs = getCollectionTimeMs();
+    for (Version version : versions) {
+      oldestMs = Math.min(oldestMs, version.timestampMs());
+    }
+    return oldestMs;
+  }
+
+  /** Returns whether merging would add {@code version}, or give its dot an earlier stamp. */
+  public boolean lacksVersion(Version version) {
+    Version held = findVersion(version.dot());
+    return held == null ? !vector.covers(version.dot()) : !held.merge(version).equals(held);
+  }
+
+  /** Returns whether a write before {@code timeMs} replaced a version that {@code other} holds. */
+  public boolean replacedVersionBefore(KeyState other, long timeMs) {
+    for (Version version : other.versions) {
+      if (vector.coversSinceBefore(version.dot(), timeMs) && findVersion(version.dot()) == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns this state with the other versions marked as replaced. */
   public KeyState retainVersions(Predicate<Version> filter) {
     return new KeyState(vector, versions.stream().filter(filter).toList());

@@ -61,6 +61,12 @@ public final class VersionVector {
         : OptionalLong.empty();
   }
 
+  /** Returns whether {@code dot} is covered by an entry that last changed before {@code timeMs}. */
+  boolean coversSinceBefore(Dot dot, long timeMs) {
+    Entry entry = findEntry(dot.actor());
+    return entry != null && entry.updatedAtMs() < timeMs && entry.coverage().covers(dot);
+  }
+
   public int getActorCount() {
     return entries.size();
   }

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ public final class MemoryStore implements Store {
   private long expiryTimeMs;
   private long corruptionCount;
   private boolean isMaintenancePaused;
+  private boolean isCollectionPaused;
 
   /** Recovers from the disk's image and raises its incarnation. */
   public MemoryStore(EventLoop loop, SimulatedDisk disk) {
@@ -76,6 +78,11 @@ public final class MemoryStore implements Store {
   /** Stops garbage collection and checkpoints until the next restart. */
   public void pauseMaintenance() {
     isMaintenancePaused = true;
+  }
+
+  /** Stops the store's own collection until the next restart. */
+  public void pauseCollection() {
+    isCollectionPaused = true;
   }
 
   /** Drops {@code key}, as the detection of a bad checksum does. */
@@ -211,21 +218,29 @@ public final class MemoryStore implements Store {
 
   @Override
   public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
+    return pruneKeys(partitionIndex, keys, state -> state.collect(watermarkMs));
+  }
+
+  @Override
+  public CompletableFuture<Void> discardWritesBefore(
+      int partitionIndex, List<Key> keys, long timeMs) {
+    return pruneKeys(partitionIndex, keys, state -> state.discardWritesBefore(timeMs));
+  }
+
+  private CompletableFuture<Void> pruneKeys(
+      int partitionIndex, List<Key> keys, UnaryOperator<KeyState> pruning) {
     String error = getError();
     if (error != null) {
       return readDisk(() -> error)
           .thenCompose(unused -> CompletableFuture.failedFuture(new StoreException(error)));
     }
-    keys.forEach(key -> collectKey(partitionIndex, key, watermarkMs));
+    keys.forEach(key -> pruneKey(partitionIndex, key, pruning));
     return log.sync();
   }
 
-  private void collectKey(int partitionIndex, Key key, long watermarkMs) {
+  private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {
     MemoryPartition partition = getPartition(partitionIndex);
-    if (partition.getState(key).getCollectionTimeMs() >= watermarkMs) {
-      return;
-    }
-    partition.setState(key, partition.getState(key).collect(watermarkMs));
+    partition.setState(key, pruning.apply(partition.getState(key)));
     log.append(
         () ->
             image
@@ -233,8 +248,8 @@ public final class MemoryStore implements Store {
                 .computeIfPresent(
                     key,
                     (unused, state) -> {
-                      KeyState collected = state.collect(watermarkMs);
-                      return collected.isEmpty() ? null : collected;
+                      KeyState pruned = pruning.apply(state);
+                      return pruned.isEmpty() ? null : pruned;
                     }));
   }
 
@@ -292,8 +307,11 @@ public final class MemoryStore implements Store {
   }
 
   private void collectGarbage(int partitionIndex, MemoryPartition partition) {
+    long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
-      collectKey(partitionIndex, key, partition.watermarkMs);
+      if (!isCollectionPaused && partition.getState(key).getCollectionTimeMs() < watermarkMs) {
+        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs));
+      }
       KeyState state = partition.getState(key);
       if (state.versions().stream().anyMatch(this::isFreeable)) {
         partition.setState(

@@ -28,6 +28,8 @@ public enum Fault {
   SMALL_CLOCK_SKEW,
   /** Up to an hour, on one node per round. */
   LARGE_CLOCK_SKEW,
+  /** A node collects no tombstones until it restarts, as a large store that scans slowly. */
+  DELAYED_COLLECTION,
   FULL_REPAIR,
   ADD_NODE,
   REMOVE_NODE,
@@ -45,6 +47,11 @@ public enum Fault {
    * this from a crash: a quorum read may be stale until convergence, but no write may be lost.
    */
   RECENTLY_ROLLED_BACK_DISK,
+  /**
+   * Backs up an isolated node, empties its disk, and restores the backup about one grace period
+   * later. The backup holds unacknowledged writes that no other node has.
+   */
+  RESTORED_UNIQUE_WRITES,
   CORRUPT_KEY,
   /** Removes a node by force, which is either dead or merely cut off. */
   FORCE_REMOVE_NODE

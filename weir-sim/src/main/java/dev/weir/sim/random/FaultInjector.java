@@ -98,7 +98,9 @@ final class FaultInjector {
     }
     isActive = false;
     simulator.trace(() -> "heal all");
-    List.copyOf(pendingUndos).forEach(this::runUndo);
+    while (!pendingUndos.isEmpty()) {
+      runUndo(pendingUndos.iterator().next());
+    }
     cluster.getNetwork().heal();
     simulator.schedule(VOTER_REPLACEMENT_DELAY.toNanos(), this::restartDestroyedVoters);
     operator.finishOperations();
@@ -230,6 +232,12 @@ final class FaultInjector {
         hasSkewedClock = true;
         skewClock(host, 1L << random.nextInt(12, 23));
       }
+      case DELAYED_COLLECTION -> {
+        if (!host.isRunning()) {
+          return false;
+        }
+        host.getStore().pauseCollection();
+      }
       case FULL_REPAIR -> operator.startFullRepair();
       case ADD_NODE -> {
         if (cluster.getHosts().size() == MAX_HOST_COUNT) {
@@ -263,6 +271,7 @@ final class FaultInjector {
       case EMPTY_DISK,
           ROLLED_BACK_DISK,
           RECENTLY_ROLLED_BACK_DISK,
+          RESTORED_UNIQUE_WRITES,
           CORRUPT_KEY,
           FORCE_REMOVE_NODE -> {
         if (hasDestroyedData || !destroyData(fault, host)) {
@@ -285,6 +294,10 @@ final class FaultInjector {
   private boolean destroyData(Fault fault, SimulatedHost host) {
     if (fault == Fault.CORRUPT_KEY) {
       return corruptRandomKey(host);
+    }
+    if (fault == Fault.RESTORED_UNIQUE_WRITES) {
+      restoreUniqueWrites(host);
+      return true;
     }
     if (fault == Fault.FORCE_REMOVE_NODE) {
       if (!tryReserveRemoval(host)) {
@@ -312,6 +325,30 @@ final class FaultInjector {
     return image != null;
   }
 
+  private void restoreUniqueWrites(SimulatedHost host) {
+    Runnable endIsolation = networkFaults.isolateNode(host.getId());
+    Runnable emptyDisk =
+        () -> {
+          DiskImage backup = host.getDisk().getImage().copy();
+          restartOnImage(host, new DiskImage());
+          endIsolation.run();
+          scheduleUndo(
+              "restore backup " + host,
+              random.nextLong(4_000, 12_000),
+              () -> {
+                dataLosses.hasUndetectableLoss = true;
+                restartOnImage(host, backup);
+              });
+        };
+    scheduleUndo("empty disk " + host, random.nextLong(500, 3_000), emptyDisk);
+  }
+
+  private void restartOnImage(SimulatedHost host, DiskImage image) {
+    dataLosses.recordLoss(host, simulator.getNanos());
+    host.replaceDisk(image);
+    startUnlessDestroyed(host);
+  }
+
   private boolean corruptRandomKey(SimulatedHost host) {
     if (!host.isResponsive() || host.getStore().getPartitionsWithData().isEmpty()) {
       return false;
@@ -335,13 +372,13 @@ final class FaultInjector {
 
   private void stopTemporarily(SimulatedHost host, Runnable stop) {
     stop.run();
-    scheduleUndo(
-        "start " + host,
-        () -> {
-          if (!destroyedNodes.contains(host.getId())) {
-            host.start();
-          }
-        });
+    scheduleUndo("start " + host, () -> startUnlessDestroyed(host));
+  }
+
+  private void startUnlessDestroyed(SimulatedHost host) {
+    if (!destroyedNodes.contains(host.getId())) {
+      host.start();
+    }
   }
 
   private void setDiskCondition(SimulatedHost host, SimulatedDisk.Condition condition) {
@@ -359,14 +396,17 @@ final class FaultInjector {
 
   /** Durations are log-uniform, from one that ends within a request to one that lasts the round. */
   private void scheduleUndo(String description, Runnable action) {
+    scheduleUndo(description, random.nextLong(1L << random.nextInt(minDurationBits, 16)), action);
+  }
+
+  private void scheduleUndo(String description, long delayMs, Runnable action) {
     Runnable undo =
         () -> {
           simulator.trace(() -> description);
           action.run();
         };
     pendingUndos.add(undo);
-    simulator.scheduleMillis(
-        random.nextLong(1L << random.nextInt(minDurationBits, 16)), () -> runUndo(undo));
+    simulator.scheduleMillis(delayMs, () -> runUndo(undo));
   }
 
   private void runUndo(Runnable undo) {

@@ -28,6 +28,7 @@ public final class RandomSimulation {
           List.of(Fault.ADD_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION, Fault.EMPTY_DISK),
           List.of(Fault.REMOVE_NODE, Fault.HANG_TRANSFER, Fault.FORCE_TRANSFER, Fault.ISOLATION),
           List.of(Fault.MESSAGE_TYPE_LOSS, Fault.POWER_LOSS, Fault.ROLLED_BACK_DISK),
+          List.of(Fault.RESTORED_UNIQUE_WRITES, Fault.DELAYED_COLLECTION),
           List.of(Fault.PARTIAL_PARTITION, Fault.STALLED_DISK, Fault.FORCE_REMOVE_NODE));
 
   private RandomSimulation() {}

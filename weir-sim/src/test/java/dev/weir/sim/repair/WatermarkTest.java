@@ -10,8 +10,11 @@ import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -19,6 +22,7 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -292,6 +296,60 @@ class WatermarkTest {
     for (SimulatedHost replica : replicas) {
       assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
     }
+  }
+
+  /** Both siblings have one actor, so the survivor's vector entry records the replacement. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardedWriteDoesNotReplaceOneOfTwoSiblings(boolean isReplica) {
+    var generator = new DotGenerator(new SplittableRandom(1));
+    List<KeyState> siblings = new ArrayList<>();
+    for (byte[] value : new byte[][] {{'a'}, {'b'}}) {
+      Dot dot = generator.generateDot(Key.of(KEY));
+      Version version = Version.ofValue(dot, fixture.getNowMs(), Version.NEVER_EXPIRES, value);
+      siblings.add(KeyState.ofWrite(version, VersionVector.EMPTY));
+    }
+    KeyState acknowledged = siblings.get(0).merge(siblings.get(1));
+    fixture.storeState(KEY, acknowledged, allReplicas);
+    KeyState lost = createWrite("writer", 1, fixture.getNowMs(), siblings.get(0).vector());
+    restoreOldWrite(isReplica ? returning : fallback, acknowledged.merge(lost));
+
+    assertThat(cluster.readValues(survivor, KEY)).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskWithEarlierStampOfRetriedWriteLeavesReplicasEqual(boolean isReplica) {
+    KeyState retry = createWrite("writer", 1, fixture.getNowMs());
+    KeyState firstAttempt = createWrite("writer", 1, fixture.getNowMs() - 1_000);
+    fixture.storeState(KEY, retry, allReplicas);
+    restoreOldWrite(isReplica ? returning : fallback, firstAttempt);
+
+    assertThat(replicas).map(this::getState).containsOnly(retry);
+  }
+
+  /** Restores a present backup of {@code host}, with {@code state}, once the watermark is later. */
+  private void restoreOldWrite(SimulatedHost host, KeyState state) {
+    DiskImage backup = host.getDisk().getImage().copy();
+    backup.mergeState(fixture.getPartitionIndex(KEY), Key.of(KEY), state);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    host.replaceDisk(backup);
+    host.start();
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void uncollectedTombstoneDoesNotHideRestartedSequenceFromQuorumRead() {
+    returning.getStore().pauseCollection();
+    fixture.deleteKey(survivor, KEY, 101);
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    SimulatedHost other = replicas.get(2);
+    fixture.waitUntil(
+        () -> getState(survivor).isEmpty() && getState(other).isEmpty(), Duration.ofSeconds(40));
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), survivor, other);
+    other.crash();
+
+    assertThat(cluster.readValues(returning, KEY)).containsExactly("writer:1");
   }
 
   @Test

@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
@@ -39,16 +39,16 @@ final class EntryFetcher {
   /**
    * One partition on one source.
    *
-   * @param adoptedWatermarkMs the source's common time while this node adopts it, or else 0
+   * @param adoptedCommonMs the source's common time while this node adopts it, or else 0
    */
   record Target(
-      SourceClient source, int partitionIndex, WorkClass workClass, long adoptedWatermarkMs) {
+      SourceClient source, int partitionIndex, WorkClass workClass, long adoptedCommonMs) {
     Target(SourceClient source, int partitionIndex, WorkClass workClass) {
       this(source, partitionIndex, workClass, 0);
     }
 
-    Target withAdoptedWatermark(long watermarkMs) {
-      return new Target(source, partitionIndex, workClass, watermarkMs);
+    Target withAdoptedCommonTime(long commonMs) {
+      return new Target(source, partitionIndex, workClass, commonMs);
     }
   }
 
@@ -126,18 +126,7 @@ final class EntryFetcher {
             () -> store.readMetadata(target.partitionIndex(), listKeys(entries)));
   }
 
-  /** Applies the deltas as one scheduler step, which ends when all are durable. */
-  CompletableFuture<Void> applyDeltas(Target target, List<KeyEntry> deltas) {
-    return submitApply(target, deltas, () -> storeDeltas(target, deltas));
-  }
-
-  private CompletableFuture<Void> submitApply(
-      Target target, List<KeyEntry> deltas, Supplier<CompletableFuture<Void>> step) {
-    return deltas.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : context.scheduler().submit(target.workClass(), computeCost(deltas), step);
-  }
-
+  /** Completes when all the deltas are durable. */
   private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -156,8 +145,14 @@ final class EntryFetcher {
         });
   }
 
-  /** Durably collects the keys of one page of entries, as one scheduler step. */
-  CompletableFuture<Void> collectKeys(Target target, List<KeyEntry> entries, long watermarkMs) {
+  /** Durably undoes the local writes before {@code timeMs}, for the keys of one page of entries. */
+  CompletableFuture<Void> discardWritesBefore(Target target, List<KeyEntry> entries, long timeMs) {
+    return submitKeyStep(
+        target, entries, keys -> store.discardWritesBefore(target.partitionIndex(), keys, timeMs));
+  }
+
+  private CompletableFuture<Void> submitKeyStep(
+      Target target, List<KeyEntry> entries, Function<List<Key>, CompletableFuture<Void>> step) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -166,7 +161,7 @@ final class EntryFetcher {
         .submit(
             target.workClass(),
             entries.size() * METADATA_COST_BYTES,
-            () -> store.collectKeys(target.partitionIndex(), listKeys(entries), watermarkMs));
+            () -> step.apply(listKeys(entries)));
   }
 
   /** Throws shortly after a refused apply, so that a full or failed disk receives little. */
@@ -177,31 +172,38 @@ final class EntryFetcher {
     }
   }
 
-  /** Also collects the local states that would otherwise discard a missing version in the merge. */
+  /** Also prunes the local states that would otherwise discard a missing version in the merge. */
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     return readLocalStates(target, entries)
         .thenCompose(
             localStates -> {
               long watermarkMs = store.getWatermarkMs(target.partitionIndex());
-              long collectionWatermarkMs = Math.max(watermarkMs, target.adoptedWatermarkMs());
+              long commonMs = target.adoptedCommonMs();
               List<KeyEntry> missing = new ArrayList<>();
               List<KeyEntry> covered = new ArrayList<>();
               for (int i = 0; i < entries.size(); i++) {
                 KeyState local = localStates.get(i);
                 observer.accept(entries.get(i), local);
                 KeyState delta =
-                    WriteRule.dropCollectedVersions(local, entries.get(i).state(), watermarkMs)
-                        .collect(watermarkMs);
-                if (isCoveredUntilCollected(local, delta, collectionWatermarkMs)) {
+                    WriteRule.dropCollectedVersions(local, entries.get(i).state(), watermarkMs);
+                if (commonMs == 0
+                    ? isCoveredUntilCollected(local, delta, watermarkMs)
+                    : local.replacedVersionBefore(delta.collect(commonMs), commonMs)) {
                   covered.add(entries.get(i));
                   missing.add(entries.get(i));
                 } else if (addsInformation(local.collect(watermarkMs), delta)) {
                   missing.add(entries.get(i));
                 }
               }
-              return collectKeys(target, covered, collectionWatermarkMs)
-                  .thenApply(result -> missing);
+              CompletableFuture<Void> pruned =
+                  commonMs == 0
+                      ? submitKeyStep(
+                          target,
+                          covered,
+                          keys -> store.collectKeys(target.partitionIndex(), keys, watermarkMs))
+                      : discardWritesBefore(target, covered, commonMs);
+              return pruned.thenApply(result -> missing);
             });
   }
 
@@ -211,7 +213,7 @@ final class EntryFetcher {
       return false;
     }
     KeyState collected = local.collect(watermarkMs);
-    return delta.collect(watermarkMs).versions().stream()
+    return delta.versions().stream()
         .map(Version::dot)
         .anyMatch(dot -> local.vector().covers(dot) && !collected.vector().covers(dot));
   }
@@ -299,11 +301,16 @@ final class EntryFetcher {
         context.counters().bytesReceived += delta.getValueBytes();
       }
     }
+    if (deltas.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
     var filter =
         new SealFilter(context, target.partitionIndex(), sourceId, response.completeTimeMs());
-    return submitApply(
-            target,
-            deltas,
+    return context
+        .scheduler()
+        .submit(
+            target.workClass(),
+            computeCost(deltas),
             () -> filter.applyAdmitted(deltas, admitted -> storeDeltas(target, admitted)))
         .thenRun(() -> context.counters().keysRepaired += deltas.size());
   }

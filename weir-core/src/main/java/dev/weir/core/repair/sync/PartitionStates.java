@@ -8,7 +8,6 @@ import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -88,6 +87,7 @@ public final class PartitionStates {
 
   /** Seals a partition at {@code commonMs} while its copy is rebuilt from another replica's. */
   final class Adoption {
+    final CompletableFuture<Void> released = new CompletableFuture<>();
     private final int partitionIndex;
     private final long commonMs;
 
@@ -96,19 +96,17 @@ public final class PartitionStates {
       this.commonMs = commonMs;
     }
 
-    /** Takes over the source's times, unless another adoption still sweeps up to a later one. */
     CompletableFuture<Void> adoptTimes(long watermarkMs) {
-      if (getSealTimeMs(partitionIndex) > commonMs || foreignPartitions.get(partitionIndex)) {
-        return CompletableFuture.completedFuture(null);
+      if (!foreignPartitions.get(partitionIndex)) {
+        getTimes(partitionIndex).restoreTimes(commonMs, commonMs, watermarkMs);
+        blob.requestWrite();
       }
-      Times times = getTimes(partitionIndex);
-      times.restoreTimes(commonMs, commonMs, Math.max(times.settledMs, watermarkMs));
-      blob.requestWrite();
       return raiseWatermark(partitionIndex, watermarkMs);
     }
 
     void releaseSeal() {
-      adoptions.remove(this);
+      adoptions.remove(partitionIndex);
+      released.complete(null);
     }
   }
 
@@ -119,7 +117,7 @@ public final class PartitionStates {
   private final Topology topology;
   private final BlobWriter<Saved> blob;
   private final List<Times> timesByPartition = new ArrayList<>();
-  private final List<Adoption> adoptions = new ArrayList<>();
+  private final Map<Integer, Adoption> adoptions = new HashMap<>();
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
   private final List<IntConsumer> resetListeners = new ArrayList<>();
@@ -188,28 +186,13 @@ public final class PartitionStates {
 
   /** Called for each client write. */
   public long getSealTimeMs(int partitionIndex) {
-    long sealMs = getTimes(partitionIndex).sealMs;
-    for (int i = 0; i < adoptions.size(); i++) {
-      if (adoptions.get(i).partitionIndex == partitionIndex) {
-        sealMs = Math.max(sealMs, adoptions.get(i).commonMs);
-      }
-    }
-    return sealMs;
+    Adoption adoption = findAdoption(partitionIndex);
+    return adoption == null ? getTimes(partitionIndex).sealMs : adoption.commonMs;
   }
 
-  /**
-   * Returns whether {@code delta} has a collectable part below the seal, or a version between the
-   * watermark and the seal.
-   */
+  /** Returns whether {@code delta} has a version or a vector entry from below the seal. */
   public boolean reachesBelowSeal(int partitionIndex, KeyState delta) {
-    long sealMs = getSealTimeMs(partitionIndex);
-    long watermarkMs = store.getWatermarkMs(partitionIndex);
-    for (Version version : delta.versions()) {
-      if (version.timestampMs() >= watermarkMs && version.timestampMs() < sealMs) {
-        return true;
-      }
-    }
-    return delta.getCollectionTimeMs() < sealMs;
+    return delta.getOldestTimeMs() < getSealTimeMs(partitionIndex);
   }
 
   public long getCompleteTimeMs(int partitionIndex) {
@@ -225,18 +208,22 @@ public final class PartitionStates {
   }
 
   public boolean isAdopting(int partitionIndex) {
-    return adoptions.stream().anyMatch(adoption -> adoption.partitionIndex == partitionIndex);
+    return findAdoption(partitionIndex) != null;
+  }
+
+  @Nullable Adoption findAdoption(int partitionIndex) {
+    return adoptions.isEmpty() ? null : adoptions.get(partitionIndex);
   }
 
   /**
    * Clears the times and the watermark, because a version that the sweep discards may have replaced
-   * one of any age, which must be fetched again.
+   * one of any age, which must be fetched again. For the same reason adoptions must not overlap.
    */
   Adoption beginAdoption(int partitionIndex, long commonMs) {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
     var adoption = new Adoption(partitionIndex, commonMs);
-    adoptions.add(adoption);
+    adoptions.put(partitionIndex, adoption);
     return adoption;
   }
 

@@ -6,7 +6,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +35,7 @@ final class SealFilter {
 
   /**
    * Passes the admitted part of {@code deltas} to {@code apply}, in the task that reads the seal.
-   * Fails afterwards if a key had to be deferred until the source or this node is complete.
+   * Fails afterwards if a key had to be deferred, because this copy is still adopting.
    */
   CompletableFuture<Void> applyAdmitted(
       List<KeyEntry> deltas, Function<List<KeyEntry>, CompletableFuture<Void>> apply) {
@@ -60,12 +59,9 @@ final class SealFilter {
         admitted.add(delta);
       } else if (!partitions.isAdopting(partitionIndex)) {
         // This copy holds every acknowledged write below the seal, so it can ignore the others.
-        KeyState local = localStates.get(i);
         KeyState filtered =
-            WriteRule.dropCollectedVersions(local, delta.state(), sealMs).collect(sealMs);
-        if (!replacesUnseenVersion(filtered, delta.state(), local)) {
-          admitted.add(new KeyEntry(delta.key(), filtered));
-        }
+            WriteRule.dropCollectedVersions(localStates.get(i), delta.state(), sealMs);
+        admitted.add(new KeyEntry(delta.key(), filtered));
       }
     }
     int deferredCount = deltas.size() - admitted.size();
@@ -85,18 +81,5 @@ final class SealFilter {
   private boolean isAdmittedWhole(KeyState delta) {
     return sourceCompleteMs >= partitions.getSealTimeMs(partitionIndex)
         || !partitions.reachesBelowSeal(partitionIndex, delta);
-  }
-
-  /** Another replica may have taken that version, in which case this one must take it later. */
-  private boolean replacesUnseenVersion(KeyState filtered, KeyState delta, KeyState local) {
-    long watermarkMs = store.getWatermarkMs(partitionIndex);
-    return delta.versions().stream()
-        .filter(version -> version.timestampMs() >= watermarkMs)
-        .map(Version::dot)
-        .anyMatch(
-            dot ->
-                filtered.findVersion(dot) == null
-                    && filtered.vector().covers(dot)
-                    && !local.vector().covers(dot));
   }
 }

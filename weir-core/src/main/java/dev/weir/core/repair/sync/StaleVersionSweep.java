@@ -8,7 +8,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import dev.weir.core.version.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,12 +58,13 @@ final class StaleVersionSweep {
   }
 
   private CompletableFuture<Void> sweepPage(List<KeyEntry> page, long commonMs) {
-    // Tombstones and expired versions are left to collection.
+    // A key with nothing but old tombstones and expired versions is left to collection.
     List<KeyEntry> candidates =
         retainVersions(
-            page,
-            (index, version) ->
-                version.timestampMs() < commonMs && version.getCollectionTimeMs() >= commonMs);
+            page.stream()
+                .filter(entry -> !entry.state().collect(commonMs).versions().isEmpty())
+                .toList(),
+            (index, version) -> version.timestampMs() < commonMs);
     if (candidates.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -113,31 +113,22 @@ final class StaleVersionSweep {
       List<KeyEntry> candidates, LookupResponse response) {
     return retainVersions(
         candidates,
-        (index, version) -> response.keyStates().get(index).findVersion(version.dot()) == null);
+        (index, version) -> {
+          KeyState remote = response.keyStates().get(index);
+          return remote.findVersion(version.dot()) == null || remote.lacksVersion(version);
+        });
   }
 
   /**
-   * Applies a delta that covers the stale dots, which is durable and safe beside client writes.
-   * Their vector entries are then collected, because they could cover a writer's restarted
-   * sequence.
+   * Discards all that the keys hold from before {@code commonMs}, because a stale write may have
+   * replaced a live version. The pass that follows the sweep fetches the live ones again.
    */
   private CompletableFuture<Void> discardVersions(List<KeyEntry> stale, long commonMs) {
-    if (stale.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
     session.checkLocalState();
-    List<KeyEntry> deltas = new ArrayList<>();
     for (KeyEntry entry : stale) {
-      VersionVector staleDots = VersionVector.EMPTY;
-      for (Version version : entry.state().versions()) {
-        staleDots = KeyState.ofWrite(version, staleDots).vector();
-        session.context.counters().versionsDiscarded++;
-      }
-      deltas.add(new KeyEntry(entry.key(), new KeyState(staleDots, List.of())));
+      session.context.counters().versionsDiscarded += entry.state().versions().size();
     }
-    return fetcher
-        .applyDeltas(session.target, deltas)
-        .thenCompose(result -> fetcher.collectKeys(session.target, stale, commonMs));
+    return fetcher.discardWritesBefore(session.target, stale, commonMs);
   }
 
   /** Filters each entry's versions, given the entry's index, and drops the entries with none. */

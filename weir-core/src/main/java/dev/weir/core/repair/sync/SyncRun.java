@@ -40,9 +40,7 @@ final class SyncRun {
   }
 
   CompletableFuture<SyncResult> runSync() {
-    return session
-        .describeSource(
-            session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME)
+    return describeSource()
         .thenCompose(
             description -> {
               SourceState source = description.state();
@@ -58,6 +56,11 @@ final class SyncRun {
                             source.completeTimeMs());
                       });
             });
+  }
+
+  private CompletableFuture<Description> describeSource() {
+    return session.describeSource(
+        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME);
   }
 
   private CompletableFuture<Void> runPasses(Description description) {
@@ -159,8 +162,12 @@ final class SyncRun {
       context.topology().onEpochMismatch(session.target.source().getSourceId());
       throw session.createFailure("the source is at placementEpoch=" + source.placementEpoch());
     }
+    PartitionStates.Adoption running = context.partitions().findAdoption(partitionIndex);
+    if (running != null) {
+      return running.released.thenCompose(result -> describeSource()).thenCompose(this::runPasses);
+    }
     long commonMs = source.commonTimeMs();
-    target = target.withAdoptedWatermark(commonMs);
+    target = target.withAdoptedCommonTime(commonMs);
     PartitionStates.Adoption adoption =
         context.partitions().beginAdoption(partitionIndex, commonMs);
     return AsyncLoops.startAction(() -> session.submitStep(0, context.store()::sync))
