@@ -37,3 +37,11 @@
 - Review: the delayed request of an earlier voter recovery could replace a later fence with an id that the leader had already seen, so the leader did not step down. Shown on the class alone. Fix: fence ids accumulate (`RecoveryFencesTest`).
 - `ReplayTest`, 3 of 250 seeds: a replay starts at the oldest unmerged write, and merged the later records that the checkpoint already held a second time. An old vector entry then replaced a sequence that had restarted after its collection. Fix: the checkpoint lists its unmerged writes, and a replay skips the rest (`ReplayTest.doesNotMergeCheckpointedDeltaAgain`).
 - Review of the Redis documentation: with TLS, `CLUSTER SHARDS` reported the client port as `port`, which means a plaintext port. Fix: `tls-port` (`SecurityTest`).
+- Random simulation, 2 of 30,000 seeds: a restored disk offered a write that no other node had as the watermark passed it, and only some replicas took it. Fix: replicas seal a time, and sync again before the watermark reaches it (`RestoredDiskTest`).
+- The test above: a restored replica discarded its unique overwrite, and then refused the acknowledged value that it had replaced. Fix: an adoption first clears the watermark (`RestoredDiskTest`).
+- Review: a stale hint that arrived after a new copy's hash pass replaced a restarted sequence there for good. Fix: the copy seals before it sweeps (`WatermarkTest.staleHintDuringAdoptionDoesNotReplaceRestartedSequence`).
+- Review, and random simulation with restored unique writes: the vector of a refused version still replaced an acknowledged value, if the key had another sibling. Fix: such a state loses its contexts, and the sweep undoes whole keys (`WatermarkTest.staleSequenceBesideNewSiblingDoesNotReplaceRestartedSequence`, `discardedWriteDoesNotReplaceOneOfTwoSiblings`).
+- The same simulation: an old disk kept the earlier timestamp of a retried write, so the replicas differed in its expiry. Fix: such a copy counts as stale (`WatermarkTest.oldDiskWithEarlierStampOfRetriedWriteLeavesReplicasEqual`).
+- The same simulation: the first seal deferred a key that mixed refused and new versions. A sealed replica's catch-up then waited for its peers to seal, and they for its catch-up. Fix: it takes the new versions alone (`WatermarkTest.sealedReplicaCatchesUpFromUnsealedOnesWithOlderWrite`).
+- Review: a tombstone that one replica had not collected yet hid a restarted sequence from a quorum read. Fix: a replica collects the state that it answers with (`WatermarkTest.uncollectedTombstoneDoesNotHideRestartedSequenceFromQuorumRead`).
+- Review of `Store.collectKeys`: a replay merged a 65th sibling last, after the collection of the tombstone that had replaced it, and so restored it. Fix: it merges before that key's collection (`ReclamationTest.replayDoesNotRestoreCollectedSiblingThatExceededTheLimit`).

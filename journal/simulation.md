@@ -70,24 +70,9 @@ Each was compiled over the product alone, and run from seed 0 until 5 seeds had 
   An old disk's tombstone did the same, and so did a tombstone that was collectable but not yet collected. Repair now calls
   `Store.collectKeys` first. It writes a log record, because a replay would otherwise merge the fetched version into the
   uncollected state. A checkpoint per call was rejected without measurement: it is slow, and a concurrent sync could overtake it.
-  Two related cases are open. Both are reasoned, and neither has been reproduced:
-  - The store's own collection is not logged. A replay can drop a restarted sequence that was stored after such a collection and
-    before the next checkpoint. Catch-up fetches it again, unless the watermark passed it before that checkpoint.
-  - While a new copy adopts a watermark, a rolled-back node can deliver the stale sequence after the hash pass. The second sweep
-    discards it, but does not fetch the live sequence again.
-- **Open: a restored disk can leave replicas differing in one extra version** (2 of 30,000 seeds). The backup holds a write that
-  no other node has, and offers it just as the watermark passes its timestamp. A replica whose watermark is one round behind takes
-  it, and the others refuse it.
-
-  Ignoring such a version below the receiver's complete time makes this worse. The experiment restored a disk with 150 such keys,
-  stamped 100 ms apart across the watermark, on 5 nodes with a 5 s grace period, for 25 seeds (3,750 keys per cell). The rule was
-  applied to sources that are not replicas.
-
-  | Restored node | Divergent keys without the rule | With the rule |
-  |---|---|---|
-  | Fallback | 0 | 51 |
-  | Replica | 10 | 10 (the rule does not apply) |
-
-  Complete times differ between replicas as watermarks do, so any local threshold splits them. A fix probably needs one more
-  phase: all replicas first stop accepting such versions below the horizon, and only syncs that start later raise the complete
-  time. A rolled-back replica must also discard its own such versions. That is not implemented.
+  Two related cases were first only reasoned. Tests then reproduced both, and `bugs-found.md` has the fixes.
+- **Fixed: a restored disk left replicas differing in one extra version** (2 of 30,000 seeds). `watermark.md` has the design.
+  The first fix passed 16,000 seeds, which showed little at that rate. A fault that restores a backup with unique writes, one grace
+  period after it was taken, then found three more bugs in 1,600 seeds. Raise a rare bug's rate before trusting its fix.
+- **Open, reasoned only: the removal of a hint is not logged.** A replay can put a removed hint back over a later hint with a lower
+  sequence of the same writer. That needs a checkpoint interval above the grace period; the defaults are 30 s and 10 minutes.

@@ -41,17 +41,51 @@ epoch every few seconds and would stop collection everywhere.
 
 A tree breaks when a node is down. Here that costs nothing, since that node's report is needed anyway.
 
+## A write that only a restored disk holds
+
+The steps above assume that no old write appears after the hint report. A restored disk breaks that.
+Each replica compares such a write with its own watermark, and those differ by a round, so some took
+it and the others never did. `RestoredDiskTest` restores 150 such inserts, overwrites and deletes,
+stamped across the watermark. With 25 seeds, a restored replica left 404 of 3,750 keys wrong. Many of those came
+from a second bug: the replica discarded the overwrite, but could not fetch the value that it had
+replaced, because that was below its own old watermark. Both roles now leave 0.
+
+| Option | Assessment |
+|---|---|
+| Refuse below the receiver's complete time | Measured, and worse: 51 divergent keys from a fallback instead of 0. Any local threshold splits the replicas. |
+| Converge afterwards to the intersection | Reasoned. A replica that has undone an overwrite and not yet fetched the old value makes the others discard an acknowledged write. |
+| Accept, and retract the claim of completeness | Reasoned. It needs a durable retraction before each late apply, or a full sweep after most restarts. |
+| **Seal, then take the union** | Chosen. It doubles the watermark's syncs, which run every 150 s per partition. |
+
+The argument, for a write v stamped below H:
+
+1. A replica seals H only after its syncs, so what it then refuses was not acknowledged.
+2. A sealed replica takes v only from another sealed one. Once all three are sealed, no v can enter the set.
+3. Only then does each record H as its common time and sync from both others. All three then hold the union.
+4. A rolled-back replica has lost its seal, and must sync from both peers to regain it. If a peer has recorded H, the
+   replica sweeps against that peer and v is gone. If neither has, both run step 3 later and fetch v.
+
+Each replica follows the highest complete time of its peers, so that step 3 finds a common one.
+
 ## Discarding on an old disk
 
-A replica keeps a second number, its complete time, which is at least the watermark on an intact
-disk. Comparing watermarks alone would send an intact node that was one step behind through a scan of
-all its keys after every restart.
+A copy that is behind a peer's common time or watermark adopts them. Comparing watermarks alone would
+send an intact node that was one step behind through a scan of all its keys after every restart.
 
-A copy whose complete time is below a peer's watermark sweeps, pulls, adopts the watermark and sweeps
-again. The first sweep is needed because a stale version with sequence 100 would replace a live one
-from a writer that restarted at 1. The second removes what another stale node delivered meanwhile. The
-sweep applies a delta that covers the stale dots; a plain removal can be undone by a crash, after
-which nothing would look below the watermark again.
+It clears its own watermark, seals, sweeps, fetches by key hash and takes over the peer's times. The
+sweep comes first because a stale version with sequence 100 would replace a live one from a writer that
+restarted at 1. An earlier design swept a second time instead of sealing. That removed what another stale node
+had delivered meanwhile, but not its effect: the live sequence stayed lost.
+
+**Wrong guess: that dropping a version undoes its write.** Its context lives on in the key's vector, and an entry
+that also covers a surviving sibling is never collected. The refused write then replaced an
+acknowledged value on every replica. A vector does not say which write added which dot. So the sweep
+and the receiver's filter now drop all old versions of such a key, and reduce the newer ones to their own dots
+(`KeyState.discardWritesBefore`); the sweep then fetches the key again. A newer write loses its context on that copy, so
+what it replaced can show as a sibling until the write's other copy has spread. Nothing acknowledged is lost.
+
+Adoptions of one partition run one at a time. One that ended would raise the watermark above versions that the
+other had discarded and not yet fetched.
 
 ## Cost accepted
 

@@ -303,15 +303,10 @@ class WatermarkTest {
   @ValueSource(booleans = {false, true})
   void discardedWriteDoesNotReplaceOneOfTwoSiblings(boolean isReplica) {
     var generator = new DotGenerator(new SplittableRandom(1));
-    List<KeyState> siblings = new ArrayList<>();
-    for (byte[] value : new byte[][] {{'a'}, {'b'}}) {
-      Dot dot = generator.generateDot(Key.of(KEY));
-      Version version = Version.ofValue(dot, fixture.getNowMs(), Version.NEVER_EXPIRES, value);
-      siblings.add(KeyState.ofWrite(version, VersionVector.EMPTY));
-    }
-    KeyState acknowledged = siblings.get(0).merge(siblings.get(1));
+    KeyState replaced = createSibling(generator, 'a', fixture.getNowMs());
+    KeyState acknowledged = replaced.merge(createSibling(generator, 'b', fixture.getNowMs()));
     fixture.storeState(KEY, acknowledged, allReplicas);
-    KeyState lost = createWrite("writer", 1, fixture.getNowMs(), siblings.get(0).vector());
+    KeyState lost = createWrite("writer", 1, fixture.getNowMs(), replaced.vector());
     restoreOldWrite(isReplica ? returning : fallback, acknowledged.merge(lost));
 
     assertThat(cluster.readValues(survivor, KEY)).containsExactlyInAnyOrder("a", "b");
@@ -326,6 +321,46 @@ class WatermarkTest {
     restoreOldWrite(isReplica ? returning : fallback, firstAttempt);
 
     assertThat(replicas).map(this::getState).containsOnly(retry);
+  }
+
+  @Test
+  void sealedReplicaCatchesUpFromUnsealedOnesWithOlderWrite() {
+    waitUntilWatermarkPasses(fixture.getNowMs());
+    int partitionIndex = fixture.getPartitionIndex(KEY);
+    SimulatedHost[] unsealed = {survivor, replicas.get(2)};
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.DESCRIBE_MESSAGE_ID || from.equals(returning.getId()));
+    // Ends the syncs in flight, and seals a time that the others have not reached.
+    fixture.runSeconds(2);
+    long sealMs = fixture.getNowMs() - GRACE_MS;
+    var unused =
+        returning
+            .getNode()
+            .getRepair()
+            .getPartitionStates()
+            .getTimes(partitionIndex)
+            .raiseCompleteTime(sealMs);
+    fixture.runSeconds(0.1);
+    returning.crash();
+    var generator = new DotGenerator(new SplittableRandom(1));
+    fixture.storeState(KEY, createSibling(generator, 'a', sealMs - 1), unsealed);
+    fixture.storeState(KEY, createSibling(generator, 'b', fixture.getNowMs()), unsealed);
+    returning.start();
+    fixture.waitUntil(() -> !getState(returning).isEmpty(), Duration.ofSeconds(10));
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("a", "b");
+  }
+
+  private static KeyState createSibling(DotGenerator generator, char value, long timestampMs) {
+    Dot dot = generator.generateDot(Key.of(KEY));
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, new byte[] {(byte) value}),
+        VersionVector.EMPTY);
   }
 
   /** Restores a present backup of {@code host}, with {@code state}, once the watermark is later. */
