@@ -227,6 +227,8 @@ class BackupTest {
                 .nodeCount(5)
                 .partitionCount(4)
                 .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+    // Every simulation starts at the same wall time.
+    target.cluster.runFor(Duration.ofMillis(Math.max(0, minWatermarkMs - target.getNowMs())));
     waitForWatermark(target, minWatermarkMs);
     return target;
   }
