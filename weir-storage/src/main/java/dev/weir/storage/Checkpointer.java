@@ -38,6 +38,12 @@ final class Checkpointer {
   /** What a scanned key costs the scheduler. */
   private static final int FILTER_BYTES_PER_KEY = 32;
 
+  /**
+   * Each checkpoint advances a filter rebuild by about 6 keys per changed key. That costs less than
+   * the lookups that it saves, and goes on when a saturated node has no time for maintenance.
+   */
+  private static final int FILTER_BYTES_PER_CACHE_BYTE = 2;
+
   private final StoreResources resources;
   private final KeyIndex index;
   private final CommitLog log;
@@ -56,6 +62,7 @@ final class Checkpointer {
   private long expiryTimeMs;
   private @Nullable CompletableFuture<Void> running;
   private @Nullable String error;
+  private boolean isRebuildingFilters;
   private volatile boolean isUrgent;
 
   Checkpointer(
@@ -120,7 +127,7 @@ final class Checkpointer {
   void removeExpiredSegments() {
     index.valueLog.closeExpiringSegments(expiryTimeMs);
     List<Segment> expired =
-        resources.segments.listReclaimable(ReplayPosition.FIRST).stream()
+        resources.segments.listReclaimable(durableManifest.replayStart()).stream()
             .filter(segment -> segment.lastExpiryMs() <= expiryTimeMs)
             .filter(segment -> !resources.valueWriter.hasPendingCommit(segment.id()))
             .toList();
@@ -170,6 +177,7 @@ final class Checkpointer {
     List<Segment> freeSegments = listFreeSegments(replayStart);
     List<Segment> retainedSegments = resources.segments.listSegments();
     retainedSegments.removeAll(new HashSet<>(freeSegments));
+    long filterBytes = FILTER_BYTES_PER_CACHE_BYTE * index.cache.getActiveBytes();
     Generation generation = index.cache.freezeGeneration();
     var manifest =
         new Manifest(
@@ -187,7 +195,17 @@ final class Checkpointer {
               error = null;
               durableManifest = manifest;
               index.cache.markFrozenDurable();
-              return diskSpace.removeSegments(freeSegments);
+              rebuildFilters(filterBytes)
+                  .exceptionally(
+                      failure -> {
+                        resources.translateFailure(failure); // The next step tries again.
+                        return 0L;
+                      });
+              // Some may have expired, and been removed, during the checkpoint.
+              return diskSpace.removeSegments(
+                  freeSegments.stream()
+                      .filter(segment -> resources.segments.hasSegment(segment.id()))
+                      .toList());
             })
         .whenComplete(
             (unused, failure) -> {
@@ -234,15 +252,21 @@ final class Checkpointer {
 
   /** Advances the rebuild of the key filters, on the thread that owns them. */
   CompletableFuture<Long> runFilterStep(long maxBytes) {
-    if (running != null || !resources.filters.needsRebuild()) {
+    return running == null ? rebuildFilters(maxBytes) : CompletableFuture.completedFuture(0L);
+  }
+
+  private CompletableFuture<Long> rebuildFilters(long maxBytes) {
+    if (isRebuildingFilters || !resources.filters.needsRebuild()) {
       return CompletableFuture.completedFuture(0L);
     }
+    isRebuildingFilters = true;
     return resources
         .checkpointThread
         .call(
             () ->
                 resources.filters.runRebuildStep(
                     maxBytes / FILTER_BYTES_PER_KEY + 1, createPacer(4 * ROWS_PER_SLICE)))
+        .whenComplete((unused, failure) -> isRebuildingFilters = false)
         .thenApply(keyCount -> (keyCount + 1) * FILTER_BYTES_PER_KEY);
   }
 

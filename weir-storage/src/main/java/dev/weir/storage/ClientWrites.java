@@ -235,7 +235,7 @@ final class ClientWrites {
       WriteRule.Decision decision = WriteRule.decide(current, write.delta, write.origin, 0);
       long sequence = write.position.sequence();
       if (decision.loggedDelta() != null) {
-        index.replaceState(write.key, current, decision.state(), false);
+        index.replaceState(write.key, current, decision.state());
       } else {
         index.cacheLoadedState(write.key, current);
         if (!current.merge(write.delta).equals(current)) { // A replay must not store it either.

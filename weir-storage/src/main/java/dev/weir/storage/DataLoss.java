@@ -50,7 +50,7 @@ final class DataLoss {
           segmentId);
     }
     recordLoss();
-    index.replaceState(key, current, KeyState.EMPTY, false);
+    index.replaceState(key, current, KeyState.EMPTY);
     index.getOrCreateSummary(key.partitionIndex()).setWatermarkMs(0);
     listeners.forEach(listener -> listener.accept(key.partitionIndex()));
   }

@@ -70,7 +70,7 @@ final class DeltaWriter {
                       version.value() == null
                           ? version
                           : Objects.requireNonNull(located.findVersion(version.dot())));
-      index.replaceState(key, current, merged, false);
+      index.replaceState(key, current, merged);
     }
     // An unchanged state may rest on any record that is not durable yet.
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
@@ -81,7 +81,7 @@ final class DeltaWriter {
       throw new StoreException(
           "the store refused to prune a key of partitionIndex=" + key.partitionIndex());
     }
-    resources.records.appendPruning(log, key, pruning, timeMs);
+    resources.records.appendPruning(log, key, pruning, timeMs, null);
     index.pruneState(key, current, pruning, timeMs);
   }
 

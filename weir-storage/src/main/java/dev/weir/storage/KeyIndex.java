@@ -70,6 +70,14 @@ final class KeyIndex {
         resources.filters.addStoredPartition(partitionIndex, storedKeyCount);
       }
     }
+    resources.checkpointThread.execute(
+        () -> {
+          try {
+            resources.filters.loadFilters();
+          } catch (IOException e) {
+            resources.mailbox.post(() -> resources.translateFailure(e));
+          }
+        });
   }
 
   static List<PartitionKey> toPartitionKeys(int partitionIndex, List<Key> keys) {
@@ -180,13 +188,10 @@ final class KeyIndex {
 
   /**
    * Changes a key from {@code oldState}, which must be current, to {@code newState}. A new version
-   * has a location; if it expires and is in the log, its value is loaded and moves to a value
-   * segment.
-   *
-   * @param needsCollectionRow whether the key's collection row has just been consumed
+   * has a location; if it is staged in the log, its value is loaded and moves to a value segment.
+   * No other value is loaded.
    */
-  void replaceState(
-      PartitionKey owner, KeyState oldState, KeyState newState, boolean needsCollectionRow) {
+  void replaceState(PartitionKey owner, KeyState oldState, KeyState newState) {
     int partitionIndex = owner.partitionIndex();
     Key key = owner.key();
     KeyState stored = newState;
@@ -217,10 +222,6 @@ final class KeyIndex {
       flags |= Generation.NEW_VERSION;
     }
     keyCount += summary.getKeyCount();
-    // An earlier row suffices: when it is due, the key is listed again for its time by then.
-    if (needsCollectionRow || stored.getCollectionTimeMs() < oldState.getCollectionTimeMs()) {
-      flags |= Generation.NEW_COLLECTION_TIME;
-    }
     TreeRebuild rebuild = rebuilds.get(partitionIndex);
     if (rebuild != null && Long.compareUnsigned(key.getHash(), rebuild.nextHash) < 0) {
       rebuild.tree.update(key, oldState, stored);
@@ -233,21 +234,19 @@ final class KeyIndex {
   void mergeDelta(PartitionKey key, KeyState current, KeyState locatedDelta) {
     KeyState merged = current.merge(locatedDelta);
     if (merged != current) {
-      replaceState(key, current, merged, false);
+      replaceState(key, current, merged);
     }
   }
 
   void pruneState(PartitionKey key, KeyState current, Pruning pruning, long timeMs) {
     KeyState pruned = pruning.pruneState(current, timeMs);
     if (!pruned.equals(current)) {
-      replaceState(key, current, pruned, false);
+      replaceState(key, current, pruned);
     }
   }
 
   private static boolean isStaged(Version version) {
-    return version.expiresAtMs() != Version.NEVER_EXPIRES
-        && version.location() != 0
-        && Addresses.isLogSegment(Addresses.getSegmentId(version.location()));
+    return version.value() != null;
   }
 
   /** Copies the loaded value of {@code version} to a value segment. */

@@ -128,7 +128,7 @@ public final class LogStore implements Store, AutoCloseable {
     clientWrites.submitLookups();
     // A commit can be sealed in the middle of an apply, where the index lags the log.
     resources.mailbox.postWithoutWakeup(checkpointer::startIfLarge);
-    if (log.isSegmentHalfFull()) {
+    if (log.needsSpare()) {
       diskSpace.prepareSpare();
     }
   }

@@ -16,8 +16,6 @@ final class Maintenance {
   /** Every new key costs a lookup until the filters are rebuilt. */
   private static final double FILTER_BACKLOG = 0.3;
 
-  private static final double MAX_COLLECTION_LAG_MS = 3_600_000;
-
   private final KeyFilters filters;
   private final DeltaWriter writer;
   private final DataLoss dataLoss;
@@ -27,6 +25,7 @@ final class Maintenance {
   private int nextJobIndex;
   private boolean isRunning;
   private boolean needsFilterRebuild;
+  private double collectionBacklog;
 
   Maintenance(
       KeyFilters filters,
@@ -72,13 +71,13 @@ final class Maintenance {
 
   void refreshBacklog() {
     cleaner.selectVictim();
+    collectionBacklog = collector.getBacklog();
     needsFilterRebuild = filters.needsRebuild();
   }
 
-  /** Reaches 1 at twice the allowed garbage, or with collection an hour behind a watermark. */
+  /** Reaches 1 at twice the allowed garbage. */
   double getBacklog() {
-    double backlog =
-        Math.max(cleaner.getPressure() - 1, collector.getLagMs() / MAX_COLLECTION_LAG_MS);
+    double backlog = Math.max(cleaner.getPressure() - 1, collectionBacklog);
     backlog = Math.max(backlog, needsFilterRebuild ? FILTER_BACKLOG : 0);
     boolean hasWork = backlog > 0 || !dataLoss.damagedSegmentIds.isEmpty();
     return hasWork ? Math.min(1, Math.max(PENDING_BACKLOG, backlog)) : 0;

@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payloads of frames. An instance owns a scratch buffer for encoding.
@@ -19,11 +20,12 @@ import java.util.Objects;
  * <pre>
  * payload      = type:u8 partition:u16 keyBytes:u16 key body
  * VALUE          body = the value
- * STAGED_VALUE   body = an expiring value, which the index finds in a value segment instead
+ * STAGED_VALUE   body = a value that the index finds in a value segment instead
  * DELTA          body = a key state whose locations are the value frames just before it
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
- * COLLECTION     body = the watermarkMs:i64 at which the key was collected
+ * COLLECTION     body = the watermarkMs:i64 at which the key was collected, then
+ *                optionally the key's state in the database
  * DISCARD        body = the timeMs:i64 before which the key's writes were discarded
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
@@ -79,7 +81,7 @@ final class RecordFormat {
         .writeBytes(key);
   }
 
-  /** Logs {@code delta} and returns it with locations. Its values stay loaded. */
+  /** Logs {@code delta} and returns it with locations. Only its staged values stay loaded. */
   KeyState appendDelta(
       CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
     log.beginRecord(delta.getValueBytes() + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
@@ -90,8 +92,8 @@ final class RecordFormat {
                 return version;
               }
               byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
-              byte type = version.expiresAtMs() == Version.NEVER_EXPIRES ? VALUE : STAGED_VALUE;
-              encodeHead(type, partitionIndex, key.getBytes());
+              boolean isStaged = log.stageValue(version.expiresAtMs(), value.length);
+              encodeHead(isStaged ? STAGED_VALUE : VALUE, partitionIndex, key.getBytes());
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
               return new Version(
                   version.dot(),
@@ -100,7 +102,7 @@ final class RecordFormat {
                   version.expiresAtMs(),
                   version.kind(),
                   value.length,
-                  value,
+                  isStaged ? value : null,
                   address);
             });
     KeyStateCodec.WITH_LOCATIONS.encode(
@@ -121,11 +123,19 @@ final class RecordFormat {
     appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
   }
 
-  void appendPruning(CommitLog log, PartitionKey owner, Pruning pruning, long timeMs) {
-    appendRecord(
-        log,
-        encodeHead(pruning.recordType, owner.partitionIndex(), owner.key().getBytes())
-            .writeLong(timeMs));
+  /** {@code storedState} spares a replay the lookup: the key is uncached, and has this state. */
+  void appendPruning(
+      CommitLog log,
+      PartitionKey owner,
+      Pruning pruning,
+      long timeMs,
+      @Nullable KeyState storedState) {
+    encodeHead(pruning.recordType, owner.partitionIndex(), owner.key().getBytes())
+        .writeLong(timeMs);
+    if (storedState != null) {
+      KeyStateCodec.WITH_LOCATIONS.encode(storedState, head);
+    }
+    appendRecord(log, head);
   }
 
   void appendSync(CommitLog log) {

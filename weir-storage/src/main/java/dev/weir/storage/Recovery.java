@@ -106,7 +106,9 @@ final class Recovery {
     var fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     for (Segment segment : manifest.segments()) {
       boolean exists = fileIds.contains(segment.id());
-      if (!exists && !Addresses.isLogSegment(segment.id()) && segment.lastExpiryMs() <= nowMs) {
+      if (!exists
+          && !manifest.replayStart().isReplayed(segment.id())
+          && segment.lastExpiryMs() <= nowMs) {
         continue; // Removed after the checkpoint, when its last value expired.
       }
       long fileBytes = exists ? resources.files.getFileBytes(segment.id()) : 0;
@@ -129,7 +131,7 @@ final class Recovery {
     var replayIds = new IntArrayList();
     for (int segmentId : resources.files.getInitialSegmentIds()) {
       boolean isKnown = resources.segments.hasSegment(segmentId);
-      if (Addresses.isLogSegment(segmentId) && segmentId >= manifest.replayStart().getSegmentId()) {
+      if (manifest.replayStart().isReplayed(segmentId)) {
         replayIds.add(segmentId);
         if (!isKnown) {
           resources.segments.addSegment(new Segment(segmentId, 0, 0, 0));
@@ -182,8 +184,8 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION -> replayPruning(frame, Pruning.COLLECTION);
-      case RecordFormat.DISCARD -> replayPruning(frame, Pruning.DISCARD);
+      case RecordFormat.COLLECTION -> replayPruning(frame, address, Pruning.COLLECTION);
+      case RecordFormat.DISCARD -> replayPruning(frame, address, Pruning.DISCARD);
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
@@ -195,6 +197,18 @@ final class Recovery {
               "unknown log record: type=%d, segmentId=%d"
                   .formatted(frame.type(), Addresses.getSegmentId(address)));
     }
+  }
+
+  private void replayPruning(Frame frame, long address, Pruning pruning) throws IOException {
+    PartitionKey key = frame.owner();
+    // The key's writes were merged first, so their REFUSAL records precede this one.
+    mergeDeferredDeltas(key);
+    long timeMs = frame.body().getLong();
+    KeyState current =
+        frame.body().hasRemaining() && address >= manifest.snapshotAddress()
+            ? index.getCurrentState(key, Rows.decodeState(frame.copyBody()))
+            : loadState(key);
+    index.pruneState(key, current, pruning, timeMs);
   }
 
   private Version attachStagedValue(Version version) {
@@ -215,18 +229,13 @@ final class Recovery {
     }
     WriteRule.Decision decision = WriteRule.decide(current, delta, Origin.CLIENT, 0);
     if (decision.loggedDelta() != null) {
-      index.replaceState(logged.key(), current, decision.state(), false);
+      index.replaceState(logged.key(), current, decision.state());
     } else if (!current.merge(delta).equals(current)) {
       deferredDeltas.computeIfAbsent(logged.key(), key -> new ArrayList<>()).add(logged);
     }
   }
 
   /** The key's writes were merged first, so their REFUSAL records precede {@code frame}. */
-  private void replayPruning(Frame frame, Pruning pruning) throws IOException {
-    mergeDeferredDeltas(frame.owner());
-    index.pruneState(frame.owner(), loadState(frame.owner()), pruning, frame.body().getLong());
-  }
-
   private void mergeDeferredDeltas(PartitionKey key) throws IOException {
     for (LoggedDelta deferred : deferredDeltas.getOrDefault(key, List.of())) {
       if (!refusedAddresses.contains(deferred.address())) {

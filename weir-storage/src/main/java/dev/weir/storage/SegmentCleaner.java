@@ -64,7 +64,7 @@ final class SegmentCleaner {
     // Each kind has its own allowance: terabytes of history must not excuse garbage in the log.
     for (boolean isLog : new boolean[] {true, false}) {
       List<Segment> candidates =
-          segments.stream().filter(each -> Addresses.isLogSegment(each.id()) == isLog).toList();
+          segments.stream().filter(each -> isUnexpiringLog(each) == isLog).toList();
       long liveBytes = candidates.stream().mapToLong(Segment::liveBytes).sum();
       long garbageBytes = candidates.stream().mapToLong(this::getDiskBytes).sum() - liveBytes;
       double allowedBytes =
@@ -81,6 +81,10 @@ final class SegmentCleaner {
       }
     }
     return victimId;
+  }
+
+  private static boolean isUnexpiringLog(Segment segment) {
+    return Addresses.isLogSegment(segment.id()) && segment.lastExpiryMs() == Version.NEVER_EXPIRES;
   }
 
   /** A log segment that a restart closed early may still occupy a whole recycled file. */
@@ -138,8 +142,7 @@ final class SegmentCleaner {
       index.replaceState(
           stored.owner(),
           state,
-          state.mapVersions(version -> version.location() == stored.address() ? moved : version),
-          false);
+          state.mapVersions(version -> version.location() == stored.address() ? moved : version));
     }
   }
 }

@@ -5,35 +5,67 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
-import dev.weir.storage.index.Rows.Row;
 import dev.weir.storage.log.CommitLog;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Drops the tombstones, expired versions and vector entries that a watermark has passed. It visits
- * only the keys in collection rows that are due. Event loop only; one step at a time.
+ * Drops the tombstones, expired versions and vector entries that a watermark has passed, by a
+ * sequential scan of one partition at a time. A scan starts when enough keys are due to pay for it,
+ * so the cost per collected key does not grow with the index. Event loop only; one step at a time.
  */
 final class TombstoneCollector {
-  /** What a key costs the scheduler: an index block, unless it is cached. */
-  static final int BYTES_PER_KEY = 2048;
+  /** What a scanned row costs the scheduler. */
+  static final int BYTES_PER_ROW = 96;
 
-  private static final int MAX_ROWS_PER_STEP = 256;
+  /**
+   * A scan starts when one key of the store in this many is due. The partitions take turns, so each
+   * has about twice that fraction when its turn comes.
+   */
+  private static final int KEYS_PER_DUE_KEY = 16;
 
-  /** A partition's progress: no row before {@code rowKey} remains, and none is due before dueMs. */
-  private record Cursor(byte[] rowKey, long dueMs) {}
+  /** Fewer due keys wait so long that scans for them average this rate. */
+  private static final long SPARSE_ROWS_PER_MS = 20;
+
+  /** Keeps a step's share of the event loop under a millisecond. */
+  private static final int MIN_KEY_LIMIT = 512;
+
+  /** A saturated event loop runs few steps, so a step's limit follows the writes between them. */
+  private static final int MAX_KEY_LIMIT = 8192;
+
+  /** A store much smaller than this never has a backlog worth a higher rate. */
+  private static final long SMALL_KEY_COUNT = 1_000_000;
+
+  /** Uncollected metadata is small, so it never justifies holding recovery back. */
+  private static final double MAX_BACKLOG = 0.45;
+
+  private static final int NO_PARTITION = -1;
+  private static final long MAX_HASH = -1;
+
+  /** The stored states with something to collect, among the rows up to {@code lastHash}. */
+  private static final class Slice {
+    final Map<Key, KeyState> states = new HashMap<>();
+    long rowCount;
+    long lastHash = MAX_HASH;
+  }
 
   private final StoreResources resources;
   private final KeyIndex index;
   private final CommitLog log;
   private final ClientWrites clientWrites;
-  private final Int2ObjectMap<Cursor> cursors = new Int2ObjectOpenHashMap<>();
-  private long cursorGeneration;
-  private int lastPartitionIndex = -1;
-  private long lagMs;
+
+  /** Each partition's watermark at the start of its last scan. */
+  private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
+
+  private int partitionIndex = NO_PARTITION;
+  private long nextHash;
+
+  /** The key count at the start of the last step, less the keys that it removed. */
+  private long lastKeyCount;
 
   TombstoneCollector(
       StoreResources resources, KeyIndex index, CommitLog log, ClientWrites clientWrites) {
@@ -43,105 +75,126 @@ final class TombstoneCollector {
     this.clientWrites = clientWrites;
   }
 
-  private Cursor getCursor(int partitionIndex) {
-    if (cursorGeneration != index.cache.getDurableGeneration()) {
-      cursorGeneration = index.cache.getDurableGeneration();
-      cursors.clear(); // A checkpoint may add rows anywhere.
-    }
-    return cursors.computeIfAbsent(
-        partitionIndex,
-        unused -> new Cursor(Rows.encodePrefix(Rows.COLLECTION_TIME, partitionIndex), 1));
+  private long countDueKeys() {
+    return index.summaries.values().stream().mapToLong(PartitionSummary::countDueKeys).sum();
   }
 
-  /** Returns how far the last row that was processed lay behind its watermark, or 0 if idle. */
-  long getLagMs() {
-    return lagMs;
+  /** Returns about the fraction of keys that are due while a scan runs, and 0 otherwise. */
+  double getBacklog() {
+    return partitionIndex == NO_PARTITION
+        ? 0
+        : Math.min(MAX_BACKLOG, (countDueKeys() + 1.0) / (index.getKeyCount() + SMALL_KEY_COUNT));
   }
 
-  /** Processes due rows of the next partition that may have some; returns 0 if none does. */
-  CompletableFuture<Long> runStep(long maxBytes) {
-    int selectedIndex = -1;
-    for (int partitionIndex : index.listPartitionIndexes()) {
-      PartitionSummary summary = index.summaries.get(partitionIndex);
-      if (summary.getKeyCount() > 0
-          && getCursor(partitionIndex).dueMs() <= summary.getCollectionWatermarkMs()
-          && (selectedIndex < 0
-              || (selectedIndex <= lastPartitionIndex && partitionIndex > lastPartitionIndex))) {
-        selectedIndex = partitionIndex;
+  /** Returns the partition with the highest fraction of due keys among those worth a scan. */
+  private int selectPartition() {
+    boolean isDense = countDueKeys() * KEYS_PER_DUE_KEY >= index.getKeyCount();
+    int selectedIndex = NO_PARTITION;
+    double maxFraction = 0;
+    for (int candidateIndex : index.listPartitionIndexes()) {
+      PartitionSummary summary = index.summaries.get(candidateIndex);
+      double fraction = (double) summary.countDueKeys() / Math.max(1, summary.getKeyCount());
+      long lagMs =
+          summary.getCollectionWatermarkMs()
+              - Math.max(summary.getFirstDueTimeMs(), scannedWatermarksMs.get(candidateIndex));
+      if (fraction > maxFraction
+          && (isDense || lagMs >= index.getKeyCount() / SPARSE_ROWS_PER_MS)) {
+        maxFraction = fraction;
+        selectedIndex = candidateIndex;
       }
     }
-    if (selectedIndex < 0) {
-      lagMs = 0;
-      return CompletableFuture.completedFuture(0L);
-    }
-    lastPartitionIndex = selectedIndex;
-    return collectPartition(selectedIndex, Math.max(1, maxBytes / BYTES_PER_KEY));
+    return selectedIndex;
   }
 
-  private CompletableFuture<Long> collectPartition(int partitionIndex, long maxKeyCount) {
-    byte[] firstRowKey = getCursor(partitionIndex).rowKey();
-    long generation = cursorGeneration;
+  /** Advances the scan, or starts one; returns 0 if no partition is worth one. */
+  CompletableFuture<Long> runStep(long maxBytes) {
+    if (partitionIndex == NO_PARTITION) {
+      partitionIndex = selectPartition();
+      if (partitionIndex == NO_PARTITION) {
+        return CompletableFuture.completedFuture(0L);
+      }
+      nextHash = 0;
+      lastKeyCount = index.getKeyCount();
+      scannedWatermarksMs.put(partitionIndex, getWatermarkMs());
+    }
+    int scannedIndex = partitionIndex;
+    long firstHash = nextHash;
+    long watermarkMs = getWatermarkMs();
+    long keyLimit =
+        Math.min(MAX_KEY_LIMIT, Math.max(MIN_KEY_LIMIT, 2 * (index.getKeyCount() - lastKeyCount)));
+    lastKeyCount = index.getKeyCount();
+    long generation = index.cache.getDurableGeneration();
     return resources
         .backgroundReaders
         .call(
-            () -> {
-              var rows = new ArrayList<Row>();
-              long[] keyCount = {0};
-              resources.database.scanRows(
-                  firstRowKey,
-                  Rows.encodePrefix(Rows.COLLECTION_TIME, partitionIndex + 1),
-                  row -> {
-                    rows.add(row);
-                    keyCount[0] += Rows.decodeKeyList(row.value()).size();
-                    return keyCount[0] < maxKeyCount && rows.size() < MAX_ROWS_PER_STEP;
-                  });
-              return rows;
-            })
-        .thenCompose(rows -> collectRows(partitionIndex, firstRowKey, rows, generation));
-  }
-
-  private CompletableFuture<Long> collectRows(
-      int partitionIndex, byte[] firstRowKey, List<Row> rows, long generation) {
-    PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
-    var keys = new ArrayList<Key>();
-    var dueRowKeys = new ArrayList<byte[]>();
-    Cursor next = new Cursor(firstRowKey, Long.MAX_VALUE);
-    for (Row row : rows) {
-      long dueMs = Rows.getBucketEndMs(Rows.decodePosition(row.key()));
-      if (dueMs > summary.getCollectionWatermarkMs()) {
-        next = new Cursor(row.key(), dueMs);
-        break;
-      }
-      next = new Cursor(Rows.getSuccessor(row.key()), dueMs);
-      lagMs = summary.getCollectionWatermarkMs() - dueMs;
-      if (!summary.isRowProcessed(row.key())) {
-        keys.addAll(Rows.decodeKeyList(row.value()));
-        dueRowKeys.add(row.key());
-      }
-    }
-    Cursor nextCursor = next;
-    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return index
-        .visitStates(owners, (i, state) -> collectKey(owners.get(i), state, summary))
+            () ->
+                readSlice(scannedIndex, firstHash, watermarkMs, maxBytes / BYTES_PER_ROW, keyLimit))
         .thenApply(
-            unused -> {
-              dueRowKeys.forEach(summary::markRowProcessed);
-              if (generation == index.cache.getDurableGeneration()) {
-                cursors.put(partitionIndex, nextCursor);
+            slice -> {
+              if (index.cache.isReadCurrent(generation)) { // Or else the next step reads it again.
+                collectSlice(slice);
               }
-              return (keys.size() + 1L) * BYTES_PER_KEY;
+              return (slice.rowCount + 1) * BYTES_PER_ROW;
             });
   }
 
-  /** Logs the collection: without it, a replay would refuse a later write with a lower sequence. */
-  private void collectKey(PartitionKey key, KeyState loadedState, PartitionSummary summary) {
-    KeyState state = clientWrites.mergeLoggedWrites(key, loadedState);
-    long watermarkMs = summary.getCollectionWatermarkMs();
-    if (state.getCollectionTimeMs() < watermarkMs) {
-      resources.records.appendPruning(log, key, Pruning.COLLECTION, watermarkMs);
+  private long getWatermarkMs() {
+    return index.getOrCreateSummary(partitionIndex).getCollectionWatermarkMs();
+  }
+
+  /** Runs on a reader thread. */
+  private Slice readSlice(
+      int scannedIndex, long firstHash, long watermarkMs, long maxRowCount, long keyLimit)
+      throws IOException {
+    var slice = new Slice();
+    resources.database.scanLazily(
+        Rows.encodePrefix(Rows.STATE, scannedIndex, firstHash),
+        Rows.encodePrefix(Rows.STATE, scannedIndex + 1),
+        row -> {
+          if (slice.rowCount >= maxRowCount || slice.states.size() >= keyLimit) {
+            long hash = Rows.decodePosition(row.key());
+            if (hash != firstHash) {
+              slice.lastHash = hash - 1;
+              return false;
+            }
+          }
+          slice.rowCount++;
+          KeyState state = Rows.decodeState(row.value());
+          if (state.getCollectionTimeMs() < watermarkMs) {
+            slice.states.put(Rows.decodeStateKey(row.key()), state);
+          }
+          return true;
+        });
+    return slice;
+  }
+
+  private void collectSlice(Slice slice) {
+    long lastHash =
+        index.cache.copyDirtyStates(
+            partitionIndex,
+            nextHash,
+            slice.lastHash,
+            Math.max(MIN_KEY_LIMIT, slice.states.size()),
+            slice.states);
+    long watermarkMs = getWatermarkMs(); // It may have been lowered during the read.
+    long oldKeyCount = index.getKeyCount();
+    slice.states.forEach(
+        (key, state) -> collectKey(new PartitionKey(partitionIndex, key), state, watermarkMs));
+    lastKeyCount -= oldKeyCount - index.getKeyCount();
+    nextHash = lastHash + 1;
+    if (lastHash == MAX_HASH) {
+      partitionIndex = NO_PARTITION;
     }
-    if (state.getCollectionTimeMs() != Long.MAX_VALUE) {
-      index.replaceState(key, state, state.collect(watermarkMs), true);
+  }
+
+  /** Logs the collection: without it, a replay would refuse a later write with a lower sequence. */
+  private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
+    KeyState state = clientWrites.mergeLoggedWrites(key, index.getCurrentState(key, scannedState));
+    if (state.getCollectionTimeMs() < watermarkMs) {
+      boolean isStoredState = index.getCachedState(key) == null;
+      resources.records.appendPruning(
+          log, key, Pruning.COLLECTION, watermarkMs, isStoredState ? state : null);
+      index.pruneState(key, state, Pruning.COLLECTION, watermarkMs);
     }
   }
 }

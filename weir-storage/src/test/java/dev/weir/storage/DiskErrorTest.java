@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskErrorTest extends StoreTestBase {
   @Test
@@ -66,16 +68,25 @@ class DiskErrorTest extends StoreTestBase {
     assertThat(fixture.scanPartition(0)).hasSize(2);
   }
 
-  @Test
-  void freesExpiredSegmentsWhileDiskIsTooFullForCheckpoint() throws IOException {
+  /** Large commits keep all but the first segment's values in the log. */
+  @ParameterizedTest
+  @CsvSource({"20, 5, 0", "600, 1, 3"})
+  void freesExpiredSegmentsWhileDiskIsTooFullForCheckpoint(
+      int burstSize, int valueSegmentCount, int logSegmentCount) throws IOException {
     long expiresAtMs = System.currentTimeMillis() - 1;
-    fixture.writeKeys(
-        0, 300, number -> Writes.createPut(Writes.createDot("writer", 1), 1, expiresAtMs, 1000));
+    fixture.writeKeysInBursts(
+        0,
+        600,
+        burstSize,
+        number -> Writes.createPut(Writes.createDot("writer", 1), 1, expiresAtMs, 1000));
     fixture.writeCheckpoint();
-    List<Path> segments = fixture.listSegments(".values");
-    assertThat(segments).hasSize(3);
+    List<Path> logs = fixture.listSegments(".log");
+    var segments = new ArrayList<>(fixture.listSegments(".values"));
+    assertThat(segments).hasSize(valueSegmentCount);
+    assertThat(logs).hasSize(logSegmentCount + 1);
+    segments.addAll(logs.subList(0, logSegmentCount)); // The last one is open.
     fixture.disk.isFull = true;
-    assertThat(fixture.apply(getKey(300), createFirstPut(300))).isEqualTo(ApplyResult.FAILED);
+    assertThat(fixture.apply(getKey(600), createFirstPut(600))).isEqualTo(ApplyResult.FAILED);
     fixture.advanceExpiryTime(expiresAtMs);
     waitUntil(() -> segments.stream().noneMatch(Files::exists));
     fixture.restartAfterPowerLoss();

@@ -31,11 +31,11 @@ class ReclamationTest extends StoreTestBase {
     return createPut(createDot("writer", minute), START_MS + minute * MINUTE_MS, expiresAtMs, 1000);
   }
 
-  private long countListedKeys(byte rowType) throws IOException {
+  private long countListedKeys() throws IOException {
     long[] count = {0};
     fixture.store.resources.database.scanRows(
-        Rows.encodePrefix(rowType, 0),
-        Rows.encodePrefix(rowType, 1),
+        Rows.encodePrefix(Rows.WRITE_TIME, 0),
+        Rows.encodePrefix(Rows.WRITE_TIME, 1),
         row -> {
           count[0] += Rows.decodeKeyList(row.value()).size();
           return true;
@@ -194,26 +194,69 @@ class ReclamationTest extends StoreTestBase {
     fixture.runMaintenance();
     emptyCaches();
     assertThat(fixture.scanPartition(0)).hasSize(300).doesNotContainKey(KEY);
-    assertThat(countListedKeys(Rows.COLLECTION_TIME)).isZero();
     assertThat(fixture.getStatus().corruptionCount()).isZero();
     fixture.verifySummary(0);
   }
 
-  @Test
-  void collectsTombstonesAtCostOfWhatIsCollected() throws IOException {
-    fixture.writeKeys(0, 2000, number -> createPutAt(0, START_MS + DAY_MS));
+  /** Writes 4,000 keys, of which the first {@code dueCount} are due at the returned time. */
+  private long writeTombstonesAmongLiveKeys(int dueCount) throws IOException {
+    long dueTimeMs = Rows.getBucketEndMs(Rows.getBucket(START_MS + MINUTE_MS));
+    fixture.writeKeys(0, 4000, number -> createPutAt(0, START_MS + DAY_MS));
     fixture.writeKeys(
         0,
-        10,
+        dueCount,
         number ->
             Writes.createDelete(createDot("writer", 1), START_MS + MINUTE_MS, VersionVector.EMPTY));
     emptyCaches();
-    fixture.setWatermarkMs(START_MS + 2 * MINUTE_MS);
+    return dueTimeMs;
+  }
+
+  private long countRowsScannedAt(long watermarkMs) {
+    fixture.setWatermarkMs(watermarkMs);
     TombstoneCollector collector = fixture.store.collector;
-    assertThat(fixture.loop.call(() -> collector.runStep(1 << 20)))
-        .isEqualTo(11L * TombstoneCollector.BYTES_PER_KEY);
-    assertThat(fixture.loop.call(() -> collector.runStep(1 << 20))).isZero();
-    assertThat(fixture.scanPartition(0)).hasSize(1990);
+    long rowCount = 0;
+    for (long byteCount; (byteCount = fixture.loop.call(() -> collector.runStep(1 << 14))) > 0; ) {
+      rowCount += byteCount / TombstoneCollector.BYTES_PER_ROW - 1;
+    }
+    return rowCount;
+  }
+
+  @Test
+  void collectsManyDueKeysAtOnceInOneScan() throws IOException {
+    long dueTimeMs = writeTombstonesAmongLiveKeys(250);
+
+    assertThat(countRowsScannedAt(dueTimeMs - 1)).isZero();
+    assertThat(countRowsScannedAt(dueTimeMs)).isEqualTo(4000);
+    assertThat(fixture.scanPartition(0)).hasSize(3750);
+  }
+
+  @Test
+  void delaysScanForFewDueKeysInProportionToKeyCount() throws IOException {
+    long dueTimeMs = writeTombstonesAmongLiveKeys(10);
+
+    assertThat(countRowsScannedAt(dueTimeMs + 199)).isZero();
+    assertThat(countRowsScannedAt(dueTimeMs + 200)).isEqualTo(4000);
+    assertThat(fixture.scanPartition(0)).hasSize(3990);
+    assertThat(countRowsScannedAt(dueTimeMs + 60 * MINUTE_MS)).isZero();
+  }
+
+  @Test
+  void scanKeepsKeyThatWasRewrittenAfterItsStoredStateExpired() throws IOException {
+    fixture.writeKeys(0, 1000, number -> createPutAt(0, START_MS + MINUTE_MS));
+    emptyCaches();
+    KeyState rewritten = createPutAt(5, START_MS + DAY_MS);
+    fixture.writeKeys(0, 300, number -> rewritten);
+    fixture.writeKeys(1000, 3000, number -> createPutAt(0, START_MS + MINUTE_MS));
+
+    fixture.setWatermarkMs(START_MS + 2 * MINUTE_MS);
+    fixture.runMaintenance();
+
+    assertThat(fixture.getStatus().keyCount()).isEqualTo(300);
+    fixture.loop.call(fixture.store::sync);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.scanPartition(0)).hasSize(300);
+    fixture.verifyKeys(0, 300, number -> rewritten);
+    fixture.verifySummary(0);
   }
 
   @Test
@@ -223,9 +266,8 @@ class ReclamationTest extends StoreTestBase {
       fixture.writeKeys(0, 100, number -> delta);
       fixture.writeCheckpoint();
     }
-    assertThat(countListedKeys(Rows.COLLECTION_TIME)).isEqualTo(100);
-    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(100);
-    for (long minute : new long[] {1, 5}) {
+    assertThat(countListedKeys()).isEqualTo(100);
+    for (long minute : new long[] {1, 60}) {
       assertThat(fixture.getStatus().keyCount()).isEqualTo(100);
       fixture.setWatermarkMs(START_MS + DAY_MS + minute * MINUTE_MS);
       fixture.runMaintenance();
@@ -242,11 +284,11 @@ class ReclamationTest extends StoreTestBase {
       fixture.writeKeys(minute, 100, number -> delta);
       fixture.writeCheckpoint();
     }
-    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(490);
+    assertThat(countListedKeys()).isEqualTo(490);
     fixture.advanceExpiryTime(START_MS + DAY_MS);
     fixture.setWatermarkMs(1);
     fixture.writeCheckpoint();
-    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(100);
+    assertThat(countListedKeys()).isEqualTo(100);
     assertThat(fixture.scanByTime(0, START_MS, START_MS + 3 * MINUTE_MS))
         .containsOnlyKeys(getKey(0), getKey(1), getKey(2));
   }
@@ -258,7 +300,7 @@ class ReclamationTest extends StoreTestBase {
     assertThat(fixture.scanByTime(0, 0, Long.MAX_VALUE)).hasSize(200);
     fixture.setWatermarkMs(START_MS + 150 * MINUTE_MS);
     emptyCaches();
-    assertThat(countListedKeys(Rows.WRITE_TIME)).isEqualTo(50);
+    assertThat(countListedKeys()).isEqualTo(50);
     fixture.setWatermarkMs(0);
     assertThat(fixture.scanByTime(0, START_MS + 10 * MINUTE_MS, START_MS + 160 * MINUTE_MS))
         .hasSize(150);

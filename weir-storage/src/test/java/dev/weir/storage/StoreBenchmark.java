@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
-import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -19,20 +18,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Histogram;
+import org.rocksdb.RocksDBException;
 
 /**
  * Measures one store on Linux. Arguments are {@code name=value}: the fields below, and any {@code
- * storage.*} setting. docs/storage.md has the command. CPU time includes the load generator.
+ * storage.*} setting. {@code rocksdb_layout} selects {@link PlainRocksDbEngine}. docs/storage.md
+ * has the command. CPU time includes the load generator.
  */
 public final class StoreBenchmark {
-  private static final int PARTITION_COUNT = 64;
   private static final long TICK_NANOS = 500_000;
   private static final long WATERMARK_LAG_MS = 10_000;
+
+  /** A simulated clock starts here, and stays behind the wall clock. */
+  private static final long SIMULATED_START_MS = 1_600_000_000_000L;
+
+  /**
+   * Writes per simulated second; 0 selects the wall clock. A saturated run then quickly reaches the
+   * steady state of this rate, and the next run in the same directory continues from it.
+   */
+  private final long clockRate;
 
   private final long hotKeyCount;
   private final int historyPercent;
@@ -45,17 +55,18 @@ public final class StoreBenchmark {
   private final int window;
   private final long readRate;
   private final ThreadLoop loop = new ThreadLoop();
-  private final LogStore store;
+  private final BenchmarkEngine engine;
   private final SplittableRandom random = new SplittableRandom();
   private final byte[] randomBytes = new byte[1 << 16];
   private final Histogram writeLatencies = new Histogram(2);
   private final Histogram readLatencies = new Histogram(2);
   private long sequence = System.currentTimeMillis() << 20;
+  private final long endSequence;
   private long nextWriteNanos;
   private long nextReadNanos;
   private long failureCount;
 
-  private StoreBenchmark(Map<String, String> options) throws IOException {
+  private StoreBenchmark(Map<String, String> options) throws IOException, RocksDBException {
     hotKeyCount = getOption(options, "hot_keys", 100_000);
     historyPercent = (int) getOption(options, "history_percent", 0);
     ttlMs = 1000 * getOption(options, "ttl_s", 86_400);
@@ -63,10 +74,23 @@ public final class StoreBenchmark {
     rate = getOption(options, "rate", 0);
     window = (int) getOption(options, "window", 1024);
     readRate = getOption(options, "read_rate", 0);
-    random.nextBytes(randomBytes);
-    store =
-        LogStore.open(
-            Path.of(options.get("directory")), new Settings(options), loop, new DiskFaults());
+    clockRate = getOption(options, "clock_rate", 0);
+    new SplittableRandom(1).nextBytes(randomBytes); // A later run verifies this run's values.
+    Path directory = Path.of(options.get("directory"));
+    String layout = options.get("rocksdb_layout");
+    engine =
+        layout == null
+            ? new LogStoreEngine(
+                LogStore.open(directory, new Settings(options), loop, new DiskFaults()))
+            : new PlainRocksDbEngine(
+                directory,
+                PlainRocksDbEngine.Layout.valueOf(layout.toUpperCase(Locale.ROOT)),
+                loop);
+    if (clockRate > 0) {
+      long lastMs = loop.get(engine::getWatermarkMs) + WATERMARK_LAG_MS;
+      sequence = (Math.max(SIMULATED_START_MS, lastMs) + 1000) / 1000 * clockRate;
+    }
+    endSequence = sequence + getOption(options, "write_count", Long.MAX_VALUE / 4);
   }
 
   private static long getOption(Map<String, String> options, String name, long defaultValue) {
@@ -81,18 +105,19 @@ public final class StoreBenchmark {
           argument.substring(argument.indexOf('=') + 1));
     }
     var benchmark = new StoreBenchmark(options);
-    benchmark.loop.call(benchmark.store::sync);
+    benchmark.loop.call(benchmark::advanceWatermarks);
     System.out.printf(
         "first sync after %d ms with %d keys%n",
         ManagementFactory.getRuntimeMXBean().getUptime(),
-        benchmark.loop.get(benchmark.store::getStatus).keyCount());
+        benchmark.loop.get(benchmark.engine::getTotals).keyCount());
     benchmark.loop.execute(benchmark::startLoad);
     Thread.sleep(1000 * getOption(options, "warmup_s", 10));
-    for (long i = getOption(options, "intervals", 1); i > 0; i--) {
+    for (long i = getOption(options, "intervals", 1); i > 0 && !benchmark.isFinished(); i--) {
       benchmark.measureInterval(getOption(options, "duration_s", 10));
     }
+    benchmark.loop.call(benchmark::advanceWatermarks);
     benchmark.loop.close();
-    benchmark.store.close();
+    benchmark.engine.close();
   }
 
   private void startLoad() {
@@ -103,20 +128,25 @@ public final class StoreBenchmark {
     }
     runTick();
     runMaintenance();
-    loop.scheduleRepeating(
-        1000,
-        () -> {
-          long nowMs = System.currentTimeMillis();
-          store.advanceExpiryTime(nowMs);
-          for (int i = 0; i < PARTITION_COUNT; i++) {
-            store.setWatermarkMs(i, nowMs - WATERMARK_LAG_MS);
-          }
-        });
+    loop.scheduleRepeating(1000, this::advanceWatermarks);
+  }
+
+  private boolean isFinished() {
+    return loop.get(() -> sequence >= endSequence);
+  }
+
+  private long getNowMs() {
+    return clockRate == 0 ? System.currentTimeMillis() : sequence * 1000 / clockRate;
+  }
+
+  private CompletableFuture<Void> advanceWatermarks() {
+    long nowMs = getNowMs();
+    return engine.advanceTime(nowMs, nowMs - WATERMARK_LAG_MS);
   }
 
   private void runMaintenance() {
-    store
-        .runMaintenance(1 << 20)
+    engine
+        .runMaintenance()
         .thenCompose(
             byteCount ->
                 byteCount > 0 && rate == 0
@@ -143,29 +173,26 @@ public final class StoreBenchmark {
     return new Key(ByteBuffer.allocate(16).put(prefix.getBytes(US_ASCII)).putLong(number).array());
   }
 
-  private static int getPartitionIndex(Key key) {
-    return (int) (key.getHash() >>> 40) % PARTITION_COUNT;
-  }
-
   private void startWrite(long dueNanos) {
+    if (sequence >= endSequence) {
+      return;
+    }
     sequence++;
     boolean isHistory = random.nextInt(100) < historyPercent;
     long vehicle = random.nextLong(hotKeyCount);
     Key key = isHistory ? createKey("history:", sequence) : createKey("vehicle:", vehicle);
     var writer = new Actor(true, ByteBuffer.allocate(12).putLong(vehicle).array());
     byte[] value = getExpectedValue(sequence);
-    long nowMs = System.currentTimeMillis();
+    long nowMs = getNowMs();
     Version version =
         Version.ofValue(
             new Dot(writer, sequence, random.nextLong()),
             nowMs,
             isHistory ? nowMs + ttlMs : Version.NEVER_EXPIRES,
             value);
-    store.apply(
-        getPartitionIndex(key),
+    engine.applyWrite(
         key,
         KeyState.ofWrite(version, VersionVector.EMPTY),
-        Origin.CLIENT,
         result -> {
           long nowNanos = System.nanoTime();
           if (result.status() == ApplyResult.Status.DURABLE) {
@@ -187,9 +214,11 @@ public final class StoreBenchmark {
   }
 
   private void startRead(long dueNanos) {
-    Key key = createKey("vehicle:", random.nextLong(hotKeyCount));
-    store.read(
-        getPartitionIndex(key),
+    Key key =
+        clockRate > 0 && historyPercent == 100
+            ? createKey("history:", sequence - random.nextLong(ttlMs / 1000 * clockRate * 9 / 10))
+            : createKey("vehicle:", random.nextLong(hotKeyCount));
+    engine.readState(
         key,
         state -> {
           readLatencies.recordValue(System.nanoTime() - dueNanos);
@@ -205,6 +234,13 @@ public final class StoreBenchmark {
 
   private static long readProcessNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+
+  private static long readProcessField(String fileName, String fieldName) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self", fileName)).stream()
+        .filter(line -> line.startsWith(fieldName + ":"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   /** Returns the CPU time, kernel included, of the threads with each name. */
@@ -225,19 +261,21 @@ public final class StoreBenchmark {
             () -> {
               writeLatencies.reset();
               readLatencies.reset();
-              return store.getStatus().syncCount();
+              return engine.getTotals().syncCount();
             });
     Map<String, Long> firstNanos = readThreadNanos();
     long firstCpuNanos = readProcessNanos();
+    long firstReadBytes = readProcessField("io", "read_bytes");
+    long firstWrittenBytes = readProcessField("io", "write_bytes");
     Thread.sleep(1000 * durationSeconds);
     long cpuNanos = readProcessNanos() - firstCpuNanos;
     Map<String, Long> threadNanos = readThreadNanos();
     threadNanos.replaceAll((name, nanos) -> nanos - firstNanos.getOrDefault(name, 0L));
     Histogram writes = loop.get(writeLatencies::copy);
-    var status = loop.get(store::getStatus);
+    var status = loop.get(engine::getTotals);
     double writeCount = (double) writes.getTotalCount();
     System.out.printf(
-        "%.0f writes/s, %.2f us CPU/write, %d syncs/s, write %s, read %s, %d failures, %d keys, %d MiB on disk, %s%n ",
+        "%.0f writes/s, %.2f us CPU/write, %d syncs/s, write %s, read %s, %d failures, %d keys, %d MiB on disk, %.0f B read and %.0f B written per write, RSS %d MiB%n ",
         writeCount / durationSeconds,
         cpuNanos / writeCount / 1000,
         (status.syncCount() - firstSyncCount) / durationSeconds,
@@ -246,11 +284,9 @@ public final class StoreBenchmark {
         loop.get(() -> failureCount),
         status.keyCount(),
         status.diskBytes() >> 20,
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
-            .filter(line -> line.startsWith("VmRSS"))
-            .findAny()
-            .orElseThrow()
-            .replaceAll("\\s+", " "));
+        (readProcessField("io", "read_bytes") - firstReadBytes) / writeCount,
+        (readProcessField("io", "write_bytes") - firstWrittenBytes) / writeCount,
+        readProcessField("status", "VmRSS") >> 10);
     threadNanos.forEach(
         (name, nanos) -> {
           if (nanos / writeCount >= 10) {

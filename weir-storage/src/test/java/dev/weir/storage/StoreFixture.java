@@ -12,11 +12,14 @@ import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** A store with tiny segments and caches, driven from the test thread. Partition 0 by default. */
 final class StoreFixture implements AutoCloseable {
@@ -79,6 +83,38 @@ final class StoreFixture implements AutoCloseable {
 
   ApplyResult apply(Key key, KeyState delta) {
     return loop.await(startApply(0, key, delta, Origin.CLIENT));
+  }
+
+  /** Applies the writes in one task, so that they share large commits. */
+  Map<Key, CompletableFuture<ApplyResult>> startApplyAtOnce(Map<Key, KeyState> deltas) {
+    var results = new HashMap<Key, CompletableFuture<ApplyResult>>();
+    deltas.keySet().forEach(key -> results.put(key, new CompletableFuture<>()));
+    LogStore target = store;
+    loop.execute(
+        () ->
+            deltas.forEach(
+                (key, delta) ->
+                    target.apply(0, key, delta, Origin.CLIENT, results.get(key)::complete)));
+    return results;
+  }
+
+  /** As {@link #writeKeys}, in tasks of {@code burstSize} writes that share no commit. */
+  void writeKeysInBursts(int first, int end, int burstSize, IntFunction<KeyState> deltas) {
+    for (int number = first; number < end; ) {
+      var burst = new LinkedHashMap<Key, KeyState>();
+      for (; number < end && burst.size() < burstSize; number++) {
+        burst.put(getKey(number), deltas.apply(number));
+      }
+      startApplyAtOnce(burst)
+          .values()
+          .forEach(result -> assertThat(loop.await(result)).isEqualTo(ApplyResult.DURABLE));
+    }
+  }
+
+  void awaitAllOrPowerLoss(List<CompletableFuture<?>> operations) {
+    loop.await(
+        CompletableFuture.anyOf(
+            CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new)), disk.powerLoss));
   }
 
   /** Durably writes the keys numbered from {@code first} to {@code end}, exclusive. */
@@ -138,14 +174,35 @@ final class StoreFixture implements AutoCloseable {
     return collectPages(cursor -> store.scanByTime(partitionIndex, fromMs, toMs, cursor, 100));
   }
 
-  /** Checks the tree and the key count against the stored keys. */
+  /** Checks the tree, the key count and the due counts against the stored keys. */
   void verifySummary(int partitionIndex) {
     Map<Key, KeyState> states = scanPartition(partitionIndex);
-    var expectedTree = new HashTree();
-    states.forEach((key, state) -> expectedTree.update(key, KeyState.EMPTY, state));
+    var expected = new PartitionSummary();
+    states.forEach((key, state) -> expected.updateKey(key, KeyState.EMPTY, state));
     assertThat(loop.call(() -> store.readTree(partitionIndex, HashTree::copyLeaves)))
-        .isEqualTo(expectedTree.copyLeaves());
+        .isEqualTo(expected.getTree().copyLeaves());
+    PartitionSummary summary = loop.get(() -> store.index.getOrCreateSummary(partitionIndex));
+    expected.setWatermarkMs(loop.get(summary::getCollectionWatermarkMs));
+    expected.setDurableWatermarkMs(expected.getWatermarkMs());
+    assertThat(loop.get(summary::countDueKeys)).isEqualTo(expected.countDueKeys());
+    assertThat(loop.get(summary::getFirstDueTimeMs)).isEqualTo(expected.getFirstDueTimeMs());
     assertThat(loop.get(() -> store.getKeyCount(partitionIndex))).isEqualTo(states.size());
+  }
+
+  /** Counts the keys in a range of numbers that need a lookup, once the filters are loaded. */
+  long countFilterMatches(int first, int end) {
+    loop.call(() -> store.resources.checkpointThread.run(() -> {}));
+    return loop.get(
+        () ->
+            IntStream.range(first, end)
+                .filter(
+                    number ->
+                        store.resources.filters.mayContain(new PartitionKey(0, getKey(number))))
+                .count());
+  }
+
+  void rebuildFilters() {
+    waitUntil(() -> runMaintenance() == 0 && !store.resources.filters.needsRebuild());
   }
 
   void writeCheckpoint() {

@@ -89,10 +89,7 @@ class StoreModelTest {
           operations.add(startBackgroundStep());
         }
       }
-      fixture.loop.await(
-          CompletableFuture.anyOf(
-              CompletableFuture.allOf(operations.toArray(CompletableFuture[]::new)),
-              fixture.disk.powerLoss));
+      fixture.awaitAllOrPowerLoss(operations);
     }
   }
 

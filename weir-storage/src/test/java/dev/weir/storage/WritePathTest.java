@@ -12,46 +12,38 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
-import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WritePathTest extends StoreTestBase {
-  /** After a restart a partition with data has no key filter, until maintenance rebuilds it. */
+  /** Leaves only key -1, with a filter that still holds the removed keys 0 to 499. */
   private void forceLookups() throws IOException {
-    fixture.writeKeys(-1, 0, StoreTestBase::createFirstPut);
+    fixture.writeKeys(-1, 500, StoreTestBase::createFirstPut);
+    fixture.writeCheckpoint();
+    List<KeyEntry> entries =
+        IntStream.range(0, 500)
+            .mapToObj(number -> new KeyEntry(StoreFixture.getKey(number), createFirstPut(number)))
+            .toList();
+    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
     emptyCaches();
+    assertThat(fixture.countFilterMatches(0, 500)).isEqualTo(500);
   }
 
   @Test
-  void writesNewKeysWithoutLookupsOnceFilterIsRebuilt() throws IOException {
+  void writesNewKeysWithoutLookupsAfterRestart() throws IOException {
     fixture.writeKeys(0, 3000, number -> createPut("writer", 2));
     emptyCaches();
-    KeyFilters filters = fixture.store.resources.filters;
-    fixture.loop.call(
-        () ->
-            fixture.store.resources.checkpointThread.call(
-                () -> filters.runRebuildStep(2900, () -> {})));
-    // These keys fall behind the cursor of the rebuild.
-    fixture.writeKeys(3000, 3500, number -> createPut("writer", 2));
-    fixture.writeCheckpoint();
-    fixture.runMaintenance();
-    IntPredicate mayExist =
-        number -> filters.mayContain(new PartitionKey(0, StoreFixture.getKey(number)));
-    assertThat(fixture.loop.get(() -> IntStream.range(0, 3500).allMatch(mayExist))).isTrue();
-    assertThat(fixture.loop.get(() -> IntStream.range(3500, 13_500).filter(mayExist).count()))
-        .isLessThan(20);
+    assertThat(fixture.countFilterMatches(3000, 3010)).isZero();
 
     var release = blockThreads(fixture.store.resources.lookupThread);
     var existing = fixture.startApply(0, KEY, createPut("writer", 1), Origin.CLIENT);
-    fixture.writeKeys(3500, 3510, StoreTestBase::createFirstPut);
+    fixture.writeKeys(3000, 3010, StoreTestBase::createFirstPut);
     assertThat(existing).isNotDone();
     release.complete(null);
     assertThat(fixture.loop.await(existing).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);

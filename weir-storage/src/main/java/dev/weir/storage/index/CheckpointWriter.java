@@ -27,7 +27,7 @@ import org.rocksdb.SstFileWriter;
  * again is harmless. One use, on the checkpoint thread.
  */
 public final class CheckpointWriter {
-  /** One key list is one unit of work for a scan or a collection step. */
+  /** One key list is one unit of work for a scan. */
   private static final int MAX_KEYS_PER_ROW = 256;
 
   private static final byte[] DELETED = {};
@@ -44,6 +44,7 @@ public final class CheckpointWriter {
   private final NavigableMap<byte[], byte[]> laterRows = new TreeMap<>(Arrays::compareUnsigned);
 
   private int rowNumber;
+  private List<Runnable> filterCompletions = List.of();
 
   /**
    * Prepares to write {@code checkpoint}.
@@ -65,6 +66,7 @@ public final class CheckpointWriter {
     }
     putEncodedRow(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
     database.ingestRows(this::writeRows, beforeSync);
+    filterCompletions.forEach(Runnable::run);
   }
 
   private void putEncodedRow(byte[] key, Consumer<ByteBuf> encoder) {
@@ -75,17 +77,13 @@ public final class CheckpointWriter {
 
   private void removeObsoleteRows(Snapshot partition) throws IOException {
     int partitionIndex = partition.partitionIndex();
-    partition.deletedRowKeys().forEach(key -> laterRows.put(key, DELETED));
-    if (partition.keyCount() == 0) {
-      deleteKeyLists(Rows.COLLECTION_TIME, partitionIndex, 0, Long.MAX_VALUE, list -> {});
-    }
     for (long bucket : partition.deletedBuckets()) {
-      deleteKeyLists(Rows.WRITE_TIME, partitionIndex, bucket, bucket + 1, list -> {});
+      deleteKeyLists(partitionIndex, bucket, list -> {});
     }
-    var lists = new KeyLists(Rows.WRITE_TIME, partitionIndex);
+    var lists = new KeyLists(partitionIndex);
     for (long bucket : partition.rewrittenBuckets()) {
       var oldLists = new ArrayList<byte[]>();
-      deleteKeyLists(Rows.WRITE_TIME, partitionIndex, bucket, bucket + 1, oldLists::add);
+      deleteKeyLists(partitionIndex, bucket, oldLists::add);
       var retainedKeys = new HashSet<Key>();
       for (byte[] oldList : oldLists) {
         for (Key key : Rows.decodeKeyList(oldList)) {
@@ -102,12 +100,11 @@ public final class CheckpointWriter {
     lists.finishRows();
   }
 
-  private void deleteKeyLists(
-      byte type, int partitionIndex, long firstBucket, long endBucket, Consumer<byte[]> consumer)
+  private void deleteKeyLists(int partitionIndex, long bucket, Consumer<byte[]> consumer)
       throws IOException {
     database.scanRows(
-        Rows.encodePrefix(type, partitionIndex, firstBucket),
-        Rows.encodePrefix(type, partitionIndex, endBucket),
+        Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, bucket),
+        Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, bucket + 1),
         row -> {
           laterRows.put(row.key(), DELETED);
           consumer.accept(row.value());
@@ -133,12 +130,12 @@ public final class CheckpointWriter {
       }
       pacer.run();
     }
+    filterCompletions = filters.writeChanges(writer, pacer);
   }
 
   private void writeStates(Snapshot partition, SstFileWriter writer) throws RocksDBException {
     int partitionIndex = partition.partitionIndex();
-    var writeTimes = new KeyLists(Rows.WRITE_TIME, partitionIndex);
-    var collectionTimes = new KeyLists(Rows.COLLECTION_TIME, partitionIndex);
+    var writeTimes = new KeyLists(partitionIndex);
     LongConsumer filter = filters.beginAdditions(partitionIndex, partition.keyCount());
     checkpoint
         .generation()
@@ -162,24 +159,17 @@ public final class CheckpointWriter {
                   }
                 }
               }
-              if ((entry.flags() & Generation.NEW_COLLECTION_TIME) != 0
-                  && state.getCollectionTimeMs() != Long.MAX_VALUE) {
-                collectionTimes.addKey(Rows.getBucket(state.getCollectionTimeMs()), entry.key());
-              }
             });
     filters.finishAdditions(partitionIndex);
     writeTimes.finishRows();
-    collectionTimes.finishRows();
   }
 
-  /** Packs keys into rows by bucket. */
+  /** Packs keys into write-time rows. */
   private final class KeyLists {
-    private final byte type;
     private final int partitionIndex;
     private final Long2ObjectMap<List<Key>> keysByBucket = new Long2ObjectOpenHashMap<>();
 
-    KeyLists(byte type, int partitionIndex) {
-      this.type = type;
+    KeyLists(int partitionIndex) {
       this.partitionIndex = partitionIndex;
     }
 
@@ -202,7 +192,7 @@ public final class CheckpointWriter {
     private void putRow(long bucket, List<Key> keys) {
       long generation = checkpoint.manifest().generation();
       putEncodedRow(
-          Rows.encodeListKey(type, partitionIndex, bucket, generation, rowNumber++),
+          Rows.encodeListKey(partitionIndex, bucket, generation, rowNumber++),
           output -> keys.forEach(key -> Key.CODEC.encode(key, output)));
     }
   }

@@ -23,9 +23,6 @@ public final class Generation {
   /** The entry gained a version, which needs a write-time row. */
   public static final int NEW_VERSION = 2;
 
-  /** The entry needs a collection row, because it has none that is due early enough. */
-  public static final int NEW_COLLECTION_TIME = 4;
-
   private static final int PREFETCH_COUNT = 32;
 
   /** A dirty entry with its encoded state. */

@@ -1,6 +1,7 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.Rows.LazyRow;
 import dev.weir.storage.index.Rows.Row;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -44,6 +45,9 @@ public final class IndexDatabase implements AutoCloseable {
   private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
   private static final long RATE_REFILL_MICROS = 5_000;
 
+  /** Deleted rows cost disk, Bloom filter memory and scan time until a full compaction. */
+  private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 50;
+
   /** The database failed a checksum. Unlike other I/O errors, a retry cannot help. */
   public static final class CorruptIndexException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -63,6 +67,18 @@ public final class IndexDatabase implements AutoCloseable {
 
   private interface Operation<T> {
     T run(RocksDB database) throws RocksDBException;
+  }
+
+  private record IteratorRow(RocksIterator iterator) implements LazyRow {
+    @Override
+    public byte[] key() {
+      return iterator.key();
+    }
+
+    @Override
+    public byte[] value() {
+      return iterator.value();
+    }
   }
 
   private final Path directory;
@@ -115,7 +131,11 @@ public final class IndexDatabase implements AutoCloseable {
                     .setFilterPolicy(filter)
                     .setIndexType(IndexType.kTwoLevelIndexSearch));
     try (var universal = new CompactionOptionsUniversal()) {
-      options.setCompactionOptionsUniversal(universal.setSizeRatio(30).setMinMergeWidth(4));
+      options.setCompactionOptionsUniversal(
+          universal
+              .setSizeRatio(30)
+              .setMinMergeWidth(4)
+              .setMaxSizeAmplificationPercent(MAX_SIZE_AMPLIFICATION_PERCENT));
     }
     reopen();
   }
@@ -200,6 +220,12 @@ public final class IndexDatabase implements AutoCloseable {
 
   /** Passes the rows in {@code [firstKey, endKey)} to {@code visitor} until it returns false. */
   public void scanRows(byte[] firstKey, byte[] endKey, Predicate<Row> visitor) throws IOException {
+    scanLazily(firstKey, endKey, row -> visitor.test(new Row(row.key(), row.value())));
+  }
+
+  /** As {@link #scanRows}, for a visitor that seldom needs both the key and the value. */
+  public void scanLazily(byte[] firstKey, byte[] endKey, Predicate<LazyRow> visitor)
+      throws IOException {
     runOperation(
         db -> {
           try (var upperBound = new Slice(endKey);
@@ -207,8 +233,9 @@ public final class IndexDatabase implements AutoCloseable {
               RocksIterator rows =
                   db.newIterator(
                       readOptions.setIterateUpperBound(upperBound).setFillCache(false))) {
+            var row = new IteratorRow(rows);
             rows.seek(firstKey);
-            while (rows.isValid() && visitor.test(new Row(rows.key(), rows.value()))) {
+            while (rows.isValid() && visitor.test(row)) {
               rows.next();
             }
             rows.status();

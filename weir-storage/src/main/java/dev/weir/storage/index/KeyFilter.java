@@ -1,17 +1,23 @@
 package dev.weir.storage.index;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 
 /**
  * An off-heap Bloom filter of key hashes. A hash sets 4 bits in the one word that its top bits
  * select, so a probe is one cache miss and additions in key order are sequential. One thread adds;
- * another may probe meanwhile, because bits are never cleared.
+ * another may probe meanwhile, because bits are never cleared. The layout is part of the storage
+ * format.
  */
 final class KeyFilter {
   private final ByteBuf words;
   private final long wordCount;
   private long setBitCount;
+
+  /** The bits that were set when the scan that built this filter finished. */
+  long initialBitCount;
 
   KeyFilter(int wordCount) {
     int byteCount = wordCount * Long.BYTES;
@@ -32,13 +38,37 @@ final class KeyFilter {
     return (getMask(hash) & ~words.getLong(getOffset(hash))) == 0;
   }
 
-  void addHash(long hash) {
+  /** Returns whether the filter changed. */
+  boolean addHash(long hash) {
     long word = words.getLong(getOffset(hash));
     long newBits = getMask(hash) & ~word;
     if (newBits != 0) {
       words.setLong(getOffset(hash), word | newBits);
       setBitCount += Long.bitCount(newBits);
     }
+    return newBits != 0;
+  }
+
+  /** Consumes {@code input} into words that are still zero. */
+  void loadWords(int firstWordIndex, ByteBuffer input) {
+    for (int offset = firstWordIndex * Long.BYTES; input.hasRemaining(); offset += Long.BYTES) {
+      long word = input.getLong();
+      words.setLong(offset, word);
+      setBitCount += Long.bitCount(word);
+    }
+  }
+
+  byte[] copyWords(int firstWordIndex, int maxWordCount) {
+    int copiedCount = Math.min(maxWordCount, getWordCount() - firstWordIndex);
+    return ByteBufUtil.getBytes(words, firstWordIndex * Long.BYTES, copiedCount * Long.BYTES);
+  }
+
+  long getSetBitCount() {
+    return setBitCount;
+  }
+
+  int getWordCount() {
+    return (int) wordCount;
   }
 
   /** Returns the fraction of bits that are set. */

@@ -2,22 +2,28 @@ package dev.weir.storage.index;
 
 import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 /**
  * Proves most new keys absent from the database without a lookup. Each partition has a filter that
- * is rebuilt by a scan when it fills up, and after a restart; until then its keys are looked up.
+ * checkpoints store, and that a scan rebuilds when it fills up. The keys of a partition without a
+ * filter are looked up.
  *
  * <p>Invariant: a filter holds every key of its partition in the database, because a checkpoint
  * adds its keys before the cache may evict them. Only the checkpoint thread changes filters, and
  * only the event loop probes them.
  */
 public final class KeyFilters implements AutoCloseable {
-  /** Within the budget, a partition grows tenfold between rebuilds. */
-  private static final long MAX_BYTES_PER_KEY = 8;
+  /** Within the budget, a partition grows almost fivefold between rebuilds. */
+  private static final long MAX_BYTES_PER_KEY = 4;
 
   private static final long MIN_FILTER_BYTES = 1 << 10;
   private static final long MAX_FILTER_BYTES = 1 << 30;
@@ -28,13 +34,24 @@ public final class KeyFilters implements AutoCloseable {
   /** A filter that the budget keeps small is rebuilt only when that would clear this much. */
   private static final double MIN_FILL_GROWTH = 1.4;
 
+  /** Spreads the images that replace stored hashes, which fall due together, over checkpoints. */
+  private static final long MAX_OPTIONAL_IMAGE_BYTES = 16 << 20;
+
   private static final class Partition {
-    /** Null until the first rebuild after a start. */
+    final FilterRows rows;
+
+    /** Null after a start, until it is loaded or rebuilt. */
     volatile @Nullable KeyFilter filter;
 
     volatile boolean needsRebuild;
-    double initialFill;
     long keyCount;
+
+    /** Whether the running checkpoint, or else the next, must write the filter's rows. */
+    boolean isDirty;
+
+    Partition(int partitionIndex) {
+      rows = new FilterRows(partitionIndex);
+    }
   }
 
   private record Rebuild(int partitionIndex, Partition partition, KeyFilter filter) {}
@@ -59,10 +76,26 @@ public final class KeyFilters implements AutoCloseable {
 
   /** Declares, before any other call, that the database holds keys of this partition. */
   public void addStoredPartition(int partitionIndex, long keyCount) {
-    var partition = new Partition();
+    var partition = new Partition(partitionIndex);
     partition.needsRebuild = true;
     setKeyCount(partition, keyCount);
     partitions.put(partitionIndex, partition);
+  }
+
+  /**
+   * Loads the stored filters, before the first checkpoint. After a failure, scans rebuild the rest.
+   */
+  public void loadFilters() throws IOException {
+    for (Partition partition : partitions.values()) {
+      KeyFilter filter =
+          partition.rows.loadFilter(
+              database, Math.max(MIN_FILTER_BYTES, budgetBytes - allocatedBytes));
+      if (filter != null) {
+        allocatedBytes += filter.getByteCount();
+        partition.filter = filter;
+        partition.needsRebuild = false;
+      }
+    }
   }
 
   private void setKeyCount(Partition partition, long keyCount) {
@@ -102,14 +135,21 @@ public final class KeyFilters implements AutoCloseable {
       return hash -> {};
     }
     if (partition == null) {
-      partition = new Partition();
+      partition = new Partition(partitionIndex);
       setKeyCount(partition, keyCount);
       partition.filter = createFilter(partition, 0);
       partitions.put(partitionIndex, partition);
     }
     setKeyCount(partition, keyCount);
     KeyFilter filter = partition.filter;
-    LongConsumer receiver = filter == null ? hash -> {} : filter::addHash;
+    FilterRows rows = partition.rows;
+    partition.isDirty = true;
+    LongConsumer receiver =
+        hash -> {
+          if (filter != null && filter.addHash(hash)) {
+            rows.addHash(hash);
+          }
+        };
     return rebuild != null && rebuild.partitionIndex() == partitionIndex
         ? receiver.andThen(rebuild.filter()::addHash)
         : receiver;
@@ -121,25 +161,58 @@ public final class KeyFilters implements AutoCloseable {
     if (partition != null && filter != null) {
       // Rebuilding an emptied partition's filter returns its memory to the budget.
       partition.needsRebuild |=
-          filter.getFill() > Math.max(MAX_FILL, MIN_FILL_GROWTH * partition.initialFill)
+          (filter.getFill() > MAX_FILL
+                  && filter.getSetBitCount() > MIN_FILL_GROWTH * filter.initialBitCount)
               || filter.getByteCount()
                   > MIN_FILTER_BYTES + 4 * MAX_BYTES_PER_KEY * partition.keyCount;
     }
   }
 
   /**
-   * Scans up to {@code maxKeyCount} keys into the filter that is being rebuilt.
+   * Writes the filters' changes to a checkpoint file, after its additions.
+   *
+   * @return what to run once that file is durable
+   */
+  List<Runnable> writeChanges(SstFileWriter writer, Runnable pacer) throws RocksDBException {
+    var completions = new ArrayList<Runnable>();
+    long imageBytes = 0;
+    for (Partition partition : new TreeMap<>(partitions).values()) {
+      if (partition.isDirty) {
+        KeyFilter filter = partition.keyCount == 0 ? null : partition.filter;
+        if (filter != null
+            && imageBytes < MAX_OPTIONAL_IMAGE_BYTES
+            && partition.rows.hasMoreHashesThanWords(filter)) {
+          imageBytes += filter.getByteCount();
+          partition.rows.invalidateRows();
+        }
+        completions.add(partition.rows.writeChanges(writer, filter, pacer));
+        completions.add(() -> partition.isDirty = false);
+      }
+    }
+    return completions;
+  }
+
+  /**
+   * Scans up to {@code maxKeyCount} keys into the filters that need a rebuild.
    *
    * @param pacer called for each key; it may sleep
    * @return the number of keys scanned
    */
   public long runRebuildStep(long maxKeyCount, Runnable pacer) throws IOException {
-    Rebuild current = rebuild != null ? rebuild : startRebuild();
-    if (current == null) {
-      return 0;
+    long keyCount = 0;
+    while (keyCount < maxKeyCount) {
+      Rebuild current = rebuild != null ? rebuild : startRebuild();
+      if (current == null) {
+        break;
+      }
+      keyCount += scanKeys(current, maxKeyCount - keyCount, pacer);
     }
+    return keyCount;
+  }
+
+  private long scanKeys(Rebuild current, long maxKeyCount, Runnable pacer) throws IOException {
     long[] keyCount = {0};
-    database.scanRows(
+    database.scanLazily(
         nextRowKey,
         Rows.encodePrefix(Rows.STATE, current.partitionIndex() + 1),
         row -> {
@@ -155,7 +228,9 @@ public final class KeyFilters implements AutoCloseable {
       Partition partition = current.partition();
       KeyFilter replaced = partition.filter;
       partition.filter = current.filter();
-      partition.initialFill = current.filter().getFill();
+      current.filter().initialBitCount = current.filter().getSetBitCount();
+      partition.rows.invalidateRows();
+      partition.isDirty = true;
       partition.needsRebuild = false;
       rebuild = null;
       if (replaced != null) {

@@ -10,14 +10,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
 /**
- * What is derived from a partition's keys: the hash tree, the key count, and the number of versions
- * in each write-time bucket. A checkpoint stores it together with the keys. Event loop only.
+ * What is derived from a partition's keys: the hash tree, the key count, the due counts and the
+ * number of versions in each write-time bucket. A checkpoint stores it together with the keys.
+ * Event loop only.
  */
 public final class PartitionSummary {
   /** About 10 minutes, by when the rows of a key set that is overwritten have emptied for free. */
@@ -42,7 +39,6 @@ public final class PartitionSummary {
    * @param firstListedBucket older versions get no write-time rows
    * @param deletedBuckets buckets whose write-time rows are obsolete
    * @param rewrittenBuckets buckets whose write-time rows are mostly stale
-   * @param deletedRowKeys collection rows that have been processed
    */
   public record Snapshot(
       int partitionIndex,
@@ -53,7 +49,7 @@ public final class PartitionSummary {
       LongList bucketFields,
       LongList deletedBuckets,
       LongList rewrittenBuckets,
-      List<byte[]> deletedRowKeys) {
+      DueCounts dueCounts) {
 
     void encode(ByteBuf output) {
       Wire.writeVarLong(output, keyCount);
@@ -61,12 +57,13 @@ public final class PartitionSummary {
       Wire.writeVarLong(output, firstListedBucket);
       Wire.writeVarLong(output, bucketFields.size() / 3);
       bucketFields.forEach(field -> Wire.writeVarLong(output, field));
+      dueCounts.encode(output);
       HashTree.CODEC.encode(tree, output);
     }
   }
 
   private final Long2ObjectMap<Bucket> buckets = new Long2ObjectOpenHashMap<>();
-  private final NavigableSet<byte[]> processedRowKeys = new TreeSet<>(Arrays::compareUnsigned);
+  private DueCounts dueCounts = new DueCounts();
   private HashTree tree = new HashTree();
   private long keyCount;
   private long watermarkMs;
@@ -86,6 +83,7 @@ public final class PartitionSummary {
       bucket.liveCount = Wire.readVarLong(input);
       bucket.addedCount = Wire.readVarLong(input);
     }
+    summary.dueCounts = DueCounts.decode(input);
     summary.tree = HashTree.CODEC.decode(input);
     return summary;
   }
@@ -94,6 +92,7 @@ public final class PartitionSummary {
   public boolean updateKey(Key key, KeyState oldState, KeyState newState) {
     isDirty = true;
     tree.update(key, oldState, newState);
+    dueCounts.updateKey(oldState, newState);
     keyCount += (newState.isEmpty() ? 0 : 1) - (oldState.isEmpty() ? 0 : 1);
     for (Version version : oldState.versions()) {
       Bucket bucket = buckets.get(Rows.getBucket(version.timestampMs()));
@@ -162,14 +161,13 @@ public final class PartitionSummary {
         .toArray();
   }
 
-  public boolean isRowProcessed(byte[] rowKey) {
-    return processedRowKeys.contains(rowKey);
+  /** Counts the keys that the collection watermark has passed, but for the most recent few. */
+  public long countDueKeys() {
+    return dueCounts.countDueKeys(getCollectionWatermarkMs());
   }
 
-  /** Has the next checkpoint delete a collection row. */
-  public void markRowProcessed(byte[] rowKey) {
-    processedRowKeys.add(rowKey);
-    isDirty = true;
+  public long getFirstDueTimeMs() {
+    return dueCounts.getFirstDueTimeMs();
   }
 
   public boolean isDirty() {
@@ -198,8 +196,6 @@ public final class PartitionSummary {
       }
       fields.addAll(LongList.of(number, bucket.liveCount, bucket.addedCount));
     }
-    List<byte[]> rowKeys = List.copyOf(processedRowKeys);
-    processedRowKeys.clear();
     isDirty = false;
     return new Snapshot(
         partitionIndex,
@@ -210,6 +206,6 @@ public final class PartitionSummary {
         fields,
         deleted,
         rewritten,
-        rowKeys);
+        dueCounts.copy());
   }
 }

@@ -17,17 +17,17 @@ import java.util.List;
  * <pre>
  * 1 partition:u16 hash:u64 key                         the key's state, with value locations
  * 2 partition:u16 bucket:i64 generation:i64 number:i32 keys with a version stamped in the bucket
- * 3 partition:u16 bucket:i64 generation:i64 number:i32 keys with something to collect in the bucket
- * 4 partition:u16                                      {@link PartitionSummary}
- * 5                                                    {@link Manifest}
+ * 3 partition:u16                                      {@link PartitionSummary}
+ * 4                                                    {@link Manifest}
+ * 5 partition:u16 number:i64                           {@link FilterRows}
  * </pre>
  */
 public final class Rows {
   public static final byte STATE = 1;
   public static final byte WRITE_TIME = 2;
-  public static final byte COLLECTION_TIME = 3;
-  static final byte PARTITION = 4;
-  static final byte[] MANIFEST_KEY = {5};
+  static final byte PARTITION = 3;
+  static final byte[] MANIFEST_KEY = {4};
+  public static final byte FILTER = 5;
 
   private static final int BUCKET_SHIFT = Long.numberOfTrailingZeros(Store.TIME_INDEX_WIDTH_MS);
 
@@ -36,6 +36,13 @@ public final class Rows {
 
   /** A row of the database. */
   public record Row(byte[] key, byte[] value) {}
+
+  /** The current row of a scan. Each call copies its result out of the database. */
+  public interface LazyRow {
+    byte[] key();
+
+    byte[] value();
+  }
 
   private Rows() {}
 
@@ -59,7 +66,9 @@ public final class Rows {
     return createKey(type, partitionIndex, 0).array();
   }
 
-  /** Returns the lower bound of the rows at {@code position}, which is a hash or a bucket. */
+  /**
+   * Returns the lower bound of the rows at {@code position}, which is a hash, a bucket or a number.
+   */
   public static byte[] encodePrefix(byte type, int partitionIndex, long position) {
     return createKey(type, partitionIndex, Long.BYTES).putLong(position).array();
   }
@@ -76,9 +85,8 @@ public final class Rows {
         .array();
   }
 
-  static byte[] encodeListKey(
-      byte type, int partitionIndex, long bucket, long generation, int number) {
-    return createKey(type, partitionIndex, 2 * Long.BYTES + Integer.BYTES)
+  static byte[] encodeListKey(int partitionIndex, long bucket, long generation, int number) {
+    return createKey(WRITE_TIME, partitionIndex, 2 * Long.BYTES + Integer.BYTES)
         .putLong(bucket)
         .putLong(generation)
         .putInt(number)
@@ -89,7 +97,7 @@ public final class Rows {
     return ByteBuffer.wrap(rowKey).getChar(1);
   }
 
-  /** Returns the hash of a state row, or the bucket of a key list. */
+  /** Returns the hash of a state row, the bucket of a key list or the number of a filter row. */
   public static long decodePosition(byte[] rowKey) {
     return ByteBuffer.wrap(rowKey).getLong(POSITION_OFFSET);
   }

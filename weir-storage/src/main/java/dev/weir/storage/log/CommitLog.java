@@ -23,6 +23,7 @@ public final class CommitLog {
   private final CommitWriter writer;
   private final int segmentBytes;
   private final long intervalNanos;
+  private final StagingPolicy stagingPolicy = new StagingPolicy();
   private final Runnable flushTask = this::flushIfDue;
   private Runnable sealListener = () -> {};
   private SegmentAppender appender;
@@ -73,6 +74,7 @@ public final class CommitLog {
     if (appender.getSegmentBytes() > 0 && appender.getSegmentBytes() + byteCount > segmentBytes) {
       flush();
       appender.close();
+      stagingPolicy.startSegment(appender.getSegmentBytes());
       segments.closeSegment(appender.getSegmentId());
       appender = openSegment(appender.getSegmentId() + Addresses.ID_STEP);
     }
@@ -85,6 +87,11 @@ public final class CommitLog {
       isFlushQueued = true;
       loop.execute(flushTask);
     }
+  }
+
+  /** Returns whether a value of the current record must be copied to a value segment. */
+  public boolean stageValue(long expiresAtMs, int valueBytes) {
+    return stagingPolicy.stageValue(expiresAtMs, valueBytes);
   }
 
   public long appendFrame(byte[] head, int headBytes, byte[] tail) {
@@ -118,6 +125,7 @@ public final class CommitLog {
     earliestFlushNanos = loop.getNanos() + intervalNanos;
     recordCount = 0;
     Commit commit = appender.sealCommit(writer.getLastSequence());
+    stagingPolicy.countCommit();
     appendedBytes += commit.byteCount();
     segments.setFileBytes(appender.getSegmentId(), appender.getSegmentBytes());
     writer.submit(commit);
@@ -143,7 +151,8 @@ public final class CommitLog {
     return writer.getSubmittedBytes() + appender.getCommitBytes();
   }
 
-  public boolean isSegmentHalfFull() {
-    return appender.getSegmentBytes() > segmentBytes / 2;
+  /** A log that keeps expiring values only grows, and prewriting it would double its writes. */
+  public boolean needsSpare() {
+    return appender.getSegmentBytes() > segmentBytes / 2 && !stagingPolicy.retainsExpiringValues();
   }
 }

@@ -8,4 +8,9 @@ public record ReplayPosition(long address, long sequence) {
   public int getSegmentId() {
     return Addresses.getSegmentId(address);
   }
+
+  /** Returns whether a replay from this position reads the segment. */
+  public boolean isReplayed(int segmentId) {
+    return Addresses.isLogSegment(segmentId) && segmentId >= getSegmentId();
+  }
 }

@@ -116,10 +116,7 @@ public final class SegmentTable {
   public List<Segment> listReclaimable(ReplayPosition replayStart) {
     List<Segment> segments = listSegments();
     segments.removeIf(
-        segment ->
-            usages.get(segment.id()).isOpen
-                || (Addresses.isLogSegment(segment.id())
-                    && segment.id() >= replayStart.getSegmentId()));
+        segment -> usages.get(segment.id()).isOpen || replayStart.isReplayed(segment.id()));
     return segments;
   }
 }

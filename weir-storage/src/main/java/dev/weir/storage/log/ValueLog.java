@@ -16,6 +16,8 @@ public final class ValueLog {
   /** Lifetimes below this share a segment. */
   private static final long MIN_LIFETIME_MS = 60_000;
 
+  static final int UNLIMITED_LIFETIME_CLASS = 0;
+
   private record OpenSegment(SegmentAppender appender, long firstExpiryMs) {}
 
   private final FrameFormat format;
@@ -38,12 +40,16 @@ public final class ValueLog {
     this.nextSegmentId = nextSegmentId;
   }
 
+  /** Returns a number below 64 that is equal for lifetimes between the same two powers of two. */
+  static int getLifetimeClass(long expiresAtMs, long nowMs) {
+    return expiresAtMs == Version.NEVER_EXPIRES
+        ? UNLIMITED_LIFETIME_CLASS
+        : Long.numberOfLeadingZeros(Math.max(MIN_LIFETIME_MS, expiresAtMs - nowMs));
+  }
+
   /** Appends a frame with payload {@code head[0, headBytes) + value} and returns its address. */
   public long appendFrame(byte[] head, int headBytes, byte[] value, long expiresAtMs, long nowMs) {
-    int lifetimeClass =
-        expiresAtMs == Version.NEVER_EXPIRES
-            ? 0
-            : Long.numberOfLeadingZeros(Math.max(MIN_LIFETIME_MS, expiresAtMs - nowMs));
+    int lifetimeClass = getLifetimeClass(expiresAtMs, nowMs);
     OpenSegment segment = segmentsByLifetime.get(lifetimeClass);
     if (segment == null) {
       segment = new OpenSegment(new SegmentAppender(nextSegmentId, format, cache), expiresAtMs);

@@ -1,0 +1,115 @@
+package dev.weir.storage;
+
+import static dev.weir.storage.StoreFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.Rows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class KeyFiltersTest extends StoreTestBase {
+  private static final int ABSENT_KEY_COUNT = 10_000;
+
+  private void writeKeys(int first, int end) {
+    fixture.writeKeys(
+        first,
+        end,
+        number ->
+            Writes.createPut(
+                Writes.createDot("writer", 2), Writes.START_MS, Version.NEVER_EXPIRES, 0));
+  }
+
+  private void verifyFilter(int keyCount) {
+    assertThat(fixture.countFilterMatches(0, keyCount)).isEqualTo(keyCount);
+    assertThat(fixture.countFilterMatches(keyCount, keyCount + ABSENT_KEY_COUNT))
+        .isLessThan(ABSENT_KEY_COUNT / 10);
+  }
+
+  @Test
+  void loadsFilterWithoutScanAfterEachStepOfGrowth() throws IOException {
+    int keyCount = 0;
+    for (int newKeyCount : new int[] {100, 100, 3000, 100, 2000, 100, 40_000, 100}) {
+      writeKeys(keyCount, keyCount + newKeyCount);
+      keyCount += newKeyCount;
+      fixture.writeCheckpoint();
+      fixture.rebuildFilters();
+      fixture.writeCheckpoint();
+      fixture.restartAfterPowerLoss();
+
+      verifyFilter(keyCount);
+      assertThat(fixture.store.resources.filters.needsRebuild()).isFalse();
+    }
+  }
+
+  @Test
+  void storesHashesOfCheckpointThatWasRetried() throws IOException {
+    writeKeys(0, 1000);
+    fixture.writeCheckpoint();
+    writeKeys(1000, 1200);
+    // The checkpoint fails after it has filled its file.
+    Path indexDirectory = fixture.directory.resolve("index");
+    Path movedDirectory = Files.move(indexDirectory, fixture.directory.resolve("moved"));
+    var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    waitUntil(() -> fixture.loop.get(fixture.store.checkpointer::getError) != null);
+    Files.move(movedDirectory, indexDirectory);
+    fixture.loop.await(checkpoint);
+
+    fixture.restartAfterPowerLoss();
+
+    verifyFilter(1200);
+  }
+
+  @Test
+  void rebuildIncludesKeysWrittenBehindItsCursor() throws IOException {
+    // 1.2 MB of filter is more than the next start allows, so that start has to scan.
+    int keyCount = 300_000;
+    fixture.settings.put("storage.state_cache_mib", "128");
+    fixture.settings.put("storage.segment_kib", "16384");
+    fixture.restart();
+    for (int first = 0; first < keyCount; first += 50_000) {
+      writeKeys(first, first + 50_000);
+    }
+    fixture.settings.put("storage.key_filter_mib", "1");
+    emptyCaches();
+    assertThat(fixture.countFilterMatches(keyCount, keyCount + 100)).isEqualTo(100);
+    StoreResources resources = fixture.store.resources;
+    fixture.loop.call(
+        () ->
+            resources.checkpointThread.call(
+                () -> resources.filters.runRebuildStep(keyCount / 2, () -> {})));
+
+    writeKeys(keyCount, keyCount + 500);
+    fixture.writeCheckpoint();
+    fixture.rebuildFilters();
+
+    verifyFilter(keyCount + 500);
+    emptyCaches();
+    verifyFilter(keyCount + 500);
+  }
+
+  @Test
+  void deletesStoredFilterOfEmptiedPartition() throws IOException {
+    writeKeys(0, 1000);
+    emptyCaches();
+    List<KeyEntry> entries =
+        fixture.scanPartition(0).entrySet().stream()
+            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
+            .toList();
+    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
+    fixture.writeCheckpoint();
+
+    var rows = new ArrayList<Rows.Row>();
+    fixture.store.resources.database.scanRows(
+        Rows.encodePrefix(Rows.FILTER, 0), Rows.encodePrefix(Rows.FILTER, 1), rows::add);
+    assertThat(rows).isEmpty();
+    writeKeys(0, 10);
+    emptyCaches();
+    verifyFilter(10);
+  }
+}
