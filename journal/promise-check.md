@@ -51,7 +51,7 @@ One more run, at `7861181` with the spare copy on by default, passed promises 1,
 
 ## Open points
 
-- `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. The cause was not found.
+- `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
 - For a moment after `cluster init` returns, writes can be `HINTED` (352 of the first 1,000). Since fixed: see [monitoring.md](monitoring.md).
 - In a 3-node cluster, `node remove --force` is refused until a fourth node has been added.
 - Not checked here: network partitions, power loss, TLS and passwords.

@@ -30,6 +30,10 @@ final class ValueReader {
     SCRUB
   }
 
+  /** The hot frames are on the heap, and take this fraction of the value cache's size. */
+  private static final int HOT_FRAME_DIVISOR = 8;
+
+  private final HotFrameCache hotFrames;
   private final StoreResources resources;
   private final KeyIndex index;
   private final DataLoss dataLoss;
@@ -38,6 +42,10 @@ final class ValueReader {
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;
+    long cacheBytes = resources.settings.get(StorageSettings.VALUE_CACHE_MIB) << 20;
+    hotFrames =
+        new HotFrameCache(
+            Math.min(cacheBytes, Runtime.getRuntime().maxMemory()) / HOT_FRAME_DIVISOR);
   }
 
   /** Reads for a client, and caches the state for the next time. */
@@ -78,6 +86,12 @@ final class ValueReader {
       states.add(index.markFreedValues(currentStates.get(i)));
       for (Version version : states.get(i).versions()) {
         if (version.kind() == Version.Kind.VALUE) {
+          byte[] hotFrame =
+              purpose == Purpose.CLIENT ? hotFrames.findFrame(version.location()) : null;
+          if (hotFrame != null) {
+            reads.add(new FrameRead(i, version, hotFrame, 0));
+            continue;
+          }
           byte[] frame = new byte[RecordFormat.getValueFrameBytes(keys.get(i).key(), version)];
           var read =
               new FrameRead(
@@ -128,6 +142,9 @@ final class ValueReader {
       long location = read.version().location();
       byte[] frame = read.frame();
       if (resources.format.isValid(location, ByteBuffer.wrap(frame))) {
+        if (purpose == Purpose.CLIENT && read.missingBytes() > 0) {
+          hotFrames.recordDiskRead(location, frame);
+        }
         byte[] value =
             Arrays.copyOfRange(frame, frame.length - read.version().valueLength(), frame.length);
         KeyState state = states.get(read.keyIndex());

@@ -8,9 +8,13 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
 /** Decides from the headers whether a request may use a route. Thread-safe. */
 public final class RequestGuard {
+  private static final Pattern PORT = Pattern.compile(":\\d+$");
+  private static final Pattern SPACES = Pattern.compile(" +");
+
   private final Credentials credentials;
   private final String advertisedHost;
 
@@ -29,7 +33,7 @@ public final class RequestGuard {
     boolean isClient = access == Access.CLIENT;
     Secret password = isClient ? credentials.clientPassword() : credentials.operatorPassword();
     if (!password.isSet()) {
-      checkHost(authority.replaceFirst(":\\d+$", ""));
+      checkHost(PORT.matcher(authority).replaceFirst(""));
     } else if (!password.matches(parsePassword(headers.get(HttpHeaderNames.AUTHORIZATION, "")))) {
       throw new HttpError(
           401,
@@ -64,7 +68,7 @@ public final class RequestGuard {
   }
 
   private static byte[] parsePassword(String authorization) {
-    String[] words = authorization.split(" +", 2);
+    String[] words = SPACES.split(authorization, 2);
     if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
       return words[1].getBytes(ISO_8859_1);
     }

@@ -1,0 +1,68 @@
+# Overload and promise 5
+
+## Problem
+
+A write must get a reply or an explicit error within 2 s. Earlier runs saw 2.07 s and 3.9 s through the Java client, 3.6 s
+for a RESP pipeline without a quorum, and timers 3.3 s late (that one was fixed by [input scheduling](network-batching.md#overload)).
+Goodput at 10 times the peak had not been measured. [Workloads](../docs/workloads.md) has the rig and the final figures.
+
+## Where the queue was
+
+The first run at about 10 times the peak, on 3 nodes of 1 core, had a slowest reply of 2.5 s. The nodes were not the cause. A
+request passed through 16 MiB of Netty's queue, two socket buffers and 8 MiB of read-ahead, for each connection. Requests
+lived long enough to be promoted, the generator spent 8.8 of 15 s in GC, and its timeout fired late. 135,948 writes ended
+as `UNAVAILABLE`, with an unknown outcome.
+
+| Option | Status |
+|---|---|
+| Smaller fixed buffers | Reasoned only. A size that suits a cold node at 2,000 writes/s throttles a warm one at 100,000. |
+| A deadline in each request | Reasoned only. The node would skip dead requests, but still read and parse all ten shares. |
+| A window of unanswered requests, sized by latency | Reasoned only. Slow disks, or one partition without a quorum, would fill it and refuse healthy keys. |
+| **A window of unread bytes, sized by what the node served in 50 ms** | Chosen. Any reply, also to a `PING`, shows how far the node has read. |
+
+Behind the window is a queue of 16 MiB, which shrinks to one window once it has overflowed. A short queue alone would
+refuse bursts and the first second of a cold node; a long one alone keeps every request for a second.
+
+The first version refused whenever one replica was full and the best other one was silent for 45 ms. It reported that as
+`UNAVAILABLE`, for 115,263 writes in one run. I first suspected the peer windows; the nodes' metrics showed no such error.
+
+The same change ended the misses of a cold 2-core cluster, from 960 writes to 0: they had been shed after 250 ms in the
+node's read-ahead, and now wait in the client. That limit is now 500 ms; the two were not measured apart. A synthetic
+warm-up at start was not built, because it would delay a restart.
+
+## Review of the deadline renewal
+
+An ordered connection does not charge a command for time behind commands that succeed. Reading that code found four ways
+past 2 s. None was seen in a run, so it is unknown whether one caused the 3.6 s.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `KV.PUT` and `GET` alternate on a key without a quorum, or a large `KV.MGET` has such keys, while other keys succeed | The other keys renewed the deadline, so each link of the chain got 1.5 s | An `UNAVAILABLE` ends renewal for all earlier commands |
+| Some keys of a long pipeline have no quorum | A stall required that nothing succeeded | A first command 4 times slower than the others is a stall too |
+| More than 16,384 commands without a quorum | Reading stopped, and each batch took one more deadline | Reading goes on; the refusals are counted, not queued |
+| Many connections wait for the CPU | The wait was not charged | It is charged, and after 750 ms the command is shed |
+
+Commands that were still in the socket when a stall was detected got a whole deadline, which explains the 1.97 s. They
+are now charged the 300 ms of the detection.
+
+## Large reads
+
+`PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` pipelines 500 reads of 1 MiB. With 14 busy loops on its 2 CPUs
+it failed in 5 of 12 runs. The GC log showed 662 MB of live heap, more than a node has.
+
+A connection's read window follows the size of its results, and a failed read counted as a result of 0 bytes. So the first
+timeouts widened the window from 16 towards 1,024, and hundreds of values queued on the peer connections, ahead of writes.
+Fixing that alone would leave the same flood to a connection that turns from small to large values, or to many connections.
+
+| Option | Status |
+|---|---|
+| A separate peer connection for reads | Reasoned only. It protects writes, but not the heap, and halves the batches. |
+| Count bytes when replies arrive | Reasoned only. The replicas have copied and sent them by then. |
+| **A replica answers with the size past an allowance; the coordinator fetches 4 MiB at a time** | Chosen. Concurrent reads of values over 8 KiB take a second round trip. |
+
+## Direct memory
+
+The limit was 1,152 MiB, of which the caches take 768. Four uses had no total: one 128 KiB read buffer per connection,
+32 MiB of replies other than read results per connection, 32 MiB per peer and traffic class, and input that Netty reads
+after a FIN although reading is off. Each now has a [share](../docs/deployment.md#direct-memory), and the limit is 2,048 MiB.
+Catching the `OutOfMemoryError` was rejected, because the allocation that fails can be the store's.
