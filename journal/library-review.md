@@ -79,8 +79,9 @@ errors". The last three rows were checked against the code only.
 
 ## The storage and quorum paths
 
-`WriteOperation`, `ReadOperation`, `Replica` and `CatchUp` showed no defect. Neither did the wait for a duplicate's original,
-or segment recycling.
+`WriteOperation`, `ReadOperation`, `Replica` and `CatchUp` showed no violated guarantee. Neither did the wait for a duplicate's
+original, or segment recycling. One case was only reasoned about and is not fixed: two replicas have collected a tombstone and
+acknowledge a lower sequence, and a read that includes the third merges its tombstone and hides that write until it collects too.
 
 The replay did. It assumed that merges commute and are idempotent, and a collection breaks both: it removes a vector entry,
 after which a lower sequence is accepted. `StoreModelTest` never moves a watermark, so it could not see this. `ReplayTest`
@@ -90,7 +91,7 @@ does, with writers that reuse low sequences.
 |---|---|
 | Collect at the watermark during a replay, with no record | Reasoned only. It cannot order a collection against a write whose lookup is pending. |
 | Log each collection, after merging the key's logged writes | Chosen. It costs one small record for each collected key, and one lookup for each in a replay. Its speed was not measured. |
-| Keep merging the records between the oldest unmerged write and the snapshot twice | First thought harmless. `ReplayTest` lost a value in 3 of 250 seeds, so the checkpoint now lists its unmerged writes. |
+| Keep merging the records between the oldest unmerged write and the snapshot twice | First thought harmless. `ReplayTest` lost a value in 3 of 250 seeds, so the checkpoint now lists its unmerged writes. After that, 500 seeds passed. |
 
 A replay can still store a write that was refused after its lookup, which the [guarantees](../docs/guarantees.md) allow, and
 `ReplayTest` allows for it. Removing a delivered hint is still not logged.
