@@ -265,7 +265,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public long getWatermarkMs(int partitionIndex) {
-    return getPartition(partitionIndex).watermarkMs;
+    MemoryPartition partition = partitions.get(partitionIndex);
+    return partition == null ? 0 : partition.watermarkMs;
   }
 
   @Override
