@@ -43,6 +43,16 @@ replicas' schedulers, so a replica checks its seal when the step starts, and the
 - `--slots` first selected the partitions whose first slot was in the range. Any split then covers each partition once, but
   `--slots 5-6` reported success with no keys. A range that splits a partition is refused instead.
 
+## Measurements
+
+docs/backup.md has the rates, one run each, with the defaults as first written: pages of 512 KiB, restore requests of 256 KiB and
+8 partitions at a time. Nothing was tuned or profiled. The backup's key count equalled that of the load generator's own history
+(1,395,379). Write p99 rose from 12 to 18 ms to 22 ms under either command, and its worst second to 56 ms; the generator shared two
+cores with the command and sent up to 43 ms late, so part of that is the rig's.
+
+The simulator test passes on 200 seeds. Six seeds failed on the way, all through the test: in two a scheduled power cut fired after
+the final restart, and in four the backup outlasted the time allowed for the target's watermark to pass it.
+
 ## Not built
 
 Incremental backups (the write-time index would give the keys, but not the tombstones collected in between), compression,
