@@ -195,13 +195,15 @@ final class KeyIndex {
     int partitionIndex = owner.partitionIndex();
     Key key = owner.key();
     KeyState stored = newState;
-    for (Version version : newState.versions()) {
+    for (int i = 0; i < newState.versions().size(); i++) {
+      Version version = newState.versions().get(i);
       if (isStaged(version)) {
         stored = newState.mapVersions(each -> isStaged(each) ? moveValue(owner, each) : each);
         break;
       }
     }
-    for (Version version : stored.versions()) {
+    for (int i = 0; i < stored.versions().size(); i++) {
+      Version version = stored.versions().get(i);
       if (version.location() != 0 && findVersionAt(oldState, version.location()) == null) {
         resources.segments.addValue(
             version.location(),
@@ -209,7 +211,8 @@ final class KeyIndex {
             version.expiresAtMs());
       }
     }
-    for (Version version : oldState.versions()) {
+    for (int i = 0; i < oldState.versions().size(); i++) {
+      Version version = oldState.versions().get(i);
       if (version.location() != 0 && findVersionAt(stored, version.location()) == null) {
         resources.segments.removeValue(
             version.location(), RecordFormat.getValueFrameBytes(key, version));
@@ -257,7 +260,8 @@ final class KeyIndex {
   }
 
   static @Nullable Version findVersionAt(KeyState state, long location) {
-    for (Version version : state.versions()) {
+    for (int i = 0; i < state.versions().size(); i++) {
+      Version version = state.versions().get(i);
       if (version.location() == location) {
         return version;
       }

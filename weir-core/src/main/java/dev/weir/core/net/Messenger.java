@@ -2,6 +2,7 @@ package dev.weir.core.net;
 
 import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Messenger {
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
+  private final ByteBuf smallFrame = Unpooled.buffer(4096);
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -104,7 +106,12 @@ public final class Messenger {
   /**
    * Handles one frame, of which it keeps no reference. A malformed frame is counted and dropped.
    */
-  public void receive(NodeId sender, ByteBuf frame) {
+  public void receive(NodeId sender, ByteBuf received) {
+    // One copy costs less than reading each field through a slice of a pooled buffer.
+    ByteBuf frame =
+        received.readableBytes() <= smallFrame.capacity()
+            ? smallFrame.clear().writeBytes(received)
+            : received;
     Route<?> route = stripChecksum(frame) ? routes[frame.readUnsignedByte()] : null;
     if (route == null) {
       malformedFrameCount++;

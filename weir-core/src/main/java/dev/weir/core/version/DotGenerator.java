@@ -20,6 +20,8 @@ public final class DotGenerator {
   /** Makes a collision among the actors of one key negligible. */
   private static final int ACTOR_ID_BYTES = 10;
 
+  private static final long EMPTY_CONTEXT_HASH = VersionVector.EMPTY.getHash();
+
   private final RandomGenerator random;
 
   /** By key hash. Two keys that share a counter only leave gaps in each other's ranges. */
@@ -33,7 +35,8 @@ public final class DotGenerator {
   public static Dot createWriterDot(
       byte[] writer, long sequence, byte @Nullable [] value, VersionVector context) {
     long valueHash = value == null ? 0 : Key.HASHER.hashBytesToLong(value);
-    long digest = Key.HASHER.hashLongLongToLong(valueHash, context.getHash());
+    long contextHash = context.getActorCount() == 0 ? EMPTY_CONTEXT_HASH : context.getHash();
+    long digest = Key.HASHER.hashLongLongToLong(valueHash, contextHash);
     return new Dot(new Actor(true, writer), sequence, digest);
   }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} covers each of them. A dot
  * that is covered but not held has been replaced.
+ *
+ * <p>Code on the write path loops over these lists by index: the JIT compiler does not remove their
+ * iterators (journal/write-path-speed.md).
  */
 public record KeyState(VersionVector vector, List<Version> versions) {
   public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
@@ -86,10 +89,12 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */
   public long getCollectionTimeMs() {
     long earliestMs = Long.MAX_VALUE;
-    for (Version version : versions) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
       earliestMs = Math.min(earliestMs, version.getCollectionTimeMs());
     }
-    for (VersionVector.Entry entry : vector.entries) {
+    for (int i = 0; i < vector.entries.size(); i++) {
+      VersionVector.Entry entry = vector.entries.get(i);
       if (!hasActor(entry.actor())) {
         earliestMs = Math.min(earliestMs, entry.updatedAtMs());
       }
@@ -166,7 +171,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   public @Nullable Version findVersion(Dot dot) {
-    for (Version version : versions) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
       if (version.dot().equals(dot)) {
         return version;
       }
@@ -176,7 +182,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   public int countLiveVersions(long nowMs) {
     int count = 0;
-    for (Version version : versions) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
       count += version.isLive(nowMs) ? 1 : 0;
     }
     return count;
@@ -185,7 +192,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   /** Returns the total length of the values, loaded or not. */
   public long getValueBytes() {
     long total = 0;
-    for (Version version : versions) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
       total += version.valueLength();
     }
     return total;
@@ -196,7 +204,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   boolean hasActor(Actor actor) {
-    for (Version version : versions) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
       if (version.dot().actor().equals(actor)) {
         return true;
       }

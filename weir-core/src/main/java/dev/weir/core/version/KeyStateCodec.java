@@ -38,7 +38,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
     Wire.writeVarLong(output, state.versions().size());
     List<VersionVector.Entry> entries = state.vector().entries;
     int entryIndex = 0;
-    for (Version version : state.versions()) {
+    for (int i = 0; i < state.versions().size(); i++) {
+      Version version = state.versions().get(i);
       Dot dot = version.dot();
       while (!entries.get(entryIndex).actor().equals(dot.actor())) {
         entryIndex++;
@@ -114,7 +115,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
     Wire.writeVarLong(output, vector.entries.size());
-    for (VersionVector.Entry entry : vector.entries) {
+    for (int i = 0; i < vector.entries.size(); i++) {
+      VersionVector.Entry entry = vector.entries.get(i);
       output.writeBoolean(entry.actor().isWriter());
       Wire.writeBytes(output, entry.actor().id());
       Wire.writeVarLong(output, entry.updatedAtMs());

@@ -1,6 +1,7 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.version.Key;
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -133,6 +134,14 @@ final class Chunk {
   void writeState(int offset, byte[] state, int stateBytes) {
     buffer.putInt(offset + STATE_BYTES_OFFSET, stateBytes);
     buffer.put(getStateOffset(offset), state, 0, stateBytes);
+  }
+
+  /** Appends the entry's state to the heap buffer {@code target}. */
+  void copyState(int offset, ByteBuf target) {
+    int stateBytes = buffer.getInt(offset + STATE_BYTES_OFFSET);
+    target.ensureWritable(stateBytes);
+    buffer.get(getStateOffset(offset), target.array(), target.writerIndex(), stateBytes);
+    target.writerIndex(target.writerIndex() + stateBytes);
   }
 
   byte[] readState(int offset) {

@@ -58,7 +58,8 @@ public final class Generation {
       list.items.add(
           key.getHash() >>> 32 << 32 | Chunk.toReference(chunk.indexInGeneration, offset));
     }
-    for (Version version : state.versions()) {
+    for (int i = 0; i < state.versions().size(); i++) {
+      Version version = state.versions().get(i);
       list.minTimestampMs = Math.min(list.minTimestampMs, version.timestampMs());
       list.maxTimestampMs = Math.max(list.maxTimestampMs, version.timestampMs());
     }

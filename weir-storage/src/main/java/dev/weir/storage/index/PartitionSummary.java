@@ -94,14 +94,16 @@ public final class PartitionSummary {
     tree.update(key, oldState, newState);
     dueCounts.updateKey(oldState, newState);
     keyCount += (newState.isEmpty() ? 0 : 1) - (oldState.isEmpty() ? 0 : 1);
-    for (Version version : oldState.versions()) {
+    for (int i = 0; i < oldState.versions().size(); i++) {
+      Version version = oldState.versions().get(i);
       Bucket bucket = buckets.get(Rows.getBucket(version.timestampMs()));
       if (bucket != null && !newState.versions().contains(version)) {
         bucket.liveCount--;
       }
     }
     boolean hasNewVersion = false;
-    for (Version version : newState.versions()) {
+    for (int i = 0; i < newState.versions().size(); i++) {
+      Version version = newState.versions().get(i);
       long number = Rows.getBucket(version.timestampMs());
       if (number >= firstListedBucket && !oldState.versions().contains(version)) {
         Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());

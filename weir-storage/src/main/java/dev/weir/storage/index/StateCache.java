@@ -86,9 +86,11 @@ public final class StateCache {
   /** Returns the key's current state, or null if it is not cached. */
   public @Nullable KeyState getState(int partitionIndex, Key key) {
     int reference = findReference(partitionIndex, key);
-    return reference == SlotTable.NO_REFERENCE
-        ? null
-        : Rows.decodeState(getChunk(reference).readState(Chunk.getOffset(reference)));
+    if (reference == SlotTable.NO_REFERENCE) {
+      return null;
+    }
+    getChunk(reference).copyState(Chunk.getOffset(reference), encodedState.clear());
+    return KeyStateCodec.WITH_LOCATIONS.decode(encodedState);
   }
 
   /**
