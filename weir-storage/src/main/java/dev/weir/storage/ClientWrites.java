@@ -5,6 +5,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.StateCache;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.ReplayPosition;
 import java.io.IOException;
@@ -78,7 +79,7 @@ final class ClientWrites {
   private int answeredUnmergedCount;
   private boolean isTimerSet;
   private boolean isTaskQueued;
-  private final long[] queuedHashes = new long[16];
+  private final List<PartitionKey> queuedKeys = new ArrayList<>();
   private final List<Runnable> queuedWrites = new ArrayList<>();
 
   ClientWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
@@ -92,9 +93,9 @@ final class ClientWrites {
 
   /** Queues a write for a later task, so that the cache misses of several writes overlap. */
   void queueWrite(PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
-    queuedHashes[queuedWrites.size()] = key.key().getHash();
+    queuedKeys.add(key);
     queuedWrites.add(() -> applyWrite(key, delta, origin, callback));
-    if (queuedWrites.size() == queuedHashes.length) {
+    if (queuedWrites.size() == StateCache.PREFETCH_COUNT) {
       applyQueuedWrites();
     } else if (!isTaskQueued) {
       isTaskQueued = true;
@@ -108,7 +109,8 @@ final class ClientWrites {
 
   /** Keeps call order: reads, scans, removals, syncs and watermark changes call this first. */
   void applyQueuedWrites() {
-    index.cache.prefetchEntries(queuedHashes, queuedWrites.size());
+    index.prefetchWrites(queuedKeys);
+    queuedKeys.clear();
     queuedWrites.forEach(Runnable::run);
     queuedWrites.clear();
   }

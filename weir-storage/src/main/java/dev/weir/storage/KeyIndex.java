@@ -49,6 +49,10 @@ final class KeyIndex {
   private final StoreResources resources;
   private long keyCount;
 
+  /** Keeps the JIT compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
   KeyIndex(StoreResources resources, long durableGeneration, int nextValueSegmentId)
       throws IOException {
     this.resources = resources;
@@ -105,6 +109,17 @@ final class KeyIndex {
     return cache.getState(key.partitionIndex(), key.key());
   }
 
+  /** Loads the memory that writes of {@code keys} will touch, so that the cache misses overlap. */
+  void prefetchWrites(List<PartitionKey> keys) {
+    cache.prefetchEntries(keys, 0);
+    long sum = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      PartitionSummary summary = summaries.get(keys.get(i).partitionIndex());
+      sum += summary == null ? 0 : summary.getTree().touchTerms(keys.get(i).key());
+    }
+    prefetchSum = sum;
+  }
+
   /** Returns the key's state if that takes no lookup, or else null. */
   @Nullable KeyState getKnownState(PartitionKey key) {
     KeyState cached = getCachedState(key);
@@ -133,7 +148,11 @@ final class KeyIndex {
     var states = new ArrayList<KeyState>(keys.size());
     var missingKeys = new ArrayList<PartitionKey>();
     var missingIndexes = new IntArrayList();
-    for (PartitionKey key : keys) {
+    for (int i = 0; i < keys.size(); i++) {
+      if (i % StateCache.PREFETCH_COUNT == 0) {
+        cache.prefetchEntries(keys, i);
+      }
+      PartitionKey key = keys.get(i);
       KeyState state = getKnownState(key);
       if (state == null) {
         missingKeys.add(key);

@@ -3,6 +3,8 @@ package dev.weir.storage;
 import dev.weir.storage.RecordFormat.Frame;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.DeadFrames;
+import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -49,10 +51,11 @@ final class SegmentScan {
 
   /** Reads about {@code maxBytes}. A failure restarts the segment. */
   CompletableFuture<Slice> readSlice(long maxBytes, boolean needsValues) {
+    DeadFrames deadFrames = resources.segments.copyDeadFrames(segmentId);
     return resources.backgroundReaders.call(
         () -> {
           try {
-            return readFrames(maxBytes, needsValues);
+            return readFrames(maxBytes, needsValues, deadFrames);
           } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
             return new Slice(List.of(), 1, true, 0);
           } catch (IOException e) {
@@ -62,7 +65,7 @@ final class SegmentScan {
         });
   }
 
-  private Slice readFrames(long maxBytes, boolean needsValues) throws IOException {
+  private Slice readFrames(long maxBytes, boolean needsValues, DeadFrames deadFrames) throws IOException {
     if (reader == null) {
       reader = new SegmentReader(resources.files, resources.format);
     }
@@ -85,7 +88,8 @@ final class SegmentScan {
         }
         isLast = !reader.nextCommit();
         hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
-      } else if (needsValues && payload.get(0) == RecordFormat.VALUE) {
+      } else if (needsValues && payload.get(0) == RecordFormat.VALUE
+ && !deadFrames.isDead(reader.getFrameAddress(), FrameFormat.FRAME_HEADER_BYTES + payload.remaining())) {
         Frame frame = RecordFormat.decodeFrame(payload);
         values.add(new StoredValue(frame.owner(), reader.getFrameAddress(), frame.copyBody()));
       }

@@ -48,7 +48,7 @@ public final class HashTree {
     if (oldState.equals(newState)) {
       return;
     }
-    int leafIndex = (int) (key.getHash() >>> (Long.SIZE - LEAF_BITS));
+    int leafIndex = getLeafIndex(key);
     List<Version> newVersions = newState.versions();
     List<Version> oldVersions = oldState.versions();
     changeSequence++;
@@ -68,6 +68,15 @@ public final class HashTree {
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
       overwriteLog.recordOverwrite(key);
     }
+  }
+
+  /** Reads the memory that an update of {@code key} will change. The result has no meaning. */
+  public long touchTerms(Key key) {
+    return leaves[getLeafIndex(key)] + buckets.touchNewestBucket();
+  }
+
+  private static int getLeafIndex(Key key) {
+    return (int) (key.getHash() >>> (Long.SIZE - LEAF_BITS));
   }
 
   public HashTree copy() {

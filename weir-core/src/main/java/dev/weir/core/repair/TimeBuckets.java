@@ -68,6 +68,11 @@ final class TimeBuckets {
     }
   }
 
+  long touchNewestBucket() {
+    int last = buckets.size() - 1;
+    return last < 0 ? 0 : buckets.get(last).hash + startTimesMs.getLong(last);
+  }
+
   /** Adds a bucket that starts after all others. */
   void appendBucket(BucketDigest digest) {
     buckets.add(new Bucket(digest));

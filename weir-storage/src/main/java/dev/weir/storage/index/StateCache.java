@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a key without an entry has its current state in the database. Event loop only.
  */
 public final class StateCache {
+  public static final int PREFETCH_COUNT = 16;
+
   private final long capacityBytes;
   private final SlotTable table = new SlotTable();
   private final List<@Nullable Chunk> chunksById = new ArrayList<>();
@@ -31,6 +33,7 @@ public final class StateCache {
   private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
   private final Set<Chunk> cleanChunks = new LinkedHashSet<>();
   private final ByteBuf encodedState = Unpooled.buffer();
+  private final int[] prefetched = new int[PREFETCH_COUNT];
   private Generation active;
   private @Nullable Generation frozen;
   private long durableGeneration;
@@ -63,21 +66,22 @@ public final class StateCache {
   }
 
   /**
-   * Loads the memory that lookups of {@code keyHashes[0, count)} will read. The loads of one pass
-   * are independent, so their cache misses overlap. Overwrites {@code keyHashes}.
+   * Loads the memory that lookups of {@link #PREFETCH_COUNT} keys from {@code firstIndex} will
+   * read. The loads of one pass are independent, so their cache misses overlap.
    */
-  public void prefetchEntries(long[] keyHashes, int count) {
+  public void prefetchEntries(List<PartitionKey> keys, int firstIndex) {
+    int count = Math.min(PREFETCH_COUNT, keys.size() - firstIndex);
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += table.peekReference((int) keyHashes[i]);
+      prefetched[i] = computeSlotHash(keys.get(firstIndex + i).key());
+      sum += table.peekReference(prefetched[i]);
     }
     for (int i = 0; i < count; i++) {
-      keyHashes[i] = table.findReference((int) keyHashes[i], reference -> true);
+      prefetched[i] = table.findReference(prefetched[i], reference -> true);
     }
     for (int i = 0; i < count; i++) {
-      int reference = (int) keyHashes[i];
-      if (reference != SlotTable.NO_REFERENCE) {
-        sum += getChunk(reference).touchEntry(Chunk.getOffset(reference));
+      if (prefetched[i] != SlotTable.NO_REFERENCE) {
+        sum += getChunk(prefetched[i]).touchEntry(Chunk.getOffset(prefetched[i]));
       }
     }
     prefetchSum = sum;

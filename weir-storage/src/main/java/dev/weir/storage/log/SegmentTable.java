@@ -2,8 +2,10 @@ package dev.weir.storage.log;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, per segment, the bytes that the index refers to. Invariant: a location in the index is
@@ -19,15 +21,20 @@ public final class SegmentTable {
    */
   public record Segment(int id, long fileBytes, long liveBytes, long lastExpiryMs) {}
 
+  /** Bounds the memory of {@link DeadFrames} to 8 MiB with the default segment size. */
+  private static final int MAX_TRACKED_SEGMENT_COUNT = 128;
+
   private static final class Usage {
     long fileBytes;
     long liveBytes;
     long lastExpiryMs;
     boolean isOpen;
+    @Nullable DeadFrames deadFrames;
   }
 
   private final int segmentBytes;
   private final Int2ObjectMap<Usage> usages = new Int2ObjectLinkedOpenHashMap<>();
+  private final ArrayDeque<Usage> trackedUsages = new ArrayDeque<>();
   private long totalFileBytes;
 
   public SegmentTable(int segmentBytes) {
@@ -50,7 +57,13 @@ public final class SegmentTable {
 
   void openSegment(int segmentId) {
     addSegment(new Segment(segmentId, 0, 0, 0));
-    usages.get(segmentId).isOpen = true;
+    Usage usage = usages.get(segmentId);
+    usage.isOpen = true;
+    usage.deadFrames = new DeadFrames();
+    trackedUsages.add(usage);
+    if (trackedUsages.size() > MAX_TRACKED_SEGMENT_COUNT) {
+      trackedUsages.remove().deadFrames = null;
+    }
   }
 
   void closeSegment(int segmentId) {
@@ -65,7 +78,7 @@ public final class SegmentTable {
 
   public void removeSegment(int segmentId) {
     totalFileBytes -= getFileBytes(segmentId);
-    usages.remove(segmentId);
+    trackedUsages.remove(usages.remove(segmentId));
   }
 
   public boolean hasSegment(int segmentId) {
@@ -75,6 +88,9 @@ public final class SegmentTable {
   public void addValue(long address, int frameBytes, long expiresAtMs) {
     Usage usage = usages.get(Addresses.getSegmentId(address));
     usage.liveBytes += frameBytes;
+    if (usage.deadFrames != null) {
+      usage.deadFrames.setDead(address, frameBytes, false);
+    }
     usage.lastExpiryMs = Math.max(usage.lastExpiryMs, expiresAtMs);
   }
 
@@ -84,6 +100,15 @@ public final class SegmentTable {
       throw new IllegalStateException(
           "negative live bytes: segmentId=" + Addresses.getSegmentId(address));
     }
+    if (usage != null && usage.deadFrames != null) {
+      usage.deadFrames.setDead(address, frameBytes, true);
+    }
+  }
+
+  /** Returns a snapshot, which any thread may read. */
+  public DeadFrames copyDeadFrames(int segmentId) {
+    Usage usage = usages.get(segmentId);
+    return usage == null || usage.deadFrames == null ? new DeadFrames() : usage.deadFrames.copy();
   }
 
   /** Returns 0 for a removed segment. */
