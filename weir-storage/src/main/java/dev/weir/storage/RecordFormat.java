@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.net.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -9,7 +10,6 @@ import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.ValueLog;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class RecordFormat {
     }
   }
 
-  private final ByteBuf head = Unpooled.buffer();
+  private final ByteBuf head = Wire.createBuffer(256);
   private long lastDeltaAddress;
 
   static int getValueFrameBytes(Key key, Version version) {

@@ -65,7 +65,8 @@ final class SegmentScan {
         });
   }
 
-  private Slice readFrames(long maxBytes, boolean needsValues, DeadFrames deadFrames) throws IOException {
+  private Slice readFrames(long maxBytes, boolean needsValues, DeadFrames deadFrames)
+      throws IOException {
     if (reader == null) {
       reader = new SegmentReader(resources.files, resources.format);
     }
@@ -88,8 +89,10 @@ final class SegmentScan {
         }
         isLast = !reader.nextCommit();
         hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
-      } else if (needsValues && payload.get(0) == RecordFormat.VALUE
- && !deadFrames.isDead(reader.getFrameAddress(), FrameFormat.FRAME_HEADER_BYTES + payload.remaining())) {
+      } else if (needsValues
+          && payload.get(0) == RecordFormat.VALUE
+          && !deadFrames.isDead(
+              reader.getFrameAddress(), FrameFormat.FRAME_HEADER_BYTES + payload.remaining())) {
         Frame frame = RecordFormat.decodeFrame(payload);
         values.add(new StoredValue(frame.owner(), reader.getFrameAddress(), frame.copyBody()));
       }

@@ -2,6 +2,7 @@ package dev.weir.core.backup;
 
 import dev.weir.core.net.Codec;
 import dev.weir.core.net.Network;
+import dev.weir.core.net.Wire;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
@@ -58,7 +59,7 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   }
 
   public byte[] toBytes() {
-    ByteBuf output = Unpooled.buffer((int) getCostBytes());
+    ByteBuf output = Wire.createBuffer((int) getCostBytes());
     CODEC.encode(this, output);
     output.writeInt(computeChecksum(output.array(), output.writerIndex()));
     return ByteBufUtil.getBytes(output);

@@ -179,7 +179,7 @@ final class ViewStore {
   private CompletableFuture<Void> writeSnapshot(ClusterView newest) {
     needsSnapshot = false;
     uncompactedDeltas.clear();
-    ByteBuf output = Unpooled.buffer();
+    ByteBuf output = Wire.createBuffer(256);
     Wire.writeString(output, context.selfId().name());
     Wire.writeBytes(output, getSnapshot(newest));
     return context.blobs().put(SNAPSHOT_BLOB, ByteBufUtil.getBytes(output));

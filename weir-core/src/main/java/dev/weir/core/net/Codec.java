@@ -61,7 +61,7 @@ public interface Codec<T> {
   }
 
   default byte[] toBytes(T value) {
-    ByteBuf output = Unpooled.buffer();
+    ByteBuf output = Wire.createBuffer(256);
     encode(value, output);
     return ByteBufUtil.getBytes(output);
   }

@@ -2,7 +2,6 @@ package dev.weir.core.net;
 
 import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class Messenger {
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
-  private final ByteBuf smallFrame = Unpooled.buffer(4096);
+  private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;

@@ -3,6 +3,8 @@ package dev.weir.core.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 
 /** Primitives of the peer and storage formats. Readers check a length before they allocate. */
 public final class Wire {
@@ -10,6 +12,15 @@ public final class Wire {
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
 
   private Wire() {}
+
+  /**
+   * Returns a growing heap buffer of the class that {@code Unpooled.wrappedBuffer} returns. With a
+   * second heap class the JIT compiler stops inlining, and codecs take three times as long.
+   */
+  public static ByteBuf createBuffer(int initialCapacity) {
+    return new UnpooledHeapByteBuf(
+        UnpooledByteBufAllocator.DEFAULT, initialCapacity, Integer.MAX_VALUE);
+  }
 
   /** Writes {@code value} as unsigned LEB128. It may overwrite 6 bytes past the writer index. */
   public static void writeVarLong(ByteBuf output, long value) {

@@ -50,7 +50,7 @@ public final class ViewCodec {
 
   private static byte[] encodeUpdate(
       long baseEpoch, ClusterView view, boolean includesRoster, List<Placement> placements) {
-    ByteBuf output = Unpooled.buffer(256 + 20 * placements.size());
+    ByteBuf output = Wire.createBuffer(256 + 20 * placements.size());
     output.writeByte(FORMAT_VERSION).writeLong(view.getClusterId());
     Wire.writeVarLong(output, baseEpoch);
     Wire.writeVarLong(output, view.getEpoch());

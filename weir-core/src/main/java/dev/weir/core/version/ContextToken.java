@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import dev.weir.core.net.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -30,7 +31,7 @@ public final class ContextToken {
             state.hasActor(entry.actor())
                 ? new VersionVector.Entry(entry.actor(), entry.coverage(), 0)
                 : entry);
-    ByteBuf output = Unpooled.buffer(64);
+    ByteBuf output = Wire.createBuffer(64);
     output.writeByte(FORMAT_VERSION);
     KeyStateCodec.encodeVector(new VersionVector(entries), output);
     output.writeLong(computeChecksum(clusterId, key, output.array(), output.writerIndex()));

@@ -1,7 +1,7 @@
 package dev.weir.server.peer;
 
+import dev.weir.core.net.Wire;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +38,7 @@ final class Link {
     isDialling = true;
     // After a recent failure the peer counts as unreachable, so that senders divert at once.
     if (backoffNanos == 0 || nowNanos - failureNanos > FAILURE_EXPIRY_NANOS) {
-      queuedFrames = Unpooled.buffer();
+      queuedFrames = Wire.createBuffer(256);
     }
     return true;
   }
@@ -57,7 +57,7 @@ final class Link {
   void resetBackoff() {
     backoffNanos = 0;
     if (isDialling && !isConnected() && queuedFrames == null) {
-      queuedFrames = Unpooled.buffer();
+      queuedFrames = Wire.createBuffer(256);
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.net.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
@@ -70,7 +70,7 @@ public final class CheckpointWriter {
   }
 
   private void putEncodedRow(byte[] key, Consumer<ByteBuf> encoder) {
-    ByteBuf output = Unpooled.buffer();
+    ByteBuf output = Wire.createBuffer(256);
     encoder.accept(output);
     laterRows.put(key, ByteBufUtil.getBytes(output));
   }

@@ -1,10 +1,10 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.net.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -32,7 +32,7 @@ public final class StateCache {
   private final IntArrayList freeIds = new IntArrayList();
   private final ArrayDeque<Chunk> freeChunks = new ArrayDeque<>();
   private final Set<Chunk> cleanChunks = new LinkedHashSet<>();
-  private final ByteBuf encodedState = Unpooled.buffer();
+  private final ByteBuf encodedState = Wire.createBuffer(256);
   private final int[] prefetched = new int[PREFETCH_COUNT];
   private Generation active;
   private @Nullable Generation frozen;
