@@ -1,0 +1,41 @@
+package dev.weir.core.repair.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.Simulator;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Bounds the repair bytes that one sender has in flight to a slow or stalled node. */
+class SourceWindowTest {
+  private static final long REQUEST_BYTES = 32 << 10;
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedLoop loop = new SimulatedLoop(simulator, "receiver");
+  private final SourceWindow window = new SourceWindow(loop);
+  private long requestDurationMs = 10;
+  private long inFlightBytes;
+
+  @Test
+  void limitsBytesInFlightAndShrinksForSlowReceiver() {
+    for (int i = 0; i < 20_000; i++) {
+      window.runRequest(REQUEST_BYTES, this::startRequest);
+    }
+    simulator.runFor(Duration.ofMillis(205));
+    // A node has two windows for each sender, which together must stay within 8 MiB.
+    assertThat(inFlightBytes).isBetween(1L << 20, 4L << 20);
+
+    requestDurationMs = 2_000;
+    simulator.runFor(Duration.ofSeconds(1));
+    assertThat(inFlightBytes).isBetween(1L << 20, 4L << 20);
+    simulator.runFor(Duration.ofSeconds(10));
+    assertThat(inFlightBytes).isBetween(REQUEST_BYTES, 64L << 10);
+  }
+
+  private CompletableFuture<Void> startRequest() {
+    inFlightBytes += REQUEST_BYTES;
+    return loop.delayMillis(requestDurationMs).thenRun(() -> inFlightBytes -= REQUEST_BYTES);
+  }
+}
