@@ -25,8 +25,12 @@ item. 60 seeds gave identical trace hashes in three JVMs, on JDK 17 and 25.
 | With stale views and partial partitions | 3,000 | 3 | A hinted retry outliving its delete; a stale read hiding a value |
 | Next | 16,000 | 2 | Two flaws in the sweep of an old disk |
 | Five successive builds, fixed as failures appeared | 100,000 | 7 | Old context entries (3), data from a banned node (2), a leaving node as a copy, a half-adopted watermark |
-| With all of those fixes | 30,000 | 2 | The open race with a restored disk, below |
-| `7861181`, with recovery fences and durable collection of keys | 17,000 | 0 | The open race is too rare for this run to rule out |
+| With all of those fixes | 30,000 | 2 | The race with a restored disk, below |
+| `7861181`, with recovery fences and durable collection of keys | 17,000 | 0 | That race is too rare for this run to rule out |
+| The first seal | 16,000 | 0 | |
+| Before the seal, with restored unique writes and delayed collection | 3,000 | 3 | Replicas differed |
+| The first seal, with those faults | 12,000 | 3 | A refused write's context, an earlier timestamp, a catch-up deadlock |
+| `53ebe3f` (4,700 seeds) and `86336bb`, with those fixed | 38,700 | 0 | |
 
 `bugs-found.md` describes each fix. Most late bugs were in the collection of tombstones, and appeared only because three
 quarters of the seeds shorten `tombstone.grace_ms` from 10 minutes to 5 s.
@@ -73,6 +77,6 @@ Each was compiled over the product alone, and run from seed 0 until 5 seeds had 
   Two related cases were first only reasoned. Tests then reproduced both, and `bugs-found.md` has the fixes.
 - **Fixed: a restored disk left replicas differing in one extra version** (2 of 30,000 seeds). `watermark.md` has the design.
   The first fix passed 16,000 seeds, which showed little at that rate. A fault that restores a backup with unique writes, one grace
-  period after it was taken, then found three more bugs in 1,600 seeds. Raise a rare bug's rate before trusting its fix.
+  period after it was taken, then found three more bugs in 12,000 seeds. Raise a rare bug's rate before trusting its fix.
 - **Open, reasoned only: the removal of a hint is not logged.** A replay can put a removed hint back over a later hint with a lower
   sequence of the same writer. That needs a checkpoint interval above the grace period; the defaults are 30 s and 10 minutes.

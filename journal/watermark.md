@@ -46,9 +46,9 @@ A tree breaks when a node is down. Here that costs nothing, since that node's re
 The steps above assume that no old write appears after the hint report. A restored disk breaks that.
 Each replica compares such a write with its own watermark, and those differ by a round, so some took
 it and the others never did. `RestoredDiskTest` restores 150 such inserts, overwrites and deletes,
-stamped across the watermark. With 25 seeds, a restored replica left 404 of 3,750 keys wrong. Many of those came
-from a second bug: the replica discarded the overwrite, but could not fetch the value that it had
-replaced, because that was below its own old watermark. Both roles now leave 0.
+stamped across the watermark. With 25 seeds, a restored replica left 404 of 3,750 keys wrong. Those include
+a second bug: the replica discarded the overwrite, but could not fetch the value that it had
+replaced, because that was below its own old watermark. Both roles now leave 0, in 300 seeds each.
 
 | Option | Assessment |
 |---|---|
