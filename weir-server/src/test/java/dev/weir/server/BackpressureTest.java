@@ -9,7 +9,17 @@ class BackpressureTest extends SharedCluster {
   /** The limit to which a cold or congested node lowers its admission. */
   @Override
   String[] getSettings() {
-    return new String[] {"admission.max_requests=256"};
+    return new String[] {"admission.max_requests=256", "client.max_reply_bytes=1048576"};
+  }
+
+  @Test
+  void countsRepliesOtherThanReadResultsTowardsTheBudget() throws IOException {
+    client
+        .appendCommand("ECHO", "e".repeat(1 << 20))
+        .appendCommand("ECHO", "e".repeat(1 << 16))
+        .flush();
+    assertThat((String) client.readReply()).startsWith("-OVERLOADED too many reply bytes");
+    assertThat((String) client.readReply()).hasSize(1 << 16);
   }
 
   @Test

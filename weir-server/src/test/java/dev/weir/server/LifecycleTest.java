@@ -23,6 +23,13 @@ class LifecycleTest {
   }
 
   @Test
+  void refusesCachesThatExceedTheDirectMemory() {
+    assertThatThrownBy(() -> startNode("storage.value_cache_mib=1000000"))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("-XX:MaxDirectMemorySize");
+  }
+
+  @Test
   void namesAPortInUseAndReleasesEverything() throws IOException {
     try (ServerSocket occupant = TestSupport.bindLoopback(port + 2)) {
       assertThatThrownBy(this::startNode)
