@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Flow control and backoff for the offers to one node, across all partitions. */
 final class Recipient {
-  private static final int MAX_SCAN_OFFER_COUNT = 4;
+  private static final int MAX_SCAN_OFFER_COUNT = 8;
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -127,6 +127,22 @@ class ExchangeTest {
   }
 
   @Test
+  void doesNotListPartialBucketsOfPeerThatIsBehind() {
+    fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != RepairFixture.FETCH_MESSAGE_ID);
+    fixture.storeKeys("shared", 1_000, first, second, third);
+    fixture.storeKeys("missing", 1_000, first, second);
+    fixture.runSeconds(90);
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+    fixture.runSeconds(15);
+
+    assertThat(getStatus(first).keysScanned() + getStatus(second).keysScanned()).isZero();
+  }
+
+  @Test
   void repairsFromOnePeerWhileTheOtherIsStalled() {
     fixture.storeKeys("key", 500, first, second);
     second.getDisk().setCondition(SimulatedDisk.Condition.STALLED);

@@ -23,9 +23,10 @@ final class BucketTracker {
   private static final int DEFERRED_ROUND_COUNT = 8;
 
   /**
-   * The same, while the peer says that it is pulling. Listing its partial buckets would slow it.
+   * The same, while the peer says that it is pulling. Listing its partial buckets would slow it,
+   * and an acknowledged write that it holds has another copy.
    */
-  private static final int PEER_BEHIND_ROUND_COUNT = 30;
+  private static final int PEER_BEHIND_ROUND_COUNT = 600;
 
   /** Overwrites in flight can hide a small real difference for at most this many rounds. */
   private static final int MAX_EXPLAINED_ROUND_COUNT = 12;
@@ -67,7 +68,8 @@ final class BucketTracker {
 
   private boolean isPulling;
   private boolean wasPullSkipped;
-  private int confirmedBucketCount;
+  private int reconfirmationRoundCount;
+  private List<BucketDigest> confirmedBuckets = List.of();
 
   BucketTracker(int partitionIndex) {
     cursor = new Cursor(partitionIndex, 0, 0);
@@ -77,14 +79,17 @@ final class BucketTracker {
     return cursor;
   }
 
-  /** Returns the number of buckets whose difference was confirmed, and is not repaired yet. */
-  int getConfirmedBucketCount() {
-    return confirmedBucketCount;
+  /** Returns the buckets whose difference the latest round confirmed. */
+  List<BucketDigest> getConfirmedBuckets() {
+    return confirmedBuckets;
   }
 
-  /** Returns the buckets to pull now. */
-  List<BucketDigest> recordRound(
-      Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
+  /** Returns whether a difference is confirmed, or is being confirmed again. */
+  boolean isBehind() {
+    return !confirmedBuckets.isEmpty() || reconfirmationRoundCount > 0;
+  }
+
+  void recordRound(Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
     int deferredRoundCount = isPeerBehind ? PEER_BEHIND_ROUND_COUNT : DEFERRED_ROUND_COUNT;
     if (position.treeId() != cursor.treeId()) {
       pulledSequences.clear();
@@ -110,8 +115,8 @@ final class BucketTracker {
     cursor = new Cursor(position.partitionIndex(), position.treeId(), resolvedSequence);
     mismatches = nextMismatches;
     pulledSequences.values().removeIf(sequence -> sequence <= cursor.changeSequence());
-    confirmedBucketCount = confirmed.size();
-    return confirmed;
+    confirmedBuckets = confirmed;
+    reconfirmationRoundCount = Math.max(0, reconfirmationRoundCount - 1);
   }
 
   /** Returns false if a pull is already queued or running. */
@@ -129,6 +134,7 @@ final class BucketTracker {
     wasPullSkipped = hasOtherPullEnded && !wasPullSkipped;
     if (wasPullSkipped) {
       mismatches.clear();
+      reconfirmationRoundCount = CONFIRMATION_ROUND_COUNT;
     }
     return wasPullSkipped;
   }

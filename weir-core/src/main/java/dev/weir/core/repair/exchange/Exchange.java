@@ -73,13 +73,13 @@ public final class Exchange {
   public long countDivergentBuckets() {
     return trackers.values().stream()
         .flatMap(byPeer -> byPeer.values().stream())
-        .mapToLong(BucketTracker::getConfirmedBucketCount)
+        .mapToLong(tracker -> tracker.getConfirmedBuckets().size())
         .sum();
   }
 
   private boolean isBehind(int partitionIndex) {
     return trackers.getOrDefault(partitionIndex, Map.of()).values().stream()
-        .anyMatch(tracker -> tracker.getConfirmedBucketCount() > 0);
+        .anyMatch(BucketTracker::isBehind);
   }
 
   private void runRound() {
@@ -171,20 +171,23 @@ public final class Exchange {
 
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
-    List<BucketDigest> buckets =
-        tracker.recordRound(summary.position(), differences, summary.isBehind());
-    if (!buckets.isEmpty()) {
-      int partitionIndex = summary.position().partitionIndex();
-      long endedSessionCount = sync.getEndedSessionCount(partitionIndex);
-      startPull(
-          peer,
-          tracker,
-          () ->
-              tracker.tryRestartConfirmation(
-                      sync.getEndedSessionCount(partitionIndex) != endedSessionCount)
-                  ? CompletableFuture.completedFuture(List.of())
-                  : pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
+    tracker.recordRound(summary.position(), differences, summary.isBehind());
+    if (tracker.getConfirmedBuckets().isEmpty()) {
+      return;
     }
+    int partitionIndex = summary.position().partitionIndex();
+    long fillCount = sync.getFillCount(partitionIndex);
+    startPull(
+        peer,
+        tracker,
+        () -> {
+          // Under overwrites, the digests from before a wait in the queue would all differ.
+          List<BucketDigest> buckets = tracker.getConfirmedBuckets();
+          return buckets.isEmpty()
+                  || tracker.tryRestartConfirmation(sync.getFillCount(partitionIndex) != fillCount)
+              ? CompletableFuture.completedFuture(List.of())
+              : pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets);
+        });
   }
 
   /** {@code pull} returns the buckets that it has covered. */

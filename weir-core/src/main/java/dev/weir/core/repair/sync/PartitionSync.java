@@ -27,6 +27,9 @@ public final class PartitionSync {
   /** A session that is idle for longer no longer keeps other sources from its partition. */
   private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Hints are offered whatever a sync fetches first, so a sync waits while they arrive. */
+  private static final long OFFER_BUSY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * The windows and key claims of one priority. If recovery shared them with work that the
    * scheduler holds at its floor, it would wait for that work's keys, in a window that it shrank.
@@ -44,7 +47,10 @@ public final class PartitionSync {
   private final Puller recoveryPuller;
   private final Puller routinePuller;
   private final List<SyncSession> runningSessions = new ArrayList<>();
-  private final Map<Integer, Long> endedSessionCounts = new HashMap<>();
+  private final Map<Integer, Long> fillCounts = new HashMap<>();
+
+  /** By partition: when an offer last had a key that this node lacked. */
+  private final Map<Integer, Long> offerTimesNanos = new HashMap<>();
 
   public PartitionSync(RepairContext context) {
     this.context = context;
@@ -79,7 +85,7 @@ public final class PartitionSync {
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
+            page -> fetchOfferedPage(puller, target, page))
         .thenCompose(result -> context.scheduler().submit(workClass, 0, context.store()::sync));
   }
 
@@ -132,17 +138,36 @@ public final class PartitionSync {
         .thenCompose(result -> run.recheckSuspects());
   }
 
-  /** Returns how many syncs and pulls of the partition have ended, from any source. */
-  public long getEndedSessionCount(int partitionIndex) {
-    return endedSessionCounts.getOrDefault(partitionIndex, 0L);
+  /** Counts the partition's ended syncs and pulls, and the offers that had a missing key. */
+  public long getFillCount(int partitionIndex) {
+    return fillCounts.getOrDefault(partitionIndex, 0L);
   }
 
   public SyncQueue createQueue() {
     return new SyncQueue(context.loop(), this::isPartitionBusy);
   }
 
+  private CompletableFuture<Void> fetchOfferedPage(
+      Puller puller, EntryFetcher.Target target, List<KeyEntry> page) {
+    boolean[] hasMissingKey = {false};
+    return puller.fetcher.fetchMissing(
+        target,
+        page,
+        (entry, local) -> {
+          if (!hasMissingKey[0] && local.lacksWritesOf(entry.state())) {
+            hasMissingKey[0] = true;
+            offerTimesNanos.put(target.partitionIndex(), context.loop().getNanos());
+            fillCounts.merge(target.partitionIndex(), 1L, Long::sum);
+          }
+        });
+  }
+
   private boolean isPartitionBusy(int partitionIndex) {
     long nowNanos = context.loop().getNanos();
+    Long offerNanos = offerTimesNanos.get(partitionIndex);
+    if (offerNanos != null && nowNanos - offerNanos < OFFER_BUSY_NANOS) {
+      return true;
+    }
     return runningSessions.stream()
         .anyMatch(
             session ->
@@ -158,7 +183,7 @@ public final class PartitionSync {
         .whenComplete(
             (result, failure) -> {
               runningSessions.remove(session);
-              endedSessionCounts.merge(session.partitionIndex, 1L, Long::sum);
+              fillCounts.merge(session.partitionIndex, 1L, Long::sum);
             });
   }
 

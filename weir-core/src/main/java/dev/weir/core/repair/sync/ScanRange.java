@@ -33,11 +33,17 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   private static final int MAX_JOINED_LEAF_COUNT = 64;
 
   /** Each range costs the store a pass over its unflushed keys, so a short gap is listed too. */
-  private static final long MAX_JOINED_GAP_MS = 4 * HashTree.BUCKET_WIDTH_MS;
+  private static final long MAX_JOINED_GAP_MS = Store.TIME_INDEX_WIDTH_MS;
+
+  /** For the same reason, a long difference is split only as far as it is listed in parallel. */
+  static final int PARALLEL_RANGE_COUNT = 4;
 
   /** Returns ranges over the sorted {@code differences}, cut off below {@code fromMs}. */
   static List<ScanRange> coverBuckets(List<BucketDifference> differences, long fromMs) {
     List<ScanRange> ranges = new ArrayList<>();
+    long totalKeyCount =
+        differences.stream().mapToLong(difference -> difference.remote().versionCount()).sum();
+    long maxKeyCount = Math.max(MAX_JOINED_KEY_COUNT, totalKeyCount / PARALLEL_RANGE_COUNT);
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
       if (bucket.endMs() <= fromMs) {
@@ -46,7 +52,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
       long firstMs = Math.max(fromMs, bucket.startMs());
       long keyCount = bucket.versionCount();
       int last = ranges.size() - 1;
-      if (last >= 0 && ranges.get(last).canJoin(firstMs, keyCount)) {
+      if (last >= 0 && ranges.get(last).canJoin(firstMs, maxKeyCount - keyCount)) {
         ScanRange previous = ranges.remove(last);
         firstMs = previous.first();
         keyCount += previous.expectedKeyCount();
@@ -57,9 +63,9 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   }
 
   /** Two ranges in one period of the store's time index would both read all of its keys. */
-  private boolean canJoin(long nextFirstMs, long nextKeyCount) {
+  private boolean canJoin(long nextFirstMs, long maxKeyCount) {
     return nextFirstMs - last <= MAX_JOINED_GAP_MS
-        && (expectedKeyCount + nextKeyCount <= MAX_JOINED_KEY_COUNT
+        && (expectedKeyCount <= maxKeyCount
             || nextFirstMs / Store.TIME_INDEX_WIDTH_MS == last / Store.TIME_INDEX_WIDTH_MS);
   }
 

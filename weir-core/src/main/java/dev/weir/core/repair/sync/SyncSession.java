@@ -31,9 +31,6 @@ final class SyncSession {
   private interface PageReader
       extends BiFunction<ScanRange, byte @Nullable [], CompletableFuture<ScanPage>> {}
 
-  /** Overlaps one range's round trips with another's disk work. */
-  private static final int RANGE_CONCURRENCY = 4;
-
   final RepairContext context;
   final EntryFetcher.Target target;
   final SyncOptions options;
@@ -164,7 +161,10 @@ final class SyncSession {
       List<ScanRange> ranges, PageReader reader, PageHandler handler) {
     expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
     return AsyncLoops.forEachItem(
-        context.loop(), ranges, RANGE_CONCURRENCY, range -> scanRange(range, reader, handler));
+        context.loop(),
+        ranges,
+        ScanRange.PARALLEL_RANGE_COUNT,
+        range -> scanRange(range, reader, handler));
   }
 
   private CompletableFuture<Void> scanRange(

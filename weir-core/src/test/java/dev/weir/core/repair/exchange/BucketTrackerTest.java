@@ -15,7 +15,8 @@ class BucketTrackerTest {
     for (int round = 1; round < 50; round++) {
       var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 1);
       var difference = new BucketDifference(bucket, false, missingVersionCount);
-      if (!tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false).isEmpty()) {
+      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false);
+      if (!tracker.getConfirmedBuckets().isEmpty()) {
         return round;
       }
     }
