@@ -131,7 +131,8 @@ final class TombstoneCollector {
                 readSlice(scannedIndex, firstHash, watermarkMs, maxBytes / BYTES_PER_ROW, keyLimit))
         .thenApply(
             slice -> {
-              if (index.cache.isReadCurrent(generation)) { // Or else the next step reads it again.
+              // A checkpoint may have moved keys past the read. The next step then reads again.
+              if (index.cache.getDurableGeneration() == generation) {
                 collectSlice(slice);
               }
               return (slice.rowCount + 1) * BYTES_PER_ROW;

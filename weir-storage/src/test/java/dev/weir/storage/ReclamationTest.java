@@ -13,6 +13,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
+import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -257,6 +258,50 @@ class ReclamationTest extends StoreTestBase {
     assertThat(fixture.scanPartition(0)).hasSize(300);
     fixture.verifyKeys(0, 300, number -> rewritten);
     fixture.verifySummary(0);
+  }
+
+  @Test
+  void replayDoesNotRepeatCollectionThatTheCheckpointHolds() throws IOException {
+    long dueTimeMs = writeTombstonesAmongLiveKeys(250);
+    fixture.setWatermarkMs(dueTimeMs);
+    // This write's pending lookup keeps the replay position before the collections.
+    var release = StoreTestBase.blockThreads(fixture.store.resources.lookupThread);
+    fixture.startApply(0, getKey(3000), createPutAt(5, START_MS + DAY_MS), Origin.CLIENT);
+    fixture.runMaintenance();
+    fixture.writeCheckpoint();
+
+    fixture.loop.close();
+    release.complete(null);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.getStatus().keyCount()).isEqualTo(3750);
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void replayOfCollectionIgnoresRelocationThatWasNotDurable() throws IOException {
+    KeyState sibling = createPut("other", 1);
+    fixture.apply(KEY, sibling);
+    fixture.apply(KEY, Writes.createDelete(createDot("writer", 1), START_MS, VersionVector.EMPTY));
+    emptyCaches();
+    KeyState loaded = fixture.read(0, KEY);
+    KeyIndex index = fixture.store.index;
+    var key = new PartitionKey(0, KEY);
+    fixture.loop.execute(
+        () ->
+            index.replaceState(
+                key,
+                loaded,
+                loaded.mapVersions(
+                    each -> each.value() == null ? each : index.moveValue(key, each))));
+    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    fixture.runMaintenance();
+    fixture.loop.call(fixture.store::sync);
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
   }
 
   @Test
