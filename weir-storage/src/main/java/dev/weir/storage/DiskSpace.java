@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.Origin;
+import dev.weir.storage.index.IndexDatabase.DiskUsage;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable.Segment;
 import java.io.IOException;
@@ -26,7 +27,7 @@ final class DiskSpace {
   /** The last measurement, less what has been appended since. */
   private long freeBytes;
 
-  private long indexBytes;
+  private DiskUsage indexUsage = new DiskUsage(0, 0);
   private boolean isRefreshing;
   private boolean isPrewriting;
 
@@ -65,13 +66,13 @@ final class DiskSpace {
 
   /** Includes room for a compaction that rewrites the whole index. */
   long getReservedBytes() {
-    return reservedBytes + indexBytes;
+    return reservedBytes + indexUsage.compactionBytes();
   }
 
   long getUsedBytes() {
     return resources.segments.getTotalFileBytes()
         + (long) resources.files.getSpareCount() * resources.segments.getSegmentBytes()
-        + indexBytes;
+        + indexUsage.fileBytes();
   }
 
   /** Measures the free space and the index, and adjusts the index's compaction rate. */
@@ -92,7 +93,7 @@ final class DiskSpace {
             })
         .thenAccept(usableBytes -> freeBytes = usableBytes)
         .thenCompose(unused -> resources.fileThread.call(resources.database::adjustCompactionRate))
-        .thenAccept(byteCount -> indexBytes = byteCount)
+        .thenAccept(usage -> indexUsage = usage)
         .whenComplete((unused, failure) -> isRefreshing = false);
   }
 

@@ -184,8 +184,8 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION -> replayPruning(frame, address, Pruning.COLLECTION);
-      case RecordFormat.DISCARD -> replayPruning(frame, address, Pruning.DISCARD);
+      case RecordFormat.COLLECTION -> replayPruning(frame, Pruning.COLLECTION);
+      case RecordFormat.DISCARD -> replayPruning(frame, Pruning.DISCARD);
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
@@ -199,13 +199,13 @@ final class Recovery {
     }
   }
 
-  private void replayPruning(Frame frame, long address, Pruning pruning) throws IOException {
+  private void replayPruning(Frame frame, Pruning pruning) throws IOException {
     PartitionKey key = frame.owner();
     // The key's writes were merged first, so their REFUSAL records precede this one.
     mergeDeferredDeltas(key);
     long timeMs = frame.body().getLong();
     KeyState current =
-        frame.body().hasRemaining() && address >= manifest.snapshotAddress()
+        frame.body().hasRemaining()
             ? index.getCurrentState(key, Rows.decodeState(frame.copyBody()))
             : loadState(key);
     index.pruneState(key, current, pruning, timeMs);

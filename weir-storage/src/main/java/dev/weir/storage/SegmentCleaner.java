@@ -30,6 +30,7 @@ final class SegmentCleaner {
   private final SegmentScan scan;
   private final long allowedGarbageBytes;
   private double pressure;
+  private long selectionGeneration = -1;
 
   SegmentCleaner(
       StoreResources resources,
@@ -61,6 +62,7 @@ final class SegmentCleaner {
             .toList();
     int victimId = 0;
     pressure = 0;
+    selectionGeneration = index.cache.getDurableGeneration();
     // Each kind has its own allowance: terabytes of history must not excuse garbage in the log.
     for (boolean isLog : new boolean[] {true, false}) {
       List<Segment> candidates =
@@ -101,7 +103,10 @@ final class SegmentCleaner {
   /** Returns the bytes read, or 0 if no segment needs cleaning. */
   CompletableFuture<Long> runStep(long maxBytes) {
     if (resources.segments.getLiveBytes(scan.getSegmentId()) == 0) {
-      scan.selectSegment(selectVictim());
+      // A selection visits thousands of segments, so a step repeats it only if it may find one.
+      boolean mayHaveVictim =
+          pressure > 0 || selectionGeneration != index.cache.getDurableGeneration();
+      scan.selectSegment(mayHaveVictim ? selectVictim() : 0);
     }
     int segmentId = scan.getSegmentId();
     if (segmentId == 0) {

@@ -1,7 +1,5 @@
 package dev.weir.storage;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Actor;
@@ -49,6 +47,9 @@ public final class StoreBenchmark {
   private final long ttlMs;
   private final int valueBytes;
 
+  /** From 8; writer ids are 4 bytes shorter. */
+  private final int keyBytes;
+
   /** Writes per second; 0 keeps {@code window} writes in flight. */
   private final long rate;
 
@@ -71,6 +72,7 @@ public final class StoreBenchmark {
     historyPercent = (int) getOption(options, "history_percent", 0);
     ttlMs = 1000 * getOption(options, "ttl_s", 86_400);
     valueBytes = (int) getOption(options, "value_bytes", 1024);
+    keyBytes = (int) getOption(options, "key_bytes", 16);
     rate = getOption(options, "rate", 0);
     window = (int) getOption(options, "window", 1024);
     readRate = getOption(options, "read_rate", 0);
@@ -169,8 +171,9 @@ public final class StoreBenchmark {
     }
   }
 
-  private static Key createKey(String prefix, long number) {
-    return new Key(ByteBuffer.allocate(16).put(prefix.getBytes(US_ASCII)).putLong(number).array());
+  /** History keys have positive numbers, and hot keys negative ones. */
+  private Key createKey(long number) {
+    return new Key(ByteBuffer.allocate(keyBytes).putLong(keyBytes - Long.BYTES, number).array());
   }
 
   private void startWrite(long dueNanos) {
@@ -180,8 +183,8 @@ public final class StoreBenchmark {
     sequence++;
     boolean isHistory = random.nextInt(100) < historyPercent;
     long vehicle = random.nextLong(hotKeyCount);
-    Key key = isHistory ? createKey("history:", sequence) : createKey("vehicle:", vehicle);
-    var writer = new Actor(true, ByteBuffer.allocate(12).putLong(vehicle).array());
+    Key key = isHistory ? createKey(sequence) : createKey(~vehicle);
+    var writer = new Actor(true, ByteBuffer.allocate(keyBytes - 4).putInt((int) vehicle).array());
     byte[] value = getExpectedValue(sequence);
     long nowMs = getNowMs();
     Version version =
@@ -216,8 +219,8 @@ public final class StoreBenchmark {
   private void startRead(long dueNanos) {
     Key key =
         clockRate > 0 && historyPercent == 100
-            ? createKey("history:", sequence - random.nextLong(ttlMs / 1000 * clockRate * 9 / 10))
-            : createKey("vehicle:", random.nextLong(hotKeyCount));
+            ? createKey(sequence - random.nextLong(ttlMs / 1000 * clockRate * 9 / 10))
+            : createKey(~random.nextLong(hotKeyCount));
     engine.readState(
         key,
         state -> {

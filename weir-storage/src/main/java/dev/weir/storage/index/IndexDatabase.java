@@ -60,6 +60,13 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  /**
+   * The index's space.
+   *
+   * @param compactionBytes what a compaction of the whole index needs beyond its output so far
+   */
+  public record DiskUsage(long fileBytes, long compactionBytes) {}
+
   /** Fills a checkpoint file, in ascending order of row keys. */
   interface RowSource {
     void writeRows(SstFileWriter writer) throws RocksDBException;
@@ -282,17 +289,22 @@ public final class IndexDatabase implements AutoCloseable {
     hasIngestionFailed = false;
   }
 
-  /** Doubles the compaction rate for each uncompacted checkpoint, and returns the index's size. */
-  public long adjustCompactionRate() throws IOException {
-    return runOperation(
-        db -> {
-          long backlog =
-              Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"))
-                  - COMPACTION_TRIGGER_FILE_COUNT;
-          compactionLimiter.setBytesPerSecond(
-              BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
-          return db.getLongProperty("rocksdb.total-sst-files-size");
-        });
+  /** Doubles the compaction rate for each uncompacted checkpoint, and measures the index. */
+  public DiskUsage adjustCompactionRate() throws IOException {
+    long liveBytes =
+        runOperation(
+            db -> {
+              long backlog =
+                  Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"))
+                      - COMPACTION_TRIGGER_FILE_COUNT;
+              compactionLimiter.setBytesPerSecond(
+                  BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
+              return db.getLongProperty("rocksdb.total-sst-files-size");
+            });
+    // File.length is 0 for a file that a compaction has just deleted.
+    long fileBytes =
+        DurableFiles.listFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum();
+    return new DiskUsage(fileBytes, Math.max(0, liveBytes - Math.max(0, fileBytes - liveBytes)));
   }
 
   @Override
