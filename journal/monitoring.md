@@ -60,3 +60,5 @@ node is caught up and has measured all its peers as healthy. Six nodes on 2 core
 A node with a slow disk fetches hints at its floor rate, so offers can time out while it makes progress. The check is now left out when
 the target's own disk check names the cause. Its age also counted from the first failure to the present, so one failed offer was
 reported for 12 s. It now counts to the last failure, and the series expires 2 s after that once an offer has succeeded.
+
+With 50 ms more per sync on one of six small nodes at 2,000 writes/s, 28 of 70 status polls showed the check before, and none after.

@@ -99,3 +99,15 @@ A power loss here kills the processes and drops unsynced writes from the data di
 - **All nodes at once** (commit 280da43, 6 machines, closed loop at about 65,000 mixed writes/s). After the power loss one
   node was destroyed. 638,321 keys were read back, and none was lost.
 - **Random faults for 10 minutes** (13 machines, before the two fixes). Nothing was lost; the figures are in the docs.
+
+## Small nodes under load
+
+32 small processes and one unsharded generator on an 8-core VM, which is the density of 1,000 processes on 120 machines. One run each,
+20 s after 40 s of ramp. Every write of those phases was accepted.
+
+| Writes/s per node | p50 ms | p99 ms | Cores used | CPU µs/write |
+|---|---|---|---|---|
+| 100 | 11 | 37 | 6.6 | 2,083 |
+| 400 | 49 | 150 | 7.3 | 573 |
+
+Four times the load took a tenth more CPU, so wake-ups dominate at these rates, as they do when idle.
