@@ -19,11 +19,19 @@ final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Map<String, String> environment;
   private final List<String> overrides;
-  private final int[] ports =
-      IntStream.generate(TestSupport::findFreePorts).limit(NODE_COUNT).toArray();
+  private final int[] ports;
   private final List<WeirServer> servers = new ArrayList<>();
 
   TestCluster(Path directory, Map<String, String> environment, String... overrides) {
+    this(
+        directory,
+        IntStream.generate(TestSupport::findFreePorts).limit(NODE_COUNT).toArray(),
+        environment,
+        overrides);
+  }
+
+  TestCluster(Path directory, int[] ports, Map<String, String> environment, String... overrides) {
+    this.ports = ports;
     this.directory = directory;
     this.environment = environment;
     this.overrides = List.of(overrides);

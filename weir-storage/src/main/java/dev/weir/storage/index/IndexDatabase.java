@@ -111,7 +111,8 @@ public final class IndexDatabase implements AutoCloseable {
     this.directory = directory;
     blockCache = new LRUCache(blockCacheBytes, 2);
     filter = new BloomFilter(10);
-    compactionLimiter = new RateLimiter(BASE_COMPACTION_BYTES_PER_SECOND, RATE_REFILL_MICROS);
+    // Until the first adjustment, a pending compaction leaves the CPUs to the log's replay.
+    compactionLimiter = new RateLimiter(BASE_COMPACTION_BYTES_PER_SECOND / 16, RATE_REFILL_MICROS);
     options =
         new Options()
             .setCreateIfMissing(true)
