@@ -23,6 +23,11 @@ interface BenchmarkEngine extends Closeable {
 
   Totals getTotals();
 
+  /** Returns why writes are refused now, or null if the engine names no cause. */
+  default String getError() {
+    return null;
+  }
+
   default long getWatermarkMs() {
     return 0;
   }

@@ -28,6 +28,11 @@ record LogStoreEngine(LogStore store) implements BenchmarkEngine {
   }
 
   @Override
+  public String getError() {
+    return store.getStatus().error();
+  }
+
+  @Override
   public long getWatermarkMs() {
     return store.getWatermarkMs(0);
   }

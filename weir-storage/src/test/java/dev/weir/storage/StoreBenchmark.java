@@ -31,6 +31,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class StoreBenchmark {
   private static final long TICK_NANOS = 500_000;
+  private static final long FAILURES_PER_REPORT = 100_000;
   private static final long WATERMARK_LAG_MS = 10_000;
 
   /** A simulated clock starts here, and stays behind the wall clock. */
@@ -200,8 +201,8 @@ public final class StoreBenchmark {
           long nowNanos = System.nanoTime();
           if (result.status() == ApplyResult.Status.DURABLE) {
             writeLatencies.recordValue(nowNanos - dueNanos);
-          } else {
-            failureCount++;
+          } else if (failureCount++ % FAILURES_PER_REPORT == 0) {
+            System.out.printf("write failed: %s, error=%s%n", result.status(), engine.getError());
           }
           if (rate == 0 && result.status() == ApplyResult.Status.FAILED) {
             loop.scheduleMillis(10, () -> startWrite(System.nanoTime()));
