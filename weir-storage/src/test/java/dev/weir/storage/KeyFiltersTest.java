@@ -3,14 +3,12 @@ package dev.weir.storage;
 import static dev.weir.storage.StoreFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.Rows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class KeyFiltersTest extends StoreTestBase {
@@ -97,11 +95,7 @@ class KeyFiltersTest extends StoreTestBase {
   void deletesStoredFilterOfEmptiedPartition() throws IOException {
     writeKeys(0, 1000);
     emptyCaches();
-    List<KeyEntry> entries =
-        fixture.scanPartition(0).entrySet().stream()
-            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
-            .toList();
-    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
+    fixture.removeAllKeys();
     fixture.writeCheckpoint();
 
     var rows = new ArrayList<Rows.Row>();

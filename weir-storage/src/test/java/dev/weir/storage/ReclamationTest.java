@@ -7,7 +7,6 @@ import static dev.weir.storage.Writes.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -66,11 +65,7 @@ class ReclamationTest extends StoreTestBase {
   @Test
   void neverReplaysStaleRecordsOfRecycledSegment() throws IOException {
     fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
-    List<KeyEntry> entries =
-        fixture.scanPartition(0).entrySet().stream()
-            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
-            .toList();
-    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
+    fixture.removeAllKeys();
     fixture.writeCheckpoint();
     fixture.close();
     for (Path spare : fixture.listSegments(".spare")) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import dev.weir.core.repair.HashTree;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.StoreStatus;
@@ -203,6 +204,14 @@ final class StoreFixture implements AutoCloseable {
 
   void rebuildFilters() {
     waitUntil(() -> runMaintenance() == 0 && !store.resources.filters.needsRebuild());
+  }
+
+  void removeAllKeys() {
+    List<KeyEntry> entries =
+        scanPartition(0).entrySet().stream()
+            .map(entry -> new KeyEntry(entry.getKey(), entry.getValue()))
+            .toList();
+    loop.call(() -> store.removeIfUnchanged(0, entries));
   }
 
   void writeCheckpoint() {
