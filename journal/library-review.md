@@ -32,8 +32,11 @@ older release. The C++ source of 11.8.1 was not read.
 | An iterator's bound outlives it, and it closes before the database | Holds: resources close in reverse order, under the read lock. `status()` is checked after each scan. |
 | `RocksDB.close` loses nothing | It ignores errors, but there is no memtable or WAL to flush. Weir uses no range deletes. |
 
-Not tested: a failed ingestion deletes its file. If the `MANIFEST` record was written and only its sync failed, a reopen may
-find a reference to a missing file. The node would then stop and ask for an empty directory.
+A failed ingestion deletes its file, even if the `MANIFEST` record was written and only its sync failed. With `tools/disk-delay`,
+each of an ingestion's 7 syncs was failed in turn. After the last, the index did not open again, in the same process or a new one.
+Weir now keeps a second hard link until the ingestion succeeds, and links it under the name that the open reports as missing; all 7
+recover. RocksDB checks the table's unique id, so another missing table is still corruption (`IndexDatabaseTest`).
+`best_efforts_recovery` was rejected by reasoning: it would also hide the loss of any other table.
 
 ## Netty
 
@@ -80,8 +83,7 @@ errors". The last three rows were checked against the code only.
 ## The storage and quorum paths
 
 `WriteOperation`, `ReadOperation`, `Replica` and `CatchUp` showed no violated guarantee. Neither did the wait for a duplicate's
-original, or segment recycling. One case was only reasoned about and is not fixed: two replicas have collected a tombstone and
-acknowledge a lower sequence, and a read that includes the third merges its tombstone and hides that write until it collects too.
+original, or segment recycling. A tombstone that only some replicas had collected did; see [watermark.md](watermark.md#replicas-collect-at-different-moments).
 
 The replay did. It assumed that merges commute and are idempotent, and a collection breaks both: it removes a vector entry,
 after which a lower sequence is accepted. `StoreModelTest` never moves a watermark, so it could not see this. `ReplayTest`

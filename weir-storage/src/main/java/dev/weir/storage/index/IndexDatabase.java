@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -39,6 +41,8 @@ import org.rocksdb.Status;
  * one sorted file, ingested atomically. Blocking and thread-safe.
  */
 public final class IndexDatabase implements AutoCloseable {
+  private static final Pattern MISSING_TABLE = Pattern.compile("/([0-9]+\\.sst): ");
+
   private static final int SYNC_BYTES = 1 << 20;
   private static final int ROW_BUFFER_BYTES = 4096;
   private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
@@ -175,13 +179,39 @@ public final class IndexDatabase implements AutoCloseable {
     try {
       closeDatabase();
       if (!isClosed) {
-        database = RocksDB.open(options, directory.toString());
+        database = openDatabase();
+        Files.deleteIfExists(getIngestionLink());
       }
     } catch (RocksDBException e) {
       throw translateException(e);
     } finally {
       lock.writeLock().unlock();
     }
+  }
+
+  /**
+   * A failed ingestion deletes its table file, although a {@code MANIFEST} record whose sync failed
+   * may name it. The file is then linked again; RocksDB refuses it unless its unique id matches.
+   */
+  private RocksDB openDatabase() throws RocksDBException, IOException {
+    try {
+      return RocksDB.open(options, directory.toString());
+    } catch (RocksDBException e) {
+      Matcher table = MISSING_TABLE.matcher(String.valueOf(e.getMessage()));
+      if (!Files.exists(getIngestionLink())
+          || !table.find()
+          || Files.exists(directory.resolve(table.group(1)))) {
+        throw e;
+      }
+      Files.createLink(directory.resolve(table.group(1)), getIngestionLink());
+      DurableFiles.syncDirectory(directory);
+      return RocksDB.open(options, directory.toString());
+    }
+  }
+
+  /** Returns a second name of the checkpoint file, from its ingestion until that succeeds. */
+  private Path getIngestionLink() {
+    return directory.resolve("ingesting");
   }
 
   private void closeDatabase() {
@@ -279,6 +309,8 @@ public final class IndexDatabase implements AutoCloseable {
       reopen(); // Only now that the disk accepts writes: until then, the old instance serves reads.
     }
     hasIngestionFailed = true;
+    // RocksDB syncs this directory before it writes the MANIFEST record.
+    Files.createLink(getIngestionLink(), file);
     try (var ingestion = new IngestExternalFileOptions()) {
       ingestion.setMoveFiles(true).setWriteGlobalSeqno(false);
       runOperation(
@@ -287,6 +319,7 @@ public final class IndexDatabase implements AutoCloseable {
             return true;
           });
     }
+    Files.delete(getIngestionLink());
     hasIngestionFailed = false;
   }
 
