@@ -45,3 +45,9 @@
 - The same simulation: the first seal deferred a key that mixed refused and new versions. A sealed replica's catch-up then waited for its peers to seal, and they for its catch-up. Fix: it takes the new versions alone (`WatermarkTest.sealedReplicaCatchesUpFromUnsealedOnesWithOlderWrite`).
 - Review: a tombstone that one replica had not collected yet hid a restarted sequence from a quorum read. Fix: a replica collects the state that it answers with (`WatermarkTest.uncollectedTombstoneDoesNotHideRestartedSequenceFromQuorumRead`).
 - Review of `Store.collectKeys`: a replay merged a 65th sibling last, after the collection of the tombstone that had replaced it, and so restored it. Fix: it merges before that key's collection (`ReclamationTest.replayDoesNotRestoreCollectedSiblingThatExceededTheLimit`).
+- Review: a replica that had not learned the latest watermark still hid a restarted sequence from a quorum read, and skipped it in a sync. Fix: reads merge as of the highest watermark, and a sync follows its source's (`CollectionLagTest`).
+- Review: a repair that merged a restarted sequence and a sibling into an uncollected tombstone renewed the tombstone's vector entry, which then removed the acknowledged write from all replicas. Fix: a lower sequence renews no entry (`CollectionLagTest.mergeIntoUncollectedTombstoneDoesNotReplaceRestartedSequence`).
+- Review: a write got `SUPERSEDED` from an uncollected tombstone, and appeared all the same. Fix: a replica collects the key before it refuses, and a quorum overrides one refusal (`CollectionLagTest`).
+- Review: a backup held a value that was deleted before it began, if the first replica had missed the delete and the tombstone was collected before the second answered. Fix: a copy that is not complete up to the other's watermark adds nothing below it (`CollectionLagTest.backupOmitsValueWhoseTombstoneIsCollectedBetweenTwoReplies`).
+- Review: a node with an unconfirmed clock stamped restored versions with it (`BackupTest.coordinatorWithUnconfirmedClockRefusesRestore`).
+- Library review, reproduced with `tools/disk-delay`: one failed sync of RocksDB's `MANIFEST` left an index that could not be opened. Fix: the deleted table is linked again (`IndexDatabaseTest`).

@@ -87,6 +87,24 @@ what it replaced can show as a sibling until the write's other copy has spread. 
 Adoptions of one partition run one at a time. One that ended would raise the watermark above versions that the
 other had discarded and not yet fetched.
 
+## Replicas collect at different moments
+
+A replica learns a watermark up to an exchange round after its peers, and its store collects much later still. Meanwhile it holds
+a tombstone that covers a restarted sequence which the others accept. Each row failed a test in `CollectionLagTest` before its fix.
+
+| Path | Rule |
+|---|---|
+| Quorum read, backup | Replies carry the watermark and the complete time. Copies are merged as of the highest watermark, and one that is not complete up to it adds nothing below it. |
+| A sync | It first raises the watermark to the source's. |
+| A replica's write | After `SUPERSEDED`, the replica checks whether its watermark has passed the cause. If so it collects the key and applies the write again. An accepted write costs nothing more. |
+| The coordinator's write | One refusal no longer ends the write while a quorum can still form within the longest hedge delay. |
+| Any other merge | A lower sequence does not renew the time of a vector entry. The renewed entry outlived its tombstone, spread, and replaced the acknowledged write on all replicas. |
+
+Collecting inside `WriteRule` was rejected by reasoning: an uncached write is logged before its lookup, so the collection would
+follow it in the log. Collecting only below the least of three watermarks needs another round, and still leaves the stores unequal.
+
+What remains: while two replicas lag, they refuse a write that the third stores, and it appears later.
+
 ## Cost accepted
 
 One member that is down stops collection in the whole cluster. Limiting this to the partitions of

@@ -1,6 +1,7 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
+import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -55,6 +56,11 @@ public final class BackupCoordinator {
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, List<KeyEntry> entries) {
     Placement placement = view.getPlacement(partitionIndex);
+    // A version stamped in the future would outlive the tombstone that deletes it.
+    if (!context.clock().isConfirmed()) {
+      return CompletableFuture.failedFuture(
+          new OperationException(Coordinator.describeUnconfirmedClock(context)));
+    }
     long nowMs = context.clock().getMillis();
     List<KeyEntry> stamped =
         entries.stream()

@@ -4,6 +4,7 @@ import dev.weir.core.net.Codec;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.Wire;
+import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.List;
@@ -34,8 +35,7 @@ final class BackupProtocol {
     }
   }
 
-  /** {@code watermarkMs} is taken after {@code page} was read. */
-  record ReadResponse(long watermarkMs, BackupPage page) {}
+  record ReadResponse(CopyTimes times, BackupPage page) {}
 
   /** No version in {@code page} is stamped below {@code timestampMs}. */
   record WriteRequest(int partitionIndex, long timestampMs, BackupPage page) {}
@@ -63,10 +63,12 @@ final class BackupProtocol {
                       BackupPage.readOptionalKey(input),
                       METADATA.decode(input))),
           Codec.of(
-              (response, output) ->
-                  BackupPage.CODEC.encode(
-                      response.page(), output.writeLong(response.watermarkMs())),
-              input -> new ReadResponse(input.readLong(), BackupPage.CODEC.decode(input))));
+              (response, output) -> {
+                CopyTimes.CODEC.encode(response.times(), output);
+                BackupPage.CODEC.encode(response.page(), output);
+              },
+              input ->
+                  new ReadResponse(CopyTimes.CODEC.decode(input), BackupPage.CODEC.decode(input))));
 
   /** The response is the epoch in which the copy counts, taken once the entries are durable. */
   static final RpcMethod<WriteRequest, Long> WRITE =

@@ -7,6 +7,7 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
@@ -80,6 +81,7 @@ public final class BackupReplica {
 
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
     checkReadable(sender, request);
+    long startCompleteMs = partitions.getCompleteTimeMs(request.partitionIndex());
     return scanRange(sender, request, null)
         .thenCompose(
             scanned -> {
@@ -91,7 +93,16 @@ public final class BackupReplica {
                   ? CompletableFuture.completedFuture(page)
                   : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
             })
-        .thenApply(page -> new ReadResponse(store.getWatermarkMs(request.partitionIndex()), page));
+        .thenApply(
+            page -> {
+              CopyTimes times = replica.getCopyTimes(request.partitionIndex(), startCompleteMs);
+              if (!times.isCompleteToWatermark()) {
+                throw new OperationException(
+                    "node %s reached watermarkMs=%d during the read"
+                        .formatted(context.selfId(), times.watermarkMs()));
+              }
+              return new ReadResponse(times, page);
+            });
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */

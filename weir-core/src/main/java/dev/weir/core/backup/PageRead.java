@@ -3,6 +3,8 @@ package dev.weir.core.backup;
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.CopyTimes;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.KeyEntry;
@@ -11,6 +13,7 @@ import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * falls.
  */
 final class PageRead {
+  private record Copy(NodeId node, CopyTimes times, BackupPage page) {}
+
   private final NodeContext context;
   private final Placement placement;
   private final @Nullable Key afterKey;
   private final Quorum quorum;
-  private final List<BackupPage> copies = new ArrayList<>();
+  private final List<Copy> copies = new ArrayList<>();
   private @Nullable Key lastKey;
-  private long watermarkMs;
 
   PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
     this.context = context;
@@ -44,16 +48,16 @@ final class PageRead {
       return CompletableFuture.completedFuture(mergeCopies());
     }
     NodeId source = sources.next();
-    var request =
-        new ReadRequest(
-            placement.partitionIndex(),
-            placement.epoch(),
-            afterKey,
-            lastKey,
-            copies.isEmpty() ? List.of() : copies.get(0).entries());
-    return context
-        .rpc()
-        .call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS)
+    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).page().entries();
+    return readCopy(source, knownEntries)
+        .thenCompose(
+            response ->
+                !knownEntries.isEmpty()
+                        && response.times().watermarkMs() > copies.get(0).times().completeMs()
+                    // The merge then drops the first copy's old versions, unless this copy lists
+                    // them.
+                    ? readCopy(source, List.of())
+                    : CompletableFuture.completedFuture(response))
         .thenAccept(response -> addCopy(source, response))
         .exceptionally(
             failure -> {
@@ -63,33 +67,46 @@ final class PageRead {
         .thenCompose(answered -> readFrom(sources));
   }
 
+  private CompletableFuture<ReadResponse> readCopy(NodeId source, List<KeyEntry> knownEntries) {
+    var request =
+        new ReadRequest(
+            placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
+    return context.rpc().call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS);
+  }
+
   private void addCopy(NodeId source, ReadResponse response) {
     quorum.recordSuccess(source);
-    copies.add(response.page());
-    watermarkMs = Math.max(watermarkMs, response.watermarkMs());
+    copies.add(new Copy(source, response.times(), response.page()));
     if (response.page().lastKey() != null) {
       lastKey = response.page().lastKey();
     }
   }
 
-  /**
-   * Collects each copy first: a tombstone that one replica has not collected yet would otherwise
-   * replace the restarted sequence that the other two acknowledged.
-   */
   private BackupPage mergeCopies() {
-    var states = new TreeMap<Key, KeyState>();
-    for (BackupPage copy : copies) {
-      for (KeyEntry entry : copy.entries()) {
+    var statesByKey = new TreeMap<Key, KeyState[]>();
+    for (int i = 0; i < copies.size(); i++) {
+      for (KeyEntry entry : copies.get(i).page().entries()) {
         if (lastKey == null || entry.key().compareTo(lastKey) <= 0) {
-          states.merge(entry.key(), entry.state().collect(watermarkMs), KeyState::merge);
+          statesByKey.computeIfAbsent(entry.key(), key -> new KeyState[copies.size()])[i] =
+              entry.state();
         }
       }
     }
     List<KeyEntry> entries = new ArrayList<>();
-    states.forEach(
-        (key, state) -> {
-          if (!state.versions().isEmpty()) {
-            entries.add(new KeyEntry(key, state));
+    statesByKey.forEach(
+        (key, states) -> {
+          List<ReplicaCopy> keyCopies = new ArrayList<>();
+          for (int i = 0; i < states.length; i++) {
+            Copy copy = copies.get(i);
+            keyCopies.add(
+                new ReplicaCopy(
+                    copy.node(),
+                    Objects.requireNonNullElse(states[i], KeyState.EMPTY),
+                    copy.times()));
+          }
+          KeyState merged = ReplicaCopy.mergeCopies(keyCopies);
+          if (!merged.versions().isEmpty()) {
+            entries.add(new KeyEntry(key, merged));
           }
         });
     return new BackupPage(entries, lastKey).truncate(BackupProtocol.MAX_PAGE_BYTES);

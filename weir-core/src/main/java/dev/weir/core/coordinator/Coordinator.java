@@ -200,7 +200,7 @@ public final class Coordinator {
     }
   }
 
-  static String describeUnconfirmedClock(NodeContext context) {
+  public static String describeUnconfirmedClock(NodeContext context) {
     return "node %s has reached no peer whose clock is within %d ms of its own"
         .formatted(context.selfId(), ClusterClock.MAX_SKEW_MS);
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
@@ -38,7 +39,7 @@ final class ReadOperation extends Operation<ReadResult> {
   private final ReadBudget budget;
   private final ReadRepair readRepair;
   private final boolean allowsStale;
-  private List<ReadRepair.Copy> countedCopies = new ArrayList<>(QUORUM_SIZE);
+  private List<ReplicaCopy> countedCopies = new ArrayList<>(QUORUM_SIZE);
   private @Nullable KeyState staleState;
   private ReadBudget.@Nullable Reservation reservation;
   private long maxValueBytes;
@@ -79,7 +80,7 @@ final class ReadOperation extends Operation<ReadResult> {
     boolean isOwner = isOwner(attempt);
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
-      countedCopies.add(new ReadRepair.Copy(node, reply.state()));
+      countedCopies.add(new ReplicaCopy(node, reply.state(), reply.times()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
       isRetryUseful |= isOwner;
@@ -107,10 +108,7 @@ final class ReadOperation extends Operation<ReadResult> {
       return;
     }
     if (hasQuorum()) {
-      KeyState merged = KeyState.EMPTY;
-      for (ReadRepair.Copy copy : countedCopies) {
-        merged = merged.merge(copy.state());
-      }
+      KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
       readRepair.repairCopies(key, merged, countedCopies);
       if (dispatcher.context.clock().isConfirmed() || !hasExpiringVersion(merged)) {
         succeedWith(merged, ReadSource.QUORUM);

@@ -2,6 +2,7 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.KeyEntry;
@@ -15,8 +16,6 @@ import java.util.List;
  * it skips, anti-entropy delivers.
  */
 final class ReadRepair {
-  /** One replica's answer. */
-  record Copy(NodeId node, KeyState state) {}
 
   /** A younger version is probably still on its way to the replica. */
   private static final long MIN_VERSION_AGE_MS = 500;
@@ -36,8 +35,8 @@ final class ReadRepair {
     this.health = health;
   }
 
-  void repairCopies(Key key, KeyState merged, List<Copy> copies) {
-    for (Copy copy : copies) {
+  void repairCopies(Key key, KeyState merged, List<ReplicaCopy> copies) {
+    for (ReplicaCopy copy : copies) {
       if (lacksSettledVersion(copy.state(), merged)
           && health.isUsable(copy.node())
           && merged.getValueBytes() <= MAX_PENDING_BYTES

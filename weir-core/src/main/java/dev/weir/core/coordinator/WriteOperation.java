@@ -7,6 +7,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Transfer;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -29,6 +30,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Whether every replica was usable at the start, and got the write. */
   private boolean reachedAllReplicas;
+
+  /** A {@code SUPERSEDED} reply, which may rest on a tombstone that a quorum has collected. */
+  private @Nullable ApplyResult refusal;
 
   WriteOperation(
       Dispatcher dispatcher, Start<WriteOutcome> start, Admission admission, KeyState delta) {
@@ -74,11 +78,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
-      case SUPERSEDED ->
-          fail(
-              ErrorCode.SUPERSEDED,
-              DeltaFactory.describeSuperseded(
-                  delta.versions().get(0).dot(), reply.result().currentSequence()));
+      case SUPERSEDED -> {
+        if (refusal == null || reply.result().currentSequence() > refusal.currentSequence()) {
+          refusal = reply.result();
+        }
+      }
       case TOO_MANY_SIBLINGS -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -99,6 +103,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
     // Catch-up waits one deadline for writes in flight, so a paused coordinator must not say OK.
     if (isOverdue(nowNanos)) {
       expire();
+      return;
+    }
+    if (refusal != null && !hasQuorum()) {
+      if (!expectsQuorum(startNanos) || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
+        expire();
+      }
       return;
     }
     // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
@@ -129,7 +139,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void expire() {
-    if (hasTwoCopies()) {
+    if (refusal != null) {
+      fail(
+          ErrorCode.SUPERSEDED,
+          DeltaFactory.describeSuperseded(
+              delta.versions().get(0).dot(), refusal.currentSequence()));
+    } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
     } else if (attempts.isEmpty()) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");

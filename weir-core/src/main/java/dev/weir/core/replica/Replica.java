@@ -18,9 +18,12 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +86,18 @@ public final class Replica {
         : ReplicaProtocol.NO_EPOCH;
   }
 
+  /** Returns the times of a read that began at the complete time {@code startCompleteMs}. */
+  public CopyTimes getCopyTimes(int partitionIndex, long startCompleteMs) {
+    return new CopyTimes(
+        Math.min(startCompleteMs, partitions.getCompleteTimeMs(partitionIndex)),
+        context.store().getWatermarkMs(partitionIndex));
+  }
+
   private void handleWrite(NodeId coordinator, Write write) {
+    applyWrite(coordinator, write, true);
+  }
+
+  private void applyWrite(NodeId coordinator, Write write, boolean isFirstAttempt) {
     long requestId = write.requestId();
     int partitionIndex = write.partitionIndex();
     Placement placement = findPlacement(coordinator, partitionIndex);
@@ -97,7 +111,7 @@ public final class Replica {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
       return;
     }
-    writeCount++;
+    writeCount += isFirstAttempt ? 1 : 0;
     hintWriteCount += isOwner ? 0 : 1;
     Key key = write.key();
     long valueBytes = write.delta().getValueBytes();
@@ -113,8 +127,33 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              sendWriteReply(coordinator, requestId, partitionIndex, result);
+              if (result.status() == ApplyResult.Status.SUPERSEDED && isOwner && isFirstAttempt) {
+                retryIfCollectable(coordinator, write, result);
+              } else {
+                sendWriteReply(coordinator, requestId, partitionIndex, result);
+              }
             });
+  }
+
+  /** Stores collect at different moments, so what the watermark has passed must refuse nothing. */
+  private void retryIfCollectable(NodeId coordinator, Write write, ApplyResult refusal) {
+    Store store = context.store();
+    int partitionIndex = write.partitionIndex();
+    Dot dot = write.delta().versions().get(0).dot();
+    store.read(
+        partitionIndex,
+        write.key(),
+        0,
+        state -> {
+          long watermarkMs = store.getWatermarkMs(partitionIndex);
+          if (state == null || state.collect(watermarkMs).vector().covers(dot)) {
+            sendWriteReply(coordinator, write.requestId(), partitionIndex, refusal);
+            return;
+          }
+          store
+              .collectKeys(partitionIndex, List.of(write.key()), watermarkMs)
+              .whenComplete((collected, failure) -> applyWrite(coordinator, write, false));
+        });
   }
 
   /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
@@ -132,13 +171,20 @@ public final class Replica {
   private void handleRead(NodeId coordinator, Read read) {
     int partitionIndex = read.partitionIndex();
     if (findPlacement(coordinator, partitionIndex) == null) {
-      sendReadReply(coordinator, read, ReplicaProtocol.NO_EPOCH, ReadStatus.FAILED, KeyState.EMPTY);
+      sendReadReply(
+          coordinator,
+          read,
+          ReplicaProtocol.NO_EPOCH,
+          ReadStatus.FAILED,
+          CopyTimes.NONE,
+          KeyState.EMPTY);
       return;
     }
     readCount++;
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
     boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
+    long startCompleteMs = partitions.getCompleteTimeMs(partitionIndex);
     context
         .store()
         .read(
@@ -151,27 +197,32 @@ public final class Replica {
                       ? startEpoch
                       : ReplicaProtocol.NO_EPOCH;
               if (state == null) {
-                sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, KeyState.EMPTY);
+                sendReadReply(
+                    coordinator, read, epoch, ReadStatus.FAILED, CopyTimes.NONE, KeyState.EMPTY);
                 return;
               }
+              CopyTimes times = getCopyTimes(partitionIndex, startCompleteMs);
               ReadStatus status =
-                  wasCaughtUp && isCaughtUp.test(partitionIndex)
+                  wasCaughtUp && isCaughtUp.test(partitionIndex) && times.isCompleteToWatermark()
                       ? ReadStatus.CAUGHT_UP
                       : ReadStatus.NOT_CAUGHT_UP;
-              // An uncollected tombstone would hide a restarted sequence that another replica
-              // holds.
-              KeyState collected = state.collect(context.store().getWatermarkMs(partitionIndex));
-              sendReadReply(coordinator, read, epoch, status, collected);
+              sendReadReply(
+                  coordinator, read, epoch, status, times, state.collect(times.watermarkMs()));
             });
   }
 
   private void sendReadReply(
-      NodeId coordinator, Read read, long epoch, ReadStatus status, KeyState state) {
+      NodeId coordinator,
+      Read read,
+      long epoch,
+      ReadStatus status,
+      CopyTimes times,
+      KeyState state) {
     long valueBytes = state.getValueBytes();
     ReadReply reply =
         valueBytes > read.maxValueBytes()
-            ? new ReadReply(read.requestId(), epoch, status, KeyState.EMPTY, valueBytes)
-            : new ReadReply(read.requestId(), epoch, status, state, 0);
+            ? new ReadReply(read.requestId(), epoch, status, times, KeyState.EMPTY, valueBytes)
+            : new ReadReply(read.requestId(), epoch, status, times, state, 0);
     context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
   }
 

@@ -91,11 +91,17 @@ public final class ReplicaProtocol {
    *     is then empty and says nothing about the key
    */
   public record ReadReply(
-      long requestId, long epoch, ReadStatus status, KeyState state, long omittedBytes) {
+      long requestId,
+      long epoch,
+      ReadStatus status,
+      CopyTimes times,
+      KeyState state,
+      long omittedBytes) {
     private static final ReadStatus[] STATUSES = ReadStatus.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(status.ordinal());
+      CopyTimes.CODEC.encode(times, output);
       KeyStateCodec.WITH_VALUES.encode(state, output);
       Wire.writeVarLong(output, omittedBytes);
     }
@@ -105,6 +111,7 @@ public final class ReplicaProtocol {
           input.readLong(),
           input.readLong(),
           Wire.readEnum(input, STATUSES),
+          CopyTimes.CODEC.decode(input),
           KeyStateCodec.WITH_VALUES.decode(input),
           Wire.readVarLong(input));
     }

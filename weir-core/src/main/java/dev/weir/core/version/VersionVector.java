@@ -17,7 +17,16 @@ public final class VersionVector {
    *     the watermark passes it, no replica holds a replaced one. Equality ignores it.
    */
   record Entry(Actor actor, Coverage coverage, long updatedAtMs) {
+    /**
+     * A lower sequence does not renew this entry. It may have restarted on a replica that collected
+     * the entry, and a renewed one would spread and replace it there.
+     */
     Entry merge(Entry other) {
+      if (coverage instanceof Coverage.Prefix prefix
+          && other.coverage instanceof Coverage.Prefix otherPrefix
+          && otherPrefix.sequence() < prefix.sequence()) {
+        return this;
+      }
       return new Entry(
           actor, coverage.merge(other.coverage), Math.max(updatedAtMs, other.updatedAtMs));
     }

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
+  private static final int CLOCK_MESSAGE_ID = 19;
   private static final int RESTORE_MESSAGE_ID = 111;
   private static final int RESTORE_BATCH_KEY_COUNT = 20;
   private static final int MAX_ATTEMPT_COUNT = 300;
@@ -165,6 +166,29 @@ class BackupTest {
                                 target.getPartitionIndex("key"),
                                 List.of(entry))))
         .hasMessageContaining("below sealTimeMs");
+  }
+
+  @Test
+  void coordinatorWithUnconfirmedClockRefusesRestore() {
+    var target = new RepairFixture(configureThreeNodes());
+    SimulatedCluster cluster = target.cluster;
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != CLOCK_MESSAGE_ID);
+    target.first.crash();
+    target.first.setClockSkewMs(3_600_000);
+    target.first.start();
+    target.runSeconds(1);
+    var entry = new KeyEntry(Key.of("key"), createWrite("writer", 1, 1));
+    assertThatThrownBy(
+            () ->
+                cluster.callNode(
+                    target.first,
+                    node ->
+                        node.getBackup()
+                            .restoreEntries(
+                                cluster.getView(),
+                                target.getPartitionIndex("key"),
+                                List.of(entry))))
+        .hasMessageContaining("no peer whose clock");
   }
 
   static LongStream listSeeds() {

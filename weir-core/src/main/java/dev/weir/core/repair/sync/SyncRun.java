@@ -64,6 +64,7 @@ final class SyncRun {
   }
 
   private CompletableFuture<Void> runPasses(Description description) {
+    followWatermark(description.state());
     if (session.options.comparesLeaves() && !isBehindWatermark(description.state())) {
       return runHashPass(description);
     }
@@ -189,6 +190,16 @@ final class SyncRun {
     return description.keyCount() == 0 && description.buckets().isEmpty()
         ? CompletableFuture.completedFuture(null)
         : session.submitStep(0, context.store()::sync);
+  }
+
+  /** Otherwise a tombstone that the source has collected could cover its restarted sequence. */
+  private void followWatermark(SourceState source) {
+    if (!isBehindWatermark(source)
+        && source.placementEpoch() == context.getPlacement(partitionIndex).epoch()) {
+      AsyncLoops.detachFuture(
+          context.loop(),
+          context.partitions().raiseWatermark(partitionIndex, source.watermarkMs()));
+    }
   }
 
   private boolean isBehindWatermark(SourceState source) {
