@@ -123,6 +123,11 @@ public final class BenchConfig {
   public double convergenceShare = 1;
 
   @Option(
+      names = "--convergence-node",
+      description = "Promise 3: check all of this node's copies, whatever --convergence-share is.")
+  public @Nullable String convergenceNode;
+
+  @Option(
       names = "--verify-timeout",
       description = "Promise 1: seconds to wait for a write that is not yet readable.")
   public double verifyTimeoutSeconds = 60;

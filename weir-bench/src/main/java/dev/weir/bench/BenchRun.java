@@ -60,7 +60,8 @@ public final class BenchRun implements AutoCloseable {
     runId = Long.toString(ThreadLocalRandom.current().nextLong(1L << 46), Character.MAX_RADIX);
     startEpochMs = Math.max(config.startAtEpochMs, System.currentTimeMillis());
     ReplicaMap replicaMap = Verifier.loadReplicaMap(store);
-    requireWatchedNode(config.watchedNode, replicaMap);
+    requireReplica("--watch-node", config.watchedNode, replicaMap);
+    requireReplica("--convergence-node", config.convergenceNode, replicaMap);
     List<History> histories =
         IntStream.range(0, config.getLaneCount())
             .mapToObj(index -> new KeySpace(config, runId, index))
@@ -107,7 +108,8 @@ public final class BenchRun implements AutoCloseable {
     }
   }
 
-  private static void requireWatchedNode(@Nullable String name, ReplicaMap replicaMap) {
+  private static void requireReplica(
+      String optionName, @Nullable String name, ReplicaMap replicaMap) {
     List<String> names =
         replicaMap.replicaNamesByPartition().stream()
             .flatMap(List::stream)
@@ -116,7 +118,8 @@ public final class BenchRun implements AutoCloseable {
             .toList();
     if (name != null && !names.contains(name)) {
       throw new IllegalArgumentException(
-          "--watch-node=%s is not a replica of any partition; replicas: %s".formatted(name, names));
+          "%s=%s is not a replica of any partition; replicas: %s"
+              .formatted(optionName, name, names));
     }
   }
 

@@ -15,13 +15,26 @@ final class ConvergenceSweep extends Sweep {
   private static final double MAX_GRACE_SECONDS = 5;
 
   private final double timeoutSeconds;
+  private final int sampledStratumCount;
+
+  /** The nodes whose copies are also read outside the sample of vehicles: at most one. */
+  private final List<String> fullyCheckedNames;
+
   private final BitSet selectedPartitions = new BitSet();
   private final BitSet changedPartitions = new BitSet();
   private ReplicaMap replicaMap;
 
   ConvergenceSweep(
       Lane lane, BenchConfig config, long startNanos, double readRate, ReplicaMap replicaMap) {
-    super(lane, config, startNanos, config.convergenceShare, readRate * config.getLaneShare());
+    super(
+        lane,
+        config,
+        startNanos,
+        config.convergenceNode == null ? config.convergenceShare : 1,
+        readRate * config.getLaneShare());
+    sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
+    fullyCheckedNames =
+        config.convergenceNode == null ? List.of() : List.of(config.convergenceNode);
     this.replicaMap = replicaMap;
     timeoutSeconds = config.convergenceTimeoutSeconds;
     selectedPartitions.set(0, replicaMap.getPartitionCount());
@@ -38,8 +51,9 @@ final class ConvergenceSweep extends Sweep {
 
   @Override
   int getCopyCount(int vehicleIndex) {
-    int partition = getPartition(vehicleIndex);
-    return selectedPartitions.get(partition) ? replicaMap.getReplicaNames(partition).size() : 0;
+    return selectedPartitions.get(getPartition(vehicleIndex))
+        ? getCheckedNames(vehicleIndex).size()
+        : 0;
   }
 
   @Override
@@ -81,9 +95,20 @@ final class ConvergenceSweep extends Sweep {
     return replicaMap.getPartition(history.keySpace.getSlot(vehicleIndex));
   }
 
+  private List<String> getCheckedNames(int vehicleIndex) {
+    List<String> names = replicaMap.getReplicaNames(getPartition(vehicleIndex));
+    if (vehicleIndex % AcknowledgedWriteCursor.STRATUM_COUNT < sampledStratumCount) {
+      return names;
+    }
+    return names.containsAll(fullyCheckedNames) ? fullyCheckedNames : List.of();
+  }
+
   private String getReplicaName(History.Read read, int copyIndex) {
-    List<String> names = replicaMap.getReplicaNames(getPartition(read.vehicleIndex()));
-    // The replica set may have shrunk since the probe was created.
+    // The replica set may have lost nodes since the probe was created.
+    List<String> names = getCheckedNames(read.vehicleIndex());
+    if (names.isEmpty()) {
+      names = replicaMap.getReplicaNames(getPartition(read.vehicleIndex()));
+    }
     return names.get(copyIndex % names.size());
   }
 }

@@ -90,7 +90,12 @@ final class Promises {
             sweep.confirmedCount(),
             stratumCount == AcknowledgedWriteCursor.STRATUM_COUNT
                 ? ""
-                : " (%d of every 16 vehicles)".formatted(stratumCount),
+                : " (%d of every 16 vehicles%s)"
+                    .formatted(
+                        stratumCount,
+                        config.convergenceNode == null
+                            ? ""
+                            : ", and all on " + config.convergenceNode),
             sweep.elapsedSeconds(),
             limit,
             sweep.lastMismatchSeconds() < 0

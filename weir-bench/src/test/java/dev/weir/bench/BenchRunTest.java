@@ -151,6 +151,24 @@ class BenchRunTest {
   }
 
   @Test
+  void convergenceNodeIsCheckedOutsideTheSample() {
+    config.workload = BenchConfig.Workload.HISTORY;
+    config.sharedShare = 0;
+    config.duplicateShare = 0;
+    config.convergenceShare = 0.01;
+    config.convergenceNode = "n2";
+    try (BenchRun run = startRun()) {
+      waitForWrites(4000);
+      long writeCount = store.writeCount.get();
+      Verdict verdict = run.checkConvergence().join();
+      assertThat(verdict.status()).isEqualTo(PASS);
+      assertThat(verdict.detail()).contains("1 of every 16 vehicles, and all on n2");
+      // n2 holds 3/4 of the keys. The sample alone would read 3/16 copies per key.
+      assertThat(store.localReadCount.get()).isGreaterThan(writeCount / 2);
+    }
+  }
+
+  @Test
   void convergenceFollowsRingChange() {
     try (BenchRun run = startRun()) {
       store.isolatedNode = "n2";
