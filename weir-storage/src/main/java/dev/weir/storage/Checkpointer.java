@@ -177,7 +177,9 @@ final class Checkpointer {
     List<Segment> freeSegments = listFreeSegments(replayStart);
     List<Segment> retainedSegments = resources.segments.listSegments();
     retainedSegments.removeAll(new HashSet<>(freeSegments));
-    long filterBytes = FILTER_BYTES_PER_CACHE_BYTE * index.cache.getActiveBytes();
+    // Without the limit, a long step would enlarge the next checkpoint, and so the next step.
+    long filterBytes =
+        FILTER_BYTES_PER_CACHE_BYTE * Math.min(maxCacheBytes, index.cache.getActiveBytes());
     Generation generation = index.cache.freezeGeneration();
     var manifest =
         new Manifest(

@@ -333,7 +333,7 @@ public final class IndexDatabase implements AutoCloseable {
                       - COMPACTION_TRIGGER_FILE_COUNT;
               compactionLimiter.setBytesPerSecond(
                   BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
-              return db.getLongProperty("rocksdb.total-sst-files-size");
+              return db.getLongProperty("rocksdb.live-sst-files-size");
             });
     // File.length is 0 for a file that a compaction has just deleted.
     long fileBytes =
