@@ -50,6 +50,9 @@ docs/backup.md has the rates, one run each, with the defaults as first written: 
 (1,395,379). Write p99 rose from 12 to 18 ms to 22 ms under either command, and its worst second to 56 ms; the generator shared two
 cores with the command and sent up to 43 ms late, so part of that is the rig's.
 
+After the scheduler's additive increase for routine work was reduced, one more backup under load ran at 31 MB/s instead of 47, with
+a p99 of 20 ms against 12 before it. It was also a first pass over its data, so the two causes are not separated.
+
 The simulator test passes on 200 seeds. Six seeds failed on the way, all through the test: in two a scheduled power cut fired after
 the final restart, and in four the backup outlasted the time allowed for the target's watermark to pass it.
 
