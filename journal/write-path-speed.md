@@ -16,6 +16,43 @@ twice. With new keys (80 µs), RocksDB lookups of absent keys took 27%; storage-
 | Compact object headers, and no accessibility checks in Netty | 46.9 to 43.7 µs on a slower VM, within its noise. Not adopted. | 1 each |
 | Storage changes from `f4b77b4` to `a3d87ab` (prefetch, pipelined repair, expiry without a checkpoint) | Overwrites: 34.2-47.6 to 31.2-36.5 µs. New keys: 44.2-48.7 to 48.4-64.3 µs, so no gain and perhaps a loss. | 3 each |
 
+## Second profile: cache misses and needless work
+
+On this guest a load that misses the 1 MiB L2 cache takes about 190 ns (pointer chase over 4 MiB or more), and copying 1 KB
+to cold memory takes 120 ns. A saturated node turns its L2 over every hundred writes, so each per-partition object is a miss.
+That, not instruction count, explains the flat profile. There are no hardware counters in the guest.
+
+Method for this section: two 3-node clusters at once on one busy machine, 2,048 writes in flight each, 35 to 45 s of warm-up.
+Two equal builds differed by 8%, so only larger differences count. Figures are server µs per write, before and after.
+
+| Change | Result | Kept |
+|---|---|---|
+| Do not pull a time bucket while overwrites in flight explain its difference (`BucketTracker`) | 40.0 to 29.7, and 184,000 to 225,000 writes/s (6 nodes, one run each). A few hedged or superseded writes spoiled a bucket's sum of additions, and overwrites kept its hash moving, so a healthy cluster listed whole buckets all the time. | Yes |
+| Loops by index in place of iterators (15% of the allocation), a constant hash for the empty context, small frames decoded from one heap buffer | 32.5 to 34.5, 29.4 to 28.7, 33.8 to 38.6, 42.0 to 40.4: no measurable gain | Yes, as the base of the buffer change below |
+| Garbage collection skips frames known to be dead (`DeadFrames`), and tree terms and repair lookups are prefetched in batches of 16 | 39.8 to 33.7 and 39.7 to 32.9, with 500,000 keys per node. Measured together. In the profile the cleaner fell from 17% to 1%, and the tree from 5.1% to 3.5% with its prefetch. | Yes |
+| One heap `ByteBuf` class in all codecs | 32.8 to 31.4. Alone in a loop, a key state decodes in 136 ns with one class and 434 ns with four. | Yes |
+| Prefetch of the key filter's word for uncached keys | New keys: 44.7 to 44.1 and 55.2 to 46.2; the second pair is mostly noise | Yes |
+| `io.netty.buffer.checkAccessible=false`, compact object headers, the parallel collector, a longer allocation prefetch | Each within the noise | No. The first also removes a safety check. |
+| A 16 MB young generation, meant to stay in cache | 33.5 to 43.7 | No |
+| 4 partitions in place of 128, as a bound on per-partition misses | 36.0 to 31.6 | An experiment only |
+
+Wrong guess: that indirect calls are slow under this hypervisor. They take 2 ns. Wrong guess: that the profiler's innermost
+frames can be trusted. It put 4% in a list iterator, and removing the iterator changed nothing.
+
+Not tried: moving the store to a second thread, which would raise the peak of a 2-core node but not lower the CPU per write;
+and passing values to the log without a heap copy, worth about 0.7 µs by the figures above.
+
+## JIT compilation
+
+A restarted 2-core node spent 20 s of CPU in the optimizing compiler during its first 30 s, which slows its catch-up.
+
+| Options | Compiler CPU after a restart | Warm and saturated, µs per write (default first) | Kept |
+|---|---|---|---|
+| `InlineSmallCode=1000` | 13.7 s | 29.9 to 29.8 and 29.6 to 29.3 | Yes |
+| The same with `FreqInlineSize=100` | 8.5 s; convergence 24 s in place of 29 | 29.9 to 33.4 and 33.9 to 36.6 | No: it costs a tenth of the peak for good |
+| Compiler threads at nice 19 | Cold p99 31.6 ms against 30.3 | Not run | No |
+| No uncommon traps, so that a fault deoptimizes nothing | Not run | 27.6 to 34.6 | No |
+
 ## Garbage collector
 
 Wrong guess: `MaxGCPauseMillis=10` gives short pauses. On 2 cores a young pause cost 5 to 11 ms at any size, so G1 shrank

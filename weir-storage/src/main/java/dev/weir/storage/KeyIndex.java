@@ -111,8 +111,10 @@ final class KeyIndex {
 
   /** Loads the memory that writes of {@code keys} will touch, so that the cache misses overlap. */
   void prefetchWrites(List<PartitionKey> keys) {
-    cache.prefetchEntries(keys, 0);
     long sum = 0;
+    for (int mask = cache.prefetchEntries(keys, 0); mask != 0; mask &= mask - 1) {
+      sum += isAbsentFromDatabase(keys.get(Integer.numberOfTrailingZeros(mask))) ? 1 : 0;
+    }
     for (int i = 0; i < keys.size(); i++) {
       PartitionSummary summary = summaries.get(keys.get(i).partitionIndex());
       sum += summary == null ? 0 : summary.getTree().touchTerms(keys.get(i).key());

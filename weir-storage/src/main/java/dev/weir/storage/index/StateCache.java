@@ -68,8 +68,10 @@ public final class StateCache {
   /**
    * Loads the memory that lookups of {@link #PREFETCH_COUNT} keys from {@code firstIndex} will
    * read. The loads of one pass are independent, so their cache misses overlap.
+   *
+   * @return a mask whose bit i is set if the key at {@code firstIndex + i} is not cached
    */
-  public void prefetchEntries(List<PartitionKey> keys, int firstIndex) {
+  public int prefetchEntries(List<PartitionKey> keys, int firstIndex) {
     int count = Math.min(PREFETCH_COUNT, keys.size() - firstIndex);
     int sum = 0;
     for (int i = 0; i < count; i++) {
@@ -79,12 +81,16 @@ public final class StateCache {
     for (int i = 0; i < count; i++) {
       prefetched[i] = table.findReference(prefetched[i], reference -> true);
     }
+    int uncachedMask = 0;
     for (int i = 0; i < count; i++) {
-      if (prefetched[i] != SlotTable.NO_REFERENCE) {
+      if (prefetched[i] == SlotTable.NO_REFERENCE) {
+        uncachedMask |= 1 << i;
+      } else {
         sum += getChunk(prefetched[i]).touchEntry(Chunk.getOffset(prefetched[i]));
       }
     }
     prefetchSum = sum;
+    return uncachedMask;
   }
 
   /** Returns the key's current state, or null if it is not cached. */
