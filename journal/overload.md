@@ -23,6 +23,8 @@ as `UNAVAILABLE`, with an unknown outcome.
 Behind the window is a queue of 16 MiB, which shrinks to one window once it has overflowed. A short queue alone would
 refuse bursts and the first second of a cold node; a long one alone keeps every request for a second.
 
+In alternating runs, the old build had slowest replies of 2.6 and 3.0 s and missed writes for 2 to 3 s after the overload; the new one had 1.1 to 1.3 s.
+
 The first version refused whenever one replica was full and the best other one was silent for 45 ms. It reported that as
 `UNAVAILABLE`, for 115,263 writes in one run. I first suspected the peer windows; the nodes' metrics showed no such error.
 
@@ -33,7 +35,7 @@ warm-up at start was not built, because it would delay a restart.
 ## Review of the deadline renewal
 
 An ordered connection does not charge a command for time behind commands that succeed. Reading that code found four ways
-past 2 s. None was seen in a run, so it is unknown whether one caused the 3.6 s.
+past 2 s. The 3.6 s run did not record enough to tell which applied, if any. The first two are covered by unit tests only.
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -44,6 +46,33 @@ past 2 s. None was seen in a run, so it is unknown whether one caused the 3.6 s.
 
 Commands that were still in the socket when a stall was detected got a whole deadline, which explains the 1.97 s. They
 are now charged the 300 ms of the detection.
+
+| Two of three nodes frozen; time to the last error | Before | After |
+|---|---|---|
+| 2,000 writes of 1 KB | 1.96 s | 1.55 s |
+| 60,000 writes of 1 B | 4.90 s | 1.70 s |
+| 60,000 writes of 1 KB | 5.30 s | 1.91 s |
+
+## Floods of plain RESP pipelines
+
+| Connections × pipeline | No shedding | Shedding, charged to the turn | Shedding a whole read-ahead in one turn (chosen) |
+|---|---|---|---|
+| 9,000 × 32 | 56,620/s, 5.7 s | 35,251/s, 1.7 s | 32,894/s, 1.6 s |
+| 1,000 × 256, the node's first burst | 58,659/s, 9.7 s | 46,520/s, 6.2 s | 37,954/s, 5.3 s |
+| 1,000 × 256, later | | | 36,460/s, 1.3 s |
+
+Bounded latency costs goodput here, because these clients retry at once. The promise was put first.
+
+Two misses remain. In a node's first burst, only the first pipeline of about 700 connections is late. I guessed slow accepts,
+but 256 accepts per pass changed nothing; compiling the shedding path is the next, untested guess. At 2,000 × 512 the input
+limit is reached, and a connection then reads 4 KiB per turn. I guessed that the new timestamp of each read was the cause, but
+carrying the first one forward changed nothing either. Both changes were reverted. The kernel's counters showed no drops.
+
+## A node frozen or killed under load
+
+The failover costs 53 to 73 ms. Some runs have one later delay of 130 to 190 ms, and the old build had one too. In one such
+run, neither survivor had a safepoint of 30 ms, and a separate synced write to the same disk had no delay at that moment.
+Checkpoints were not ruled out. The cause is not known.
 
 ## Large reads
 
@@ -60,9 +89,12 @@ Fixing that alone would leave the same flood to a connection that turns from sma
 | Count bytes when replies arrive | Reasoned only. The replicas have copied and sent them by then. |
 | **A replica answers with the size past an allowance; the coordinator fetches 4 MiB at a time** | Chosen. Concurrent reads of values over 8 KiB take a second round trip. |
 
+With that, with failures no longer widening the window, and with no reads for a closed connection, 12 of 12 runs passed under the same load.
+
 ## Direct memory
 
 The limit was 1,152 MiB, of which the caches take 768. Four uses had no total: one 128 KiB read buffer per connection,
 32 MiB of replies other than read results per connection, 32 MiB per peer and traffic class, and input that Netty reads
 after a FIN although reading is off. Each now has a [share](../docs/deployment.md#direct-memory), and the limit is 2,048 MiB.
+300 clients that sent `ECHO` and read nothing crashed the old build within 12 s; the new one went on serving, at 1.6 GiB of RSS.
 Catching the `OutOfMemoryError` was rejected, because the allocation that fails can be the store's.

@@ -4,6 +4,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespProtocolException;
+import dev.weir.protocol.RespWriter;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -54,7 +55,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final long MAX_UNORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
   private static final ReplyWriter SHED =
-      ReplyWriter.ofError(ErrorCode.OVERLOADED, "this node is short of CPU; retry later");
+      ReplyWriter.ofEncoded(
+          output ->
+              RespWriter.writeError(
+                  output, ErrorCode.OVERLOADED, "this node is short of CPU; retry later"));
 
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -173,10 +177,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (!chunk.bytes().isReadable()) {
       releaseChunk();
     }
-    turnArgumentCount++;
     if (request instanceof Request.Command parsed) {
       startCommand(parsed, chunk, readyNanos, nowNanos);
-    } else if (request instanceof Request.Refused refused) {
+      return true;
+    }
+    turnArgumentCount++;
+    if (request instanceof Request.Refused refused) {
       replies.refuseCommand(
           session.isAuthenticated
               ? ReplyWriter.ofError(refused.code(), refused.message())
@@ -189,14 +195,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** {@code readyNanos} is when the connection asked for this turn. */
   private void startCommand(Request.Command request, Chunk chunk, long readyNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
-    turnArgumentCount += arguments.length;
     Command command = Command.find(arguments[0]);
     boolean accessesData = command != null && command.accessesData();
-    if (command != null && command.isBarrier()) {
-      waitingBarrier = request;
-    } else if (accessesData && hasWaitedTooLong(chunk, readyNanos, nowNanos)) {
+    if (accessesData && hasWaitedTooLong(chunk, readyNanos, nowNanos)) {
+      // An ordered connection's small read-ahead is shed in one turn; more turns would delay the
+      // errors.
+      turnArgumentCount += replies.isUnordered() ? 1 : 0;
       scheduler.recordShedRequest();
       replies.refuseCommand(SHED, nowNanos);
+      return;
+    }
+    turnArgumentCount += 1 + arguments.length;
+    if (command != null && command.isBarrier()) {
+      waitingBarrier = request;
     } else if (accessesData && session.isStalled(nowNanos) && !isWithinStalledLimits(1)) {
       replies.refuseCommand(DataCommands.QUEUE_FULL, nowNanos);
     } else {
