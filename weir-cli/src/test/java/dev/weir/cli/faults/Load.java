@@ -25,6 +25,8 @@ final class Load implements AutoCloseable {
   /** Leaves the rest of the 60 s limit for the repeated reads of copies that were behind. */
   private static final double SWEEP_SECONDS = 35;
 
+  private static final double WARMUP_SWEEP_RATE = 20_000;
+
   private final WeirStore store;
   private final int vehicleCount;
   private final BenchRun run;
@@ -42,7 +44,12 @@ final class Load implements AutoCloseable {
     vehicleCount = config.vehicleCount;
     store = Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connect(seeds, null));
     run = BenchRun.start(config, store, "warmup", this::handleProgress);
-    Polling.sleep(Parameters.WARMUP_DURATION);
+    if (Parameters.CHECKS_TIMING) {
+      // Compiles the check's own path, in this JVM and in the nodes, before latency is checked.
+      Polling.sleep(Parameters.WARMUP_DURATION.dividedBy(2));
+      run.checkConvergence(WARMUP_SWEEP_RATE).join();
+    }
+    run.waitUntilElapsed((double) Parameters.WARMUP_DURATION.toSeconds());
     run.beginPhase(BASELINE_PHASE);
     Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 5 : 1));
   }

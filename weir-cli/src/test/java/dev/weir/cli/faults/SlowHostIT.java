@@ -36,11 +36,12 @@ class SlowHostIT extends Scenario {
   @LongTest
   void repairToNodeWithSlowDiskDoesNotSlowWrites() throws IOException {
     enableDiskFaults();
-    startCluster();
+    startClusterWithLoad();
+    load.beginPhase("backlog");
     nodes.kill(SICK_NODE);
     List<String> missed = keys.writeAll("missed", scaleCount(100_000));
+    load.runForSeconds(15);
     disks.setFault(SICK_NODE, Disks.SLOW);
-    startLoad();
 
     load.beginCheckedPhase("slow-disk");
     nodes.start(SICK_NODE);
