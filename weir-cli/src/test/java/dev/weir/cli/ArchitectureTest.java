@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -25,7 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the direction of module dependencies, and that the simulator can run all of the core. */
+/**
+ * Checks the direction of module and package dependencies, and that the simulator can run all of
+ * the core.
+ */
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -62,6 +66,11 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("dev.weir..").and(resideOutsideOfPackages(allowedPackages)))
         .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoDependencyCycle() {
+    slices().matching("dev.weir.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.weir.server;
 
 import dev.weir.core.Node;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.Configuration;
@@ -18,7 +18,7 @@ import dev.weir.server.metrics.ClusterMetricsRoute;
 import dev.weir.server.metrics.MetricsRoute;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
-import dev.weir.storage.DiskFaults;
+import dev.weir.storage.io.DiskFaults;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

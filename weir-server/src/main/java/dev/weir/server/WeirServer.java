@@ -1,8 +1,8 @@
 package dev.weir.server;
 
 import dev.weir.core.Node;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.Configuration;
@@ -18,9 +18,9 @@ import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.SocketTransport;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.storage.DataDirectory;
-import dev.weir.storage.DiskFaults;
 import dev.weir.storage.FileBlobStore;
 import dev.weir.storage.LogStore;
+import dev.weir.storage.io.DiskFaults;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.ResourceLeakDetector;

@@ -14,7 +14,6 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
-import dev.weir.sim.check.ConvergenceChecker;
 import dev.weir.sim.check.OwnershipChecker;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;

@@ -1,8 +1,8 @@
 package dev.weir.sim;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Settings;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.MemoryStore;

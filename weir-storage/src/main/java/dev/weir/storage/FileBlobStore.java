@@ -5,6 +5,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.io.ChecksummedFile;
+import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;

@@ -1,6 +1,6 @@
 package dev.weir.storage;
 
-import dev.weir.core.repair.HashTree;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;

@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
@@ -11,10 +10,12 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
+import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.DirectIo;

@@ -1,6 +1,6 @@
 package dev.weir.storage;
 
-import dev.weir.core.runtime.ClusterClock;
+import dev.weir.core.context.ClusterClock;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;

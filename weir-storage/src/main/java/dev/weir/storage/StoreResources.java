@@ -6,6 +6,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
+import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.Origin;
+import dev.weir.storage.io.DiskFaults;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -8,6 +8,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

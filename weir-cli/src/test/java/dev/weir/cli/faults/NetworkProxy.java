@@ -1,8 +1,8 @@
 package dev.weir.cli.faults;
 
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.Closeable;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.admin.FanOut.Command;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.ClusterOperations;
@@ -15,7 +16,6 @@ import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
@@ -8,7 +9,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

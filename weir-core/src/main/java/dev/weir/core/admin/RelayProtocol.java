@@ -1,11 +1,11 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.admin.RelayTree.Hop;
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;

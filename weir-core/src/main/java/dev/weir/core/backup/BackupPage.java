@@ -1,8 +1,8 @@
 package dev.weir.core.backup;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Network;
-import dev.weir.core.net.Wire;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;

@@ -1,9 +1,9 @@
 package dev.weir.core.backup;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;

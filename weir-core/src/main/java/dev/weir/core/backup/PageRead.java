@@ -2,11 +2,11 @@ package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

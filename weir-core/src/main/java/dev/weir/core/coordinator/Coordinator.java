@@ -3,11 +3,11 @@ package dev.weir.core.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.context.ClusterClock;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.ClusterClock;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

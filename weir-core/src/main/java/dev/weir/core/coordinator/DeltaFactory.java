@@ -1,7 +1,7 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.repair.watermark.Watermarks;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;

@@ -2,6 +2,7 @@ package dev.weir.core.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.MessageType;
@@ -10,7 +11,6 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.ApplyResult;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;

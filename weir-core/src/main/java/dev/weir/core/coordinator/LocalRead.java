@@ -1,7 +1,7 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.runtime.Cancellable;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;

@@ -1,10 +1,10 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

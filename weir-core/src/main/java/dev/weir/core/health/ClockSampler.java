@@ -2,17 +2,17 @@ package dev.weir.core.health;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.context.ClusterClock;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.ClusterClock;
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.NodeContext;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.weir.core.health;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
 

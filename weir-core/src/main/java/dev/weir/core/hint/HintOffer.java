@@ -1,9 +1,9 @@
 package dev.weir.core.hint;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 

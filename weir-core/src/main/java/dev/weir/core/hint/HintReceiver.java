@@ -1,10 +1,10 @@
 package dev.weir.core.hint;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

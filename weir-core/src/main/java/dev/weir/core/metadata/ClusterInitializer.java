@@ -3,6 +3,7 @@ package dev.weir.core.metadata;
 import static dev.weir.core.metadata.ClusterOperationException.Code.INVALID;
 import static dev.weir.core.metadata.ClusterOperationException.Code.REFUSED;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -18,7 +19,6 @@ import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -191,7 +191,9 @@ final class ClusterInitializer {
 
   private CompletableFuture<OperationResult> reserveAndPublish(ClusterView view, String summary) {
     List<NodeId> nodes = view.getMembers().stream().map(Member::id).toList();
-    return Futures.callAll(context, nodes, RESERVE, true, CALL_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(nodes, RESERVE, true, CALL_TIMEOUT_MS)
         .thenCompose(
             replies -> {
               if (views.getView() != null) {
@@ -215,7 +217,9 @@ final class ClusterInitializer {
 
   private CompletableFuture<OperationResult> awaitMembers(
       List<NodeId> nodes, String summary, long startNanos) {
-    return Futures.callAll(context, nodes, LocalVoter.GET_STATUS, true, CALL_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(nodes, LocalVoter.GET_STATUS, true, CALL_TIMEOUT_MS)
         .thenCompose(
             replies -> {
               List<NodeId> missing = new ArrayList<>(nodes);

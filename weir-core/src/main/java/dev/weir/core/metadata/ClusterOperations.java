@@ -2,6 +2,7 @@ package dev.weir.core.metadata;
 
 import static dev.weir.core.metadata.ClusterOperationException.Code.INVALID;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -9,7 +10,6 @@ import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.transfer.TransferLog;
 import dev.weir.core.transfer.TransferMonitor;
@@ -190,7 +190,9 @@ public final class ClusterOperations implements TransferLog {
       List<NodeId> voters) {
     Set<NodeId> nodes = new TreeSet<>(voters);
     nodes.add(context.selfId());
-    return Futures.callAll(context, nodes, Discovery.LIST_ACQUAINTANCES, true, QUERY_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(nodes, Discovery.LIST_ACQUAINTANCES, true, QUERY_TIMEOUT_MS)
         .thenApply(
             responses -> {
               Map<NodeId, NodeDescriptor> discovered = new TreeMap<>();
@@ -240,9 +242,10 @@ public final class ClusterOperations implements TransferLog {
   /** Afterwards, this node's view is normally as new as the leader's answer. */
   public CompletableFuture<QuorumStatus> getQuorumStatus() {
     List<NodeId> voters = membership.listVoters();
-    var statusCalls =
-        Futures.callAll(context, voters, LocalVoter.GET_STATUS, true, QUERY_TIMEOUT_MS);
-    return Futures.callAll(context, voters, CommandServer.GET_BACKLOG, true, QUERY_TIMEOUT_MS)
+    var statusCalls = context.rpc().callAll(voters, LocalVoter.GET_STATUS, true, QUERY_TIMEOUT_MS);
+    return context
+        .rpc()
+        .callAll(voters, CommandServer.GET_BACKLOG, true, QUERY_TIMEOUT_MS)
         .thenCompose(
             backlogs -> {
               var leader =

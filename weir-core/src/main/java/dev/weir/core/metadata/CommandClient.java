@@ -3,10 +3,10 @@ package dev.weir.core.metadata;
 import static dev.weir.core.metadata.ClusterOperationException.Code.NOT_JOINED;
 import static dev.weir.core.metadata.ClusterOperationException.Code.NO_QUORUM;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.transfer.TransferMonitor;
 import io.microraft.RaftRole;

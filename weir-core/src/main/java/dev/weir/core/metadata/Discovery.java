@@ -1,5 +1,6 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
@@ -7,7 +8,6 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import io.microraft.RaftRole;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

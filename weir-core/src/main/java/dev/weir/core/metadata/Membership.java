@@ -1,12 +1,12 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Voter;
-import dev.weir.core.runtime.NodeContext;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -1,12 +1,12 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.transfer.DepartureTracker;
 import dev.weir.core.transfer.PlacementGoal;

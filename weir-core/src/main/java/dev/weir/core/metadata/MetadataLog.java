@@ -1,5 +1,6 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.metadata.RaftJson.ViewUpdate;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
@@ -8,7 +9,6 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;

@@ -1,8 +1,8 @@
 package dev.weir.core.metadata;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;

@@ -1,6 +1,6 @@
 package dev.weir.core.metadata;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.BlobStore;
 import java.util.Collection;

@@ -1,15 +1,15 @@
 package dev.weir.core.metadata;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

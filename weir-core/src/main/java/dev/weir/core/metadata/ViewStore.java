@@ -1,11 +1,11 @@
 package dev.weir.core.metadata;
 
-import dev.weir.core.net.Codec;
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,12 +1,11 @@
 package dev.weir.core.metadata;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.Voter;
-import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,7 +90,9 @@ final class VoterRecovery {
             ? RecoveryFences.NO_FENCE
             : context.loop().getRandom().nextLong() | 1;
     var request = new Request(getPosition(local), absentVoters, fenceId);
-    return Futures.callAll(context, others, GET_REPORT, request, CALL_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(others, GET_REPORT, request, CALL_TIMEOUT_MS)
         .thenApply(reports -> adoptHighestLog(new RaftMember(self), voters, reports));
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.core.metadata;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -8,7 +9,6 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import io.microraft.MembershipChangeMode;
 import io.microraft.report.RaftGroupMembers;
 import java.util.ArrayList;
@@ -92,7 +92,9 @@ final class VoterSelector {
   CompletableFuture<?> runRound(ClusterView view) {
     List<Voter> voters = getVoters();
     List<NodeId> nodes = voters.stream().map(Voter::node).toList();
-    return Futures.callAll(context, nodes, LocalVoter.GET_STATUS, true, PROBE_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(nodes, LocalVoter.GET_STATUS, true, PROBE_TIMEOUT_MS)
         .thenCompose(
             statuses -> {
               absentSinceNanos.keySet().retainAll(voters);

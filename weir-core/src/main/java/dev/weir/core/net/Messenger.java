@@ -1,5 +1,6 @@
 package dev.weir.core.net;
 
+import dev.weir.core.codec.Wire;
 import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;

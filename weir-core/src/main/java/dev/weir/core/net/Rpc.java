@@ -1,14 +1,19 @@
 package dev.weir.core.net;
 
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +76,19 @@ public final class Rpc {
   public <Q, R> CompletableFuture<R> call(
       NodeId destination, RpcMethod<Q, R> method, Q request, long timeoutMs) {
     return getEndpoint(method).call(destination, request, timeoutMs);
+  }
+
+  /** Calls all {@code nodes} at once, and returns the responses of those that answered. */
+  public <Q, R> CompletableFuture<Map<NodeId, R>> callAll(
+      Collection<NodeId> nodes, RpcMethod<Q, R> method, Q request, long timeoutMs) {
+    Map<NodeId, R> responses = new TreeMap<>();
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (NodeId node : nodes) {
+      calls.add(
+          Futures.toOptional(loop, call(node, method, request, timeoutMs))
+              .thenAccept(response -> response.ifPresent(body -> responses.put(node, body))));
+    }
+    return Futures.awaitAll(calls).thenApply(unused -> responses);
   }
 
   @SuppressWarnings("unchecked") // An id belongs to one method.

@@ -1,5 +1,7 @@
 package dev.weir.core.net;
 
+import dev.weir.core.codec.Codec;
+
 /** A request and its response. {@code id} shares its range with {@link MessageType#id}. */
 public record RpcMethod<Q, R>(
     int id, String name, TrafficClass trafficClass, Codec<Q> requestCodec, Codec<R> responseCodec) {

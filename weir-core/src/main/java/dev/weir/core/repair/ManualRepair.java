@@ -1,11 +1,11 @@
 package dev.weir.core.repair;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncQueue;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,8 +114,8 @@ final class ManualRepair {
                     return null;
                   }));
     }
-    AsyncLoops.detachFuture(
-        context.loop(), AsyncLoops.collectResults(repairs).thenRun(() -> finishRound(round)));
+    Futures.detachFuture(
+        context.loop(), Futures.collectResults(repairs).thenRun(() -> finishRound(round)));
   }
 
   private void finishRound(Round round) {
@@ -127,7 +127,7 @@ final class ManualRepair {
   private CompletableFuture<Void> rebuildTree(int partitionIndex) {
     long keyCount = context.store().getKeyCount(partitionIndex);
     long stepKeyCount = Math.min(keyCount, REBUILD_STEP_KEY_COUNT);
-    return AsyncLoops.repeatUntilDone(
+    return Futures.repeatUntilDone(
             context.loop(),
             () ->
                 context
@@ -145,7 +145,7 @@ final class ManualRepair {
   private CompletableFuture<List<Void>> syncPartition(Round round, int partitionIndex) {
     List<NodeId> sources = context.getOtherReplicas(partitionIndex);
     round.pendingSources.addAll(sources);
-    return AsyncLoops.collectResults(
+    return Futures.collectResults(
         sources.stream()
             .map(
                 source ->

@@ -1,9 +1,9 @@
 package dev.weir.core.repair;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -12,7 +12,7 @@ import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ public final class Repair {
                     }));
       }
     }
-    return AsyncLoops.collectResults(checks)
+    return Futures.collectResults(checks)
         .thenApply(
             results -> {
               failures.sort(Comparator.comparingInt(VerifyResult.Failure::partitionIndex));

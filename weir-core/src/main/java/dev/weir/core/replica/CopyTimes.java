@@ -1,7 +1,7 @@
 package dev.weir.core.replica;
 
-import dev.weir.core.net.Codec;
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 
 /**
  * What a replica claims about the states that it has read.

@@ -1,5 +1,6 @@
 package dev.weir.core.replica;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
@@ -12,7 +13,6 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;

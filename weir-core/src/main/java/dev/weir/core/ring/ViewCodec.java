@@ -1,9 +1,9 @@
 package dev.weir.core.ring;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.net.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

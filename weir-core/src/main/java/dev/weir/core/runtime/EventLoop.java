@@ -15,7 +15,7 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences are meaningful. */
   long getNanos();
 
-  /** Returns the host's uncorrected wall clock. Protocol code uses {@link ClusterClock}. */
+  /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
   long getWallClockMillis();
 
   /** Returns a generator whose seed differs on every process start. */

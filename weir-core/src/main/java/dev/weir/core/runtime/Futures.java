@@ -1,17 +1,19 @@
 package dev.weir.core.runtime;
 
-import dev.weir.core.net.NodeId;
-import dev.weir.core.net.RpcMethod;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Combinators that tolerate an {@link OperationException} and stop the node on any other. */
+/**
+ * Combinators that tolerate an {@link OperationException} and stop the node on any other. The loops
+ * run in constant stack and memory.
+ */
 public final class Futures {
   private Futures() {}
 
@@ -50,24 +52,82 @@ public final class Futures {
             });
   }
 
-  public static CompletableFuture<Void> awaitAll(List<? extends CompletableFuture<?>> futures) {
+  public static CompletableFuture<Void> awaitAll(
+      Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Calls all {@code nodes} at once, and returns the responses of those that answered. */
-  public static <Q, R> CompletableFuture<Map<NodeId, R>> callAll(
-      NodeContext context,
-      Collection<NodeId> nodes,
-      RpcMethod<Q, R> method,
-      Q request,
-      long timeoutMs) {
-    Map<NodeId, R> responses = new TreeMap<>();
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (NodeId node : nodes) {
-      calls.add(
-          toOptional(context.loop(), context.rpc().call(node, method, request, timeoutMs))
-              .thenAccept(response -> response.ifPresent(body -> responses.put(node, body))));
+  /** Runs {@code step} until it yields true or fails. */
+  public static CompletableFuture<Void> repeatUntilDone(
+      EventLoop loop, Supplier<CompletableFuture<Boolean>> step) {
+    var finished = new CompletableFuture<Void>();
+    runStep(loop, step, finished);
+    return finished;
+  }
+
+  /**
+   * Runs {@code action} on each item, at most {@code concurrency} at a time. After a failure no
+   * further action starts, and the result fails once the running ones have ended.
+   */
+  public static <T> CompletableFuture<Void> forEachItem(
+      EventLoop loop, List<T> items, int concurrency, Function<T, CompletableFuture<?>> action) {
+    Iterator<T> remaining = items.iterator();
+    var workers = new CompletableFuture<?>[Math.min(concurrency, items.size())];
+    for (int i = 0; i < workers.length; i++) {
+      workers[i] =
+          repeatUntilDone(
+                  loop,
+                  () ->
+                      remaining.hasNext()
+                          ? action.apply(remaining.next()).thenApply(result -> !remaining.hasNext())
+                          : CompletableFuture.completedFuture(true))
+              .whenComplete((result, failure) -> remaining.forEachRemaining(skipped -> {}));
     }
-    return awaitAll(calls).thenApply(unused -> responses);
+    return CompletableFuture.allOf(workers);
+  }
+
+  /** Returns the results in order, once all futures have completed. */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return awaitAll(futures)
+        .thenApply(completed -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Splits {@code items} into views of at most {@code maxSize} items, one for each step. */
+  public static <T> List<List<T>> splitList(List<T> items, int maxSize) {
+    List<List<T>> chunks = new ArrayList<>();
+    for (int first = 0; first < items.size(); first += maxSize) {
+      chunks.add(items.subList(first, Math.min(items.size(), first + maxSize)));
+    }
+    return chunks;
+  }
+
+  /** Calls {@code action}, and reports an exception that it throws through the future. */
+  public static <T> CompletableFuture<T> startAction(Supplier<CompletableFuture<T>> action) {
+    return CompletableFuture.completedFuture(action).thenCompose(Supplier::get);
+  }
+
+  /** Ends a chain whose operating errors need no handling. A bug in it stops the node. */
+  public static void detachFuture(EventLoop loop, CompletableFuture<?> future) {
+    future.whenComplete(
+        (result, failure) -> {
+          if (failure != null) {
+            loop.failIfUnexpected(failure);
+          }
+        });
+  }
+
+  private static void runStep(
+      EventLoop loop, Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> finished) {
+    startAction(step)
+        .whenComplete(
+            (isDone, failure) -> {
+              if (failure != null) {
+                finished.completeExceptionally(loop.failIfUnexpected(failure));
+              } else if (isDone) {
+                finished.complete(null);
+              } else {
+                loop.execute(() -> runStep(loop, step, finished));
+              }
+            });
   }
 }

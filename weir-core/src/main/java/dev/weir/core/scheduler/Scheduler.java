@@ -1,8 +1,8 @@
 package dev.weir.core.scheduler;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.Store;

@@ -1,6 +1,6 @@
 package dev.weir.core.store;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;

@@ -1,5 +1,6 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.sync.SyncOptions;
@@ -12,7 +13,6 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,12 +1,11 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Transfer;
-import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.NodeContext;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,7 +80,9 @@ public final class TransferMonitor {
   /** As {@link #collectReports(Collection)}, with {@link NodeReport#caughtUp} for the partition. */
   public CompletableFuture<Map<NodeId, NodeReport>> collectReports(
       Collection<NodeId> nodes, int partitionIndex) {
-    return Futures.callAll(context, nodes, NodeReport.GET_REPORT, partitionIndex, REPORT_TIMEOUT_MS)
+    return context
+        .rpc()
+        .callAll(nodes, NodeReport.GET_REPORT, partitionIndex, REPORT_TIMEOUT_MS)
         .thenApply(
             reports -> {
               reports.values().forEach(report -> report.transfers().forEach(this::recordProgress));

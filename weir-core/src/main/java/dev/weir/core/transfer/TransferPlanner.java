@@ -1,5 +1,6 @@
 package dev.weir.core.transfer;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
@@ -8,7 +9,6 @@ import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.Setting;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.weir.core.version;
 
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

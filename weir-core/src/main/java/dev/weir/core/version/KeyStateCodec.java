@@ -1,7 +1,7 @@
 package dev.weir.core.version;
 
-import dev.weir.core.net.Codec;
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -14,7 +14,7 @@ import dev.weir.protocol.Slots;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.Router;
-import dev.weir.storage.DiskFaults;
+import dev.weir.storage.io.DiskFaults;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

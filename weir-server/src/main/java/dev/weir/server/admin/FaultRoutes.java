@@ -9,7 +9,7 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
-import dev.weir.storage.DiskFaults;
+import dev.weir.storage.io.DiskFaults;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import dev.weir.server.http.HttpReply;
 import dev.weir.server.http.Route;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.process.ProcessSampler;
 import dev.weir.server.resp.RespServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -1,10 +1,10 @@
 package dev.weir.server.peer;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import io.netty.buffer.ByteBuf;
 
 /**

@@ -1,6 +1,6 @@
 package dev.weir.server.peer;
 
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.Arguments;
-import dev.weir.server.metrics.ProcessSampler;
+import dev.weir.server.process.ProcessSampler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

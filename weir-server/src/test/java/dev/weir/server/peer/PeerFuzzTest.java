@@ -3,14 +3,14 @@ package dev.weir.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.Secret;
 import dev.weir.server.loop.NettyEventLoop;

@@ -1,8 +1,8 @@
 package dev.weir.sim.disk;
 
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;

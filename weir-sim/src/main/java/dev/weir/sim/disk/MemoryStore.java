@@ -1,6 +1,5 @@
 package dev.weir.sim.disk;
 
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
@@ -11,6 +10,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.WriteRule;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;

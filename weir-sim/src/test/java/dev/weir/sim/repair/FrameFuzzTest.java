@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.codec.Codec;
 import dev.weir.core.coordinator.WriteRequest;
-import dev.weir.core.net.Codec;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;

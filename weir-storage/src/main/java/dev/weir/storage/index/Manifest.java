@@ -1,6 +1,6 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;

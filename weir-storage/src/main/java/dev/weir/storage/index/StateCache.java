@@ -1,6 +1,6 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;

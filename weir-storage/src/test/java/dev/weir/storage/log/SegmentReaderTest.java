@@ -3,7 +3,7 @@ package dev.weir.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
-import dev.weir.storage.DiskFaults;
+import dev.weir.storage.io.DiskFaults;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,6 @@
 package dev.weir.core.repair.catchup;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -12,6 +11,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -253,7 +253,7 @@ public final class CatchUp {
                   loop.failIfUnexpected(failure);
                   return Math.min(MAX_RETRY_DELAY_MS, MIN_RETRY_DELAY_MS * ++attempt.failureCount);
                 });
-    AsyncLoops.detachFuture(
+    Futures.detachFuture(
         loop,
         retryDelayMs
             .thenCompose(loop::delayMillis)

@@ -1,8 +1,8 @@
 package dev.weir.core.repair.catchup;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.LogPosition;
 import java.util.BitSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.weir.core.repair.catchup;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.PositionRegistry.Recollection;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.RepairContext;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,7 +76,7 @@ final class DiskCheck {
       return;
     }
     LogPosition position = context.store().getDurablePosition();
-    AsyncLoops.detachFuture(
+    Futures.detachFuture(
         context.loop(),
         context
             .node()

@@ -1,10 +1,10 @@
 package dev.weir.core.repair.catchup;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.BlobWriter;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.store.LogPosition;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,8 +1,8 @@
 package dev.weir.core.repair.exchange;
 
-import dev.weir.core.repair.BucketDifference;
-import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
+import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.BucketDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,21 +1,21 @@
 package dev.weir.core.repair.exchange;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.BucketDifference;
-import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,11 +98,11 @@ public final class Exchange {
     cursorsByPeer.forEach(
         (peer, cursors) -> {
           if (peersInRound.add(peer)) {
-            AsyncLoops.detachFuture(
+            Futures.detachFuture(
                 loop,
-                AsyncLoops.forEachItem(
+                Futures.forEachItem(
                         loop,
-                        AsyncLoops.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
+                        Futures.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
                         1,
                         chunk -> exchangeSummaries(peer, chunk))
                     .whenComplete((result, failure) -> peersInRound.remove(peer)));
@@ -156,7 +156,7 @@ public final class Exchange {
             () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
       }
     }
-    return AsyncLoops.collectResults(comparisons);
+    return Futures.collectResults(comparisons);
   }
 
   private CompletableFuture<List<BucketDifference>> findDifferences(
@@ -202,7 +202,7 @@ public final class Exchange {
             source.isOwned(cursor.partitionIndex())
                 ? pull.get()
                 : CompletableFuture.completedFuture(List.of());
-    AsyncLoops.detachFuture(
+    Futures.detachFuture(
         loop,
         queue
             .submitSync(cursor.partitionIndex(), peer, pullIfOwned)

@@ -1,12 +1,12 @@
 package dev.weir.core.repair.exchange;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
-import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.tree.BucketDigest;
 import java.util.List;
 
 /** The messages of the continuous exchange. */

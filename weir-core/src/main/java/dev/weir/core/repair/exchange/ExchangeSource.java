@@ -1,17 +1,17 @@
 package dev.weir.core.repair.exchange;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.BucketDigest;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Correction;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.tree.HashTree;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,7 +57,7 @@ final class ExchangeSource {
             WorkClass.CATCH_UP,
             0,
             () ->
-                AsyncLoops.collectResults(
+                Futures.collectResults(
                     cursors.stream()
                         .filter(cursor -> isOwned(cursor.partitionIndex()))
                         .map(this::summarizePartition)
@@ -99,7 +99,7 @@ final class ExchangeSource {
     if (isOwned(correction.partitionIndex())
         && runningCorrectionCount < MAX_RUNNING_CORRECTION_COUNT) {
       runningCorrectionCount++;
-      AsyncLoops.detachFuture(
+      Futures.detachFuture(
           context.loop(),
           sync.fetchMissing(
                   correction.partitionIndex(), peer, correction.entries(), WorkClass.EXCHANGE)

@@ -1,7 +1,7 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.net.Codec;
-import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.context.NodeContext;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
@@ -72,7 +73,7 @@ final class EntryFetcher {
 
   /** Splits {@code items} into pages of one scheduler step each. */
   static <T> List<List<T>> splitIntoPages(List<T> items) {
-    return AsyncLoops.splitList(items, ScanRange.MAX_PAGE_KEY_COUNT);
+    return Futures.splitList(items, ScanRange.MAX_PAGE_KEY_COUNT);
   }
 
   static List<Key> listKeys(List<KeyEntry> entries) {
@@ -228,8 +229,7 @@ final class EntryFetcher {
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.anyOf(
-            CompletableFuture.allOf(otherClaims.toArray(new CompletableFuture<?>[0])),
-            context.loop().delayMillis(CLAIM_TIMEOUT_MS))
+            Futures.awaitAll(otherClaims), context.loop().delayMillis(CLAIM_TIMEOUT_MS))
         .thenCompose(released -> findMissing(target, deferred, (entry, local) -> {}))
         .thenCompose(missing -> fetchEntries(target, missing));
   }
@@ -239,7 +239,7 @@ final class EntryFetcher {
       return CompletableFuture.completedFuture(null);
     }
     List<KeyEntry> remaining = new ArrayList<>(entries);
-    return AsyncLoops.repeatUntilDone(
+    return Futures.repeatUntilDone(
         context.loop(),
         () ->
             fetchBatch(target, selectBatch(remaining, target.source().getBatchBytes()))

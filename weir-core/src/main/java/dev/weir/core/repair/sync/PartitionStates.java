@@ -1,12 +1,13 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.repair.HashTree;
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.runtime.NodeContext;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Store;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -282,7 +283,7 @@ public final class PartitionStates {
     }
     timesByPartition.set(partitionIndex, new Times());
     if (store.getWatermarkMs(partitionIndex) != 0) {
-      AsyncLoops.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, 0));
+      Futures.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, 0));
     }
   }
 }

@@ -1,9 +1,10 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.BucketDigest;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,7 +82,7 @@ public final class PartitionSync {
       int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
     Puller puller = getPuller(workClass);
     var target = new EntryFetcher.Target(puller.getSource(source), partitionIndex, workClass);
-    return AsyncLoops.forEachItem(
+    return Futures.forEachItem(
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
@@ -179,7 +180,7 @@ public final class PartitionSync {
   private <T> CompletableFuture<T> trackSession(
       SyncSession session, Supplier<CompletableFuture<T>> work) {
     runningSessions.add(session);
-    return AsyncLoops.startAction(work)
+    return Futures.startAction(work)
         .whenComplete(
             (result, failure) -> {
               runningSessions.remove(session);

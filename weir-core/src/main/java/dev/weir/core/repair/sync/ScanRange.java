@@ -1,10 +1,10 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.repair.BucketDifference;
-import dev.weir.core.repair.BucketDigest;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,12 +2,12 @@ package dev.weir.core.repair.sync;
 
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
+import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
-import dev.weir.core.runtime.NodeContext;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ScanPage;

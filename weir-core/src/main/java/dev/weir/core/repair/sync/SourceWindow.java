@@ -1,6 +1,7 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +54,7 @@ final class SourceWindow {
             .thenCompose(
                 admitted -> {
                   long startNanos = loop.getNanos();
-                  return AsyncLoops.startAction(request)
+                  return Futures.startAction(request)
                       .whenComplete((value, failure) -> releaseBytes(costBytes, startNanos));
                 });
     waiters.add(waiter);

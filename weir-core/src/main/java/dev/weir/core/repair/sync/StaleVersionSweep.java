@@ -1,11 +1,11 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.net.Codec;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.net.Wire;
-import dev.weir.core.repair.BucketDigest;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;

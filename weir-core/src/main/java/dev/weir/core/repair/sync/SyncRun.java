@@ -1,11 +1,12 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.repair.BucketDifference;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +121,7 @@ final class SyncRun {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return AsyncLoops.forEachItem(
+    return Futures.forEachItem(
             context.loop(), EntryFetcher.splitIntoPages(keys), 2, this::fetchKeys)
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
@@ -171,7 +172,7 @@ final class SyncRun {
     target = target.withAdoptedCommonTime(commonMs);
     PartitionStates.Adoption adoption =
         context.partitions().beginAdoption(partitionIndex, commonMs);
-    return AsyncLoops.startAction(() -> session.submitStep(0, context.store()::sync))
+    return Futures.startAction(() -> session.submitStep(0, context.store()::sync))
         .thenCompose(result -> sweep.discardStaleVersions(commonMs))
         .thenCompose(result -> session.describeSource(Dimension.KEY_HASH))
         .thenCompose(description -> session.scanSourceByLeaves(description, this::fetchMissing))
@@ -196,7 +197,7 @@ final class SyncRun {
   private void followWatermark(SourceState source) {
     if (!isBehindWatermark(source)
         && source.placementEpoch() == context.getPlacement(partitionIndex).epoch()) {
-      AsyncLoops.detachFuture(
+      Futures.detachFuture(
           context.loop(),
           context.partitions().raiseWatermark(partitionIndex, source.watermarkMs()));
     }

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
@@ -8,9 +7,11 @@ import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.tree.HashTree;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -160,7 +161,7 @@ final class SyncSession {
   private CompletableFuture<Void> scanRanges(
       List<ScanRange> ranges, PageReader reader, PageHandler handler) {
     expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
-    return AsyncLoops.forEachItem(
+    return Futures.forEachItem(
         context.loop(),
         ranges,
         ScanRange.PARALLEL_RANGE_COUNT,
@@ -173,7 +174,7 @@ final class SyncSession {
         new Object() {
           byte @Nullable [] cursor;
         };
-    return AsyncLoops.repeatUntilDone(
+    return Futures.repeatUntilDone(
         context.loop(),
         () -> {
           checkLocalState();

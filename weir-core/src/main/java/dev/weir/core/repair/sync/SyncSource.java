@@ -2,8 +2,6 @@ package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
-import dev.weir.core.repair.BucketDigest;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
@@ -20,6 +18,8 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.List;

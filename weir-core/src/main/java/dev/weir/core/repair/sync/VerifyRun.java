@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
@@ -44,7 +45,7 @@ final class VerifyRun {
         .loop()
         .delayMillis(IN_FLIGHT_MS)
         .thenCompose(
-            elapsed -> AsyncLoops.forEachItem(session.context.loop(), pages, 1, this::checkPage));
+            elapsed -> Futures.forEachItem(session.context.loop(), pages, 1, this::checkPage));
   }
 
   private CompletableFuture<Void> collectSuspects(List<KeyEntry> page) {

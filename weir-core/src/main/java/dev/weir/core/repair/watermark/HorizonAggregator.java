@@ -5,13 +5,13 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.repair.HashTree;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.Store;
+import dev.weir.core.tree.HashTree;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +76,7 @@ final class HorizonAggregator {
       return;
     }
     isRoundRunning = true;
-    AsyncLoops.detachFuture(
+    Futures.detachFuture(
         context.loop(),
         computeLocalHorizon(view)
             .thenCompose(local -> reportSubtree(view, local))
@@ -94,7 +94,7 @@ final class HorizonAggregator {
         .submit(WorkClass.EXCHANGE, 0, store::sync)
         .thenCompose(
             synced ->
-                AsyncLoops.forEachItem(
+                Futures.forEachItem(
                     context.loop(),
                     store.getPartitionsWithData().stream()
                         .filter(index -> holdsHints(view.getPlacement(index)))

@@ -1,9 +1,7 @@
 package dev.weir.core.repair.watermark;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.HashTree;
 import dev.weir.core.repair.catchup.CatchUp;
-import dev.weir.core.repair.sync.AsyncLoops;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -12,9 +10,11 @@ import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.tree.HashTree;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
@@ -104,7 +104,7 @@ public final class Watermarks {
     Ownership ownership = getOwnership(view, partitionIndex);
     PeerTimes previous = ownership.peerTimes().put(peer, times);
     if (times.watermarkMs() <= partitions.getSettledTimeMs(partitionIndex)) {
-      AsyncLoops.detachFuture(
+      Futures.detachFuture(
           context.loop(), partitions.raiseWatermark(partitionIndex, times.watermarkMs()));
     }
     if (!times.equals(previous)) {
@@ -131,7 +131,7 @@ public final class Watermarks {
     long settledMs = partitions.getSettledTimeMs(partitionIndex);
     long watermarkMs =
         Math.min(settledMs, summarizePeers(ownership, PeerTimes::settledMs).getMin());
-    AsyncLoops.detachFuture(context.loop(), partitions.raiseWatermark(partitionIndex, watermarkMs));
+    Futures.detachFuture(context.loop(), partitions.raiseWatermark(partitionIndex, watermarkMs));
     if (syncingPartitions.contains(partitionIndex)) {
       return;
     }
@@ -173,7 +173,7 @@ public final class Watermarks {
 
   private void runStep(int partitionIndex, CompletableFuture<Void> step) {
     syncingPartitions.add(partitionIndex);
-    AsyncLoops.detachFuture(
+    Futures.detachFuture(
         context.loop(),
         step.whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
   }
@@ -207,7 +207,7 @@ public final class Watermarks {
     SyncOptions options =
         SyncOptions.of(WorkClass.EXCHANGE).withCancellation(() -> !isCurrent(ownership));
     var sourceCompleteMs = new LongSummaryStatistics();
-    return AsyncLoops.forEachItem(
+    return Futures.forEachItem(
             context.loop(),
             context.getOtherReplicas(partitionIndex),
             1,

@@ -2,9 +2,9 @@ package dev.weir.core.repair.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.repair.BucketDifference;
-import dev.weir.core.repair.BucketDigest;
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
+import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.BucketDigest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,7 @@
-package dev.weir.core.runtime;
+package dev.weir.core.context;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

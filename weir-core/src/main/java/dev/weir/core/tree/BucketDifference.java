@@ -1,4 +1,4 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
 /**
  * A remote bucket whose versions differ from the local ones in the same time range.

@@ -1,4 +1,4 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

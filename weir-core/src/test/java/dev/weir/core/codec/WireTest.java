@@ -1,4 +1,4 @@
-package dev.weir.core.net;
+package dev.weir.core.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

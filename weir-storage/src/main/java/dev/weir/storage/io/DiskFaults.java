@@ -1,4 +1,4 @@
-package dev.weir.storage;
+package dev.weir.storage.io;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

@@ -1,4 +1,4 @@
-package dev.weir.core.net;
+package dev.weir.core.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,7 +1,7 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
-import dev.weir.core.net.Codec;
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 
 /**
  * A snapshot of the versions stamped from {@code startMs} (inclusive) to {@code endMs} (exclusive).

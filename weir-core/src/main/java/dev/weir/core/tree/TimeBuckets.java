@@ -1,4 +1,4 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.net.Codec;
-import dev.weir.core.net.Wire;
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;

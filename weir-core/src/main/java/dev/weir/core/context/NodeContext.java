@@ -1,10 +1,12 @@
-package dev.weir.core.runtime;
+package dev.weir.core.context;
 
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.Store;
 

@@ -1,4 +1,4 @@
-package dev.weir.server.metrics;
+package dev.weir.server.process;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package dev.weir.core.net;
+package dev.weir.core.codec;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;

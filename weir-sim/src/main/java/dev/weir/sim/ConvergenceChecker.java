@@ -1,4 +1,4 @@
-package dev.weir.sim.check;
+package dev.weir.sim;
 
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -7,8 +7,6 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import dev.weir.sim.SimulatedCluster;
-import dev.weir.sim.SimulatedHost;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

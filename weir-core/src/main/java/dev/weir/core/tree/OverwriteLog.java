@@ -1,4 +1,4 @@
-package dev.weir.core.repair;
+package dev.weir.core.tree;
 
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
