@@ -127,3 +127,56 @@ writes (8%) and the state cache's probe (7%). Meeting the target takes 100,000 k
 
 An ahead-of-time cache of classes and method profiles, and a shorter log replay, were not tried. Under overwrites a node compares
 2.5 keys for each one that it repairs, because the second source's buckets still differ and are listed again.
+
+## Convergence on separate machines
+
+A sick node among 120 had converged in 37 s, or not at all (scale.md). Six 2-core VMs reproduced the slow rate: the triple
+fault for 120 s at 20,000 mixed writes/s leaves 670,000 keys. The time is when the node had fetched 99.9% of them. One run each; each row
+includes those above it.
+
+| Change | Time | Peak keys/s |
+|---|---|---|
+| None | 32 s | 35,000 |
+| No read-ahead; a queued pull is confirmed again; new rate limits | 31 s | 35,000 |
+| A tighter bound on the limits; slower routine work | 27 s | 38,000 |
+| Peers do not list a node that is behind; syncs wait for handoff; fewer ranges; less inlining in the JVM | 22 s | 44,000 |
+
+The node is bound by CPU: its process took 1.1 cores, and the tunnel competes for the rest. No limit or window was the cause. The
+second half of the first run was spent on listings, of three kinds:
+
+1. Its peers waited only 30 rounds for it to pull, so they listed its partial buckets, at the priority of its own recovery. Each
+   range walks all unflushed keys of the partition, and a node that is catching up has the most.
+2. It listed partitions that handoff was filling.
+3. A pull that had waited in the queue compared old digests. Under overwrites all of them differ, so the second source was
+   listed in full. In `ExchangeTest`, confirming again reduces the keys listed from 1.8 to under 1.2 per repaired key.
+
+A sync waits at most 15 s for handoff, so after a long outage both still run at once. A longer wait was not tried.
+
+### Read-ahead removed
+
+On four nodes in one 8-core VM, the rate stayed at 10,000 keys/s for 20 s with empty queues, and the sources' write latency
+doubled. They were filling the page cache with 4 GB to serve 1.4 GB. Most of that time was in the first copy from each new page, so
+the likely cause is that the hypervisor maps memory on first use. The disk's kernel read-ahead was also 8 MiB.
+
+| One run each | Read-ahead | Direct reads, 12 threads |
+|---|---|---|
+| Killed for 120 s, 1.28 million new keys | Not converged in 60 s (46 s without spare copies) | 45 s |
+| Triple fault, 670,000 keys, the sick node on one core | 30 s | 23 s |
+
+Once the cache was full, read-ahead was faster: 70,000 keys/s against 45,000 to 60,000, because three sources shared a disk that does
+71,000 reads a second at best. With a disk per node and ten sources, each needs a tenth of its values, and read-ahead would read ten
+times the bytes. It is last present in commit 3c6f201. Fetching all partitions in time order would make the reads adjacent with no
+cache, and is the next thing to try for disks with few operations per second.
+
+### The compiler
+
+A restarted node spends more CPU on compiling than on its event loop. One VM, a 60 s outage, one run each:
+
+| JVM options | C2 CPU in the first 30 s | Converged |
+|---|---|---|
+| Default | 19.9 s | 29 s |
+| `-XX:InlineSmallCode=1000` | 13.7 s | 29 s |
+| And `-XX:FreqInlineSize=100` | 8.5 s | 24 s |
+| And `-XX:MaxInlineLevel=6` | 9.7 s | 26 s |
+
+At 80,000 writes/s after a 32 s ramp, all three took 57 µs per write, and the default 63 and 65. A fully warm JVM was not compared.

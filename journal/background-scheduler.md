@@ -49,3 +49,27 @@ anti-entropy.md has the measurements.
 - **The maintenance floor is 512 KiB/s times 4096 to the power of the backlog.** It is negligible until the backlog is real
   and above any disk's speed when writes are about to suffer. It is charged to the shared rate, so repair yields first.
 - **Client admission is not coupled to the scheduler.** A client write never takes a token or a slot.
+
+## One limit for each urgency
+
+Per-second samples of the limits, on four nodes in one 8-core VM and on six 2-core VMs, showed two faults.
+
+- **The recovery limit controlled nothing.** Light work that waited for one token counted as throttled, so the limit grew to 3 to
+  10 GB/s on a healthy node. The suspicion that it sat at its floor during a slow catch-up was wrong. A limit now stays within
+  16 MiB/s plus 1.5 times the rate in use, and falls from the mean of 4 intervals, which one pause does not reduce to zero.
+- **The shared limit followed noise.** On a healthy loaded node it moved between 1 and 40 MB/s, because one interval 25% above the
+  baseline is common. That suits a rebuild, but transfers had the same limit.
+
+Recovery and transfers now yield only to three slow intervals in a row, and keep 3 times and 1 times the node's own write rate
+unless the absolute limit is exceeded. The latency may have a cause that backing off does not cure, such as a compiling JVM, and a
+backlog grows at the write rate: at 3 times that rate a 2-minute outage takes 40 s.
+
+| Change | Its own effect, one run each |
+|---|---|
+| Spare copies are offered once a second, not every 100 ms | Admitted background work on a fallback fell from 13 to 8 MB/s during an outage. Full repair took the freed budget: 5,760 trees for 1,920, and 220 µs of CPU per write for 174. |
+| Routine work increases by 1 MiB/s per interval, not 4, with the tighter bound on unused limit | On six VMs, 2,432 trees for 3,328, and 219 µs per write for 230. The p99 was 46 to 52 ms in all four runs, with no trend. |
+| Transfers have their own limit (measured together with direct reads) | A fourth node filled at 20,000 keys/s, for 9,000. The write p99 rose from 22 to 26 ms. |
+
+The signals are local. On the six VMs the returning node showed a write latency of 4 ms while clients saw a p99 of 55 to 70 ms; the
+delay was probably in the network tunnel, which competes for the same two cores. The latency of coordinated writes would include
+it, and was not tried as a signal, because the rate was already near the guaranteed multiple.
