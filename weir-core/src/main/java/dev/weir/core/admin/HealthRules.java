@@ -99,7 +99,7 @@ final class HealthRules {
               + " them; if it answers, check the network and the CPU load",
           DataLossSummary.formatList(unknownNodes));
     }
-    if (!quorum.available()) {
+    if (!quorum.available() && !quorum.electing()) {
       addCheck(
           HealthCode.METADATA_QUORUM_LOST,
           "the metadata log has no quorum, so the ring cannot change; reads and writes continue."

@@ -15,6 +15,7 @@ import dev.weir.core.transfer.TransferLog;
 import dev.weir.core.transfer.TransferMonitor;
 import dev.weir.core.transfer.TransferPlanner;
 import dev.weir.core.transfer.TransferStatus;
+import io.microraft.RaftRole;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -260,10 +261,21 @@ public final class ClusterOperations implements TransferLog {
                   (statuses, unused) ->
                       new QuorumStatus(
                           leader.isPresent(),
+                          leader.isEmpty() && isElecting(voters, statuses),
                           leader.map(it -> it.getKey().name()).orElse(null),
                           describeVoters(voters, statuses),
                           leader.map(it -> it.getValue().pendingMoveCount()).orElse(-1)));
             });
+  }
+
+  private static boolean isElecting(List<NodeId> voters, Map<NodeId, LocalVoter.Status> statuses) {
+    long learnerCount =
+        statuses.values().stream().filter(status -> status.role() == RaftRole.LEARNER).count();
+    long electorCount =
+        statuses.values().stream()
+            .filter(status -> status.role() != RaftRole.LEARNER && status.hasRecentLeader())
+            .count();
+    return 2 * electorCount > voters.size() - learnerCount;
   }
 
   private static List<QuorumStatus.VoterStatus> describeVoters(

@@ -17,8 +17,11 @@ final class LocalVoter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalVoter.class);
   private static final long RECOVERY_RETRY_MS = 200;
 
-  /** {@code role} is null while the node does not take part in the log. */
-  record Status(@Nullable RaftRole role, long durableEpoch) {}
+  /**
+   * @param role null while the node does not take part in the log
+   * @param hasRecentLeader see {@link LeaderTracker#hasRecentLeader}
+   */
+  record Status(@Nullable RaftRole role, long durableEpoch, boolean hasRecentLeader) {}
 
   static final RpcMethod<Boolean, Status> GET_STATUS =
       RpcMethod.ofJson(27, "get voter status", TrafficClass.CONTROL, Boolean.class, Status.class);
@@ -28,6 +31,7 @@ final class LocalVoter {
   private final RaftStorage storage;
   private final RecoveryFences fences;
   private final VoterRecovery recovery;
+  private final LeaderTracker leaders;
   private @Nullable MetadataLog log;
   private boolean recovering;
 
@@ -35,6 +39,7 @@ final class LocalVoter {
     this.context = context;
     this.views = views;
     this.storage = new RaftStorage(context);
+    this.leaders = new LeaderTracker(context.loop());
     this.fences = new RecoveryFences(context.blobs());
     this.recovery = new VoterRecovery(context, storage, fences);
     context
@@ -52,7 +57,10 @@ final class LocalVoter {
             GET_STATUS,
             (sender, unused) ->
                 CompletableFuture.completedFuture(
-                    new Status(log == null ? null : log.getRole(), views.getDurableEpoch())));
+                    new Status(
+                        log == null ? null : log.getRole(),
+                        views.getDurableEpoch(),
+                        log != null && leaders.hasRecentLeader())));
   }
 
   /** Returns null unless this node takes part in the log. */
@@ -62,6 +70,7 @@ final class LocalVoter {
 
   /** Starts or stops the log to match the view. Called on every view change and periodically. */
   void followView() {
+    leaders.recordLeader(log == null ? null : log.getLeader());
     Voter self = findSelf();
     if (log != null && (!log.getSelf().equals(self) || log.isTerminated())) {
       LOGGER.info("left the metadata log");

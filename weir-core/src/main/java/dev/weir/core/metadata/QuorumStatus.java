@@ -7,10 +7,15 @@ import org.jspecify.annotations.Nullable;
  * The state of the metadata log, as seen from one node.
  *
  * @param available whether a leader answered, so that the ring can change
+ * @param electing whether no leader answered, but a majority of the voters had one within 10 s
  * @param pendingMoveCount replica moves left, started or not; -1 if no leader knows yet
  */
 public record QuorumStatus(
-    boolean available, @Nullable String leader, List<VoterStatus> voters, int pendingMoveCount) {
+    boolean available,
+    boolean electing,
+    @Nullable String leader,
+    List<VoterStatus> voters,
+    int pendingMoveCount) {
   /** {@code role} is leader, follower, candidate, learner, recovering or unreachable. */
   public record VoterStatus(String name, String role) {}
 }

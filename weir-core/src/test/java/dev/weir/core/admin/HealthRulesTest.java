@@ -73,7 +73,7 @@ class HealthRulesTest {
         new ClusterView(
             1, 1, members, List.of(), List.of(new Placement(0, 1, NODES, List.of(), null)));
     return new HealthRules(view, reports, Set.copyOf(NODES))
-        .evaluate(transfers, new QuorumStatus(hasQuorum, null, List.of(), 0), List.of());
+        .evaluate(transfers, new QuorumStatus(hasQuorum, false, null, List.of(), 0), List.of());
   }
 
   private void assertOnlyCheck(
