@@ -5,7 +5,8 @@ The problem: 10,000 replica writes/s of 1 KB per node, in two shapes. 100,000 ho
 saturation, from prototypes without version vectors or hash trees. Plain RocksDB had cost 21-42 µs.
 
 Figures are from `StoreBenchmark` on 2 cores of an otherwise idle VM (JDK 25, G1), unless marked *shared*, which
-means a machine at a load average of 100-180. Current figures are in `docs/storage.md`.
+means a machine at a load average of 100-180. Current figures are in `docs/storage.md`. `storage-growth.md` describes
+what later replaced the collection rows and the filter's rebuild at each start.
 
 ## Separating TTL values (reasoned, not measured)
 
@@ -14,7 +15,7 @@ means a machine at a load average of 100-180. Current figures are in `docs/stora
 | Two logs | Two syncs per commit under a mixed load. |
 | Two streams in one file | One sync, but space never returns to the file system, and recovery must order two torn streams. |
 | One mixed log, sorted by garbage collection | Every history value moves once, with an index lookup and update. |
-| **One log; copy TTL values to value segments** | Chosen. They are written twice, but a growing log would have been prewritten, which is also twice. |
+| **One log; copy TTL values to value segments** | Chosen, except for bursts (`storage-growth.md`). They are written twice, but a growing log would have been prewritten, which is also twice. |
 
 The copy's I/O costs 0.3-0.4 µs per write. Value segments need no prewriting and no padding per commit, and
 garbage collection writes to them without touching the log.
@@ -80,6 +81,22 @@ one that does not, unmeasured. The lag at saturation is not diagnosed.
 
 Deleting without a lookup would need the state in the collection row, and a cancellation when the key is
 overwritten. It was not built.
+
+## Value log against plain RocksDB (measured)
+
+`PlainRocksDbEngine` in the store's test sources is the other side. Saturated, 1 KB, 12 s of warm-up and 15 s
+measured, alternately on one VM. CPU µs per write, then writes/s:
+
+| Engine | 100,000 hot keys | New keys |
+|---|---|---|
+| Value log | 3.61, 3.80, 3.62; 315,000-338,000 | 6.32, 6.13, 6.36; 232,000-243,000 |
+| Leveled | 19.0, 19.5, 20.1; 52,000-54,000 | 29.5, 28.5, 27.8; 57,000-60,000 |
+| Universal, 1 run | 20.9; 52,000 | 26.0; 62,000 |
+| Blob files, 1 run | 21.6; 51,000 | 27.7; 61,000 |
+
+Three copies in RocksDB would cost 58 and 85 µs, against whole-write targets of 25 and 55. Its commit thread alone
+takes 13-17 µs, whatever the layout. The runs end at 1.8 million keys, before deep compactions begin, which favours
+RocksDB. Its one commit thread limits the hot-key rate; more threads could at most double that on 2 cores.
 
 ## Bugs that tests found
 
