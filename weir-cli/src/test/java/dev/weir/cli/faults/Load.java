@@ -117,7 +117,7 @@ final class Load implements AutoCloseable {
     return run.checkConvergence(Parameters.getSweepRate(keyCount, SWEEP_SECONDS));
   }
 
-  /** Stops the load and runs the durability, deadline and throughput checks. */
+  /** Stops the load and runs the durability and deadline checks. */
   void verifyHistory() {
     synchronized (this) {
       // Prevents a split after the load has stopped.
@@ -130,6 +130,13 @@ final class Load implements AutoCloseable {
       Verdict verdict = report.getVerdict(promise);
       checks.assertThat(verdict.status()).as(verdict.format()).isEqualTo(Verdict.Status.PASS);
     }
+    checks.assertAll();
+  }
+
+  /** Runs the throughput check on the load that has stopped. */
+  void verifyThroughput() {
+    Report report = run.getReport();
+    SoftAssertions checks = new SoftAssertions();
     double baselineRate = report.getPhase(BASELINE_PHASE).writes().acceptedPerSecond();
     for (String name : checkedPhases) {
       Figures writes = report.getPhase(name).writes();

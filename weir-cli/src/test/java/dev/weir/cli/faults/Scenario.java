@@ -132,6 +132,8 @@ abstract class Scenario {
         () -> assertThat(nodes.getRepairStatus().path("hint_key_count").asLong(-1)).isZero());
     assertReplicasAgree();
     assertThat(ringWatcher.stop().conflicts()).as("partitions with two owners").isEmpty();
+    // Last, so that a missed latency limit does not skip a safety check.
+    load.verifyThroughput();
   }
 
   /** Reads every replica's copy of the load's keys and the scenario's, within one time limit. */
