@@ -2,6 +2,8 @@
 """Checks Weir's promises on a real cluster under faults, as a black box. Exits with 1 on a violation."""
 
 import argparse
+import math
+import os
 import pickle
 import random
 import shutil
@@ -9,143 +11,212 @@ import sys
 import tempfile
 import time
 import unittest
-from collections import Counter, defaultdict
+from collections import Counter
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
-from cluster import Cluster, wait_until
-from faults import Faults
-from history import Violation, check_history, check_rings
-from resp import Connection, ErrorReply
-from test_history import HistoryTest
-from workload import CLIENT_TIMEOUT_SECONDS, Workload, parse_read
+import scenarios
+from cluster import Cluster
+from doctor import list_undetected_edits
+from fleet import count_outcomes, list_late_writes, measure_window
+from generator import Generator, start_process
+from local_cluster import LocalCluster
+from readback import CONVERGENCE_SECONDS, read_fleet, read_shared_keys
+from record import Readback, Record, find_backed_up_sequences, is_backed_up, list_checks
+from workload import CLIENT_TIMEOUT_SECONDS, Workload
 
-CONVERGENCE_SECONDS = 60
-ERROR_DEADLINE_SECONDS = 2
-
-
-def read_converged(cluster, node, command, keys):
-    """Returns the reads, and a violation for each error."""
-    start = time.monotonic()
-    with Connection(cluster.get_port(node), 30) as connection:
-        replies = list(zip(keys, connection.run_pipeline([(command, key) for key in keys])))
-    reads = [parse_read(key, start, reply, node, True) for key, reply in replies if isinstance(reply, list)]
-    errors = [(key, reply) for key, reply in replies if not isinstance(reply, list)]
-    return reads, [Violation("failed read", f"{command} {key} on {node}: {reply}") for key, reply in errors]
+SCENARIOS = {
+    "faults": scenarios.run_local_faults,
+    "external": scenarios.wait_for_external_faults,
+    "triple-fault": scenarios.run_triple_fault,
+}
+RESTORE_PORT_OFFSET = 200
 
 
-def check_convergence(cluster, members, workload, healed_time):
-    """Compares every replica's own copy with the history, while writes continue and reads do not."""
-    workload.writes_only_new_keys = True
-    time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
-    writes = workload.writes[:]
-    keys = list({write.key for write in writes})
-    keys_by_node = defaultdict(list)
-    with Connection(cluster.get_port(members[0]), 30) as connection:
-        for key, replicas in zip(keys, connection.run_pipeline([("KV.REPLICAS", key) for key in keys])):
-            for replica in replicas:
-                keys_by_node[replica.decode()].append(key)
-    while True:
-        reads, violations = [], []
-        for node, node_keys in keys_by_node.items():
-            node_reads, errors = read_converged(cluster, node, "KV.LOCAL", node_keys)
-            reads += node_reads
-            violations += errors
-        elapsed_seconds = time.monotonic() - healed_time
-        violations += check_history(writes, reads)
-        if not violations or elapsed_seconds > CONVERGENCE_SECONDS:
-            print(f"{len(reads)} replica copies checked, {elapsed_seconds:.0f} s after the last fault healed")
-            return violations
+def start_fleet_reads(cluster, logs, find_required, is_local, deadline):
+    return [
+        start_process(lambda log=log: read_fleet(cluster, log, find_required(log), is_local, deadline)) for log in logs
+    ]
 
 
-def check_error_deadline(cluster, faults):
-    """With all nodes but one paused, each write of a long pipeline must fail in time."""
-    with ExitStack() as stack:
-        connection = stack.enter_context(Connection(cluster.get_port(faults.members[0])))
-        for name in faults.members[1:]:
-            stack.enter_context(faults.pause_node(name))
-        start = time.monotonic()
-        replies = connection.run_pipeline([("KV.PUT", f"isolated-{index}", "v") for index in range(2000)], 2000)
-        elapsed_seconds = time.monotonic() - start
-    print(f"2000 pipelined writes on an isolated node answered in {elapsed_seconds:.2f} s")
-    violations = [Violation("single copy", reply) for reply in replies if not isinstance(reply, ErrorReply)]
-    if elapsed_seconds > ERROR_DEADLINE_SECONDS:
-        violations.append(Violation("late error", f"the last reply took {elapsed_seconds:.2f} s"))
-    return violations
-
-
-def run_check(cluster, members, workload, options):
-    """Returns the violations by promise."""
-    faults = Faults(cluster, members, random.Random(options.seed))
-    schedule = faults.list_faults() * options.rounds
-    faults.random.shuffle(schedule)
-    for fault in schedule:
-        # A second disk may be lost only after repair has restored the copies.
-        cluster.wait_until_healthy(members)
-        wait_until(
-            lambda: cluster.run_operator_command(members[0], "repair", "verify", expect_success=False).returncode == 0,
-            CONVERGENCE_SECONDS,
-            "repair verify exits with 0",
-        )
-        first_index = len(workload.writes)
-        fault()
-        outcomes = Counter(write.outcome for write in workload.writes[first_index:])
-        print(f"{fault.__name__}: {dict(outcomes)}", flush=True)
+def read_replicas(cluster, generators, workload):
+    """Reads each replica's own copies from now on, while writes continue and client reads do not."""
     healed_time = time.monotonic()
-    cluster.wait_until_healthy(members)
-    convergence_violations = check_convergence(cluster, members, workload, healed_time)
-    final_keys = list({write.key for write in workload.writes})
-    workload.stop_clients()
-    final_reads, errors = read_converged(cluster, members[0], "KV.GET", final_keys)
-    workload.reads += final_reads
-    print(f"writes: {dict(Counter(write.outcome for write in workload.writes))}")
-    print(f"reads: {dict(Counter(read.source for read in workload.reads))}; rings: {len(workload.rings)}")
-    return {
-        "1, 2: no lost, dropped, stale or invented value": errors + check_history(workload.writes, workload.reads),
-        "3: convergence": convergence_violations,
-        "5: no hangs": check_error_deadline(cluster, faults),
-        "6: one owner": check_rings(workload.rings),
-    }
+    print(f"{healed_time:.0f} faults healed", flush=True)
+    workload.writes_only_new_keys = True
+    # Reading on after the limit shows how late a copy is.
+    deadline = healed_time + 2 * CONVERGENCE_SECONDS
+    time.sleep(0.1)
+    logs = [generator.copy_log() for generator in generators]
+    receivers = start_fleet_reads(cluster, logs, lambda log: log.find_required_sequences(healed_time), True, deadline)
+    time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
+    reads = start_process(lambda: read_shared_keys(cluster, workload.writes, True, deadline))()
+    return Readback(healed_time, [receive() for receive in receivers], reads)
+
+
+def read_quorums(cluster, logs, writes, find_required, cutoff_time):
+    deadline = time.monotonic() + CONVERGENCE_SECONDS
+    receivers = start_fleet_reads(cluster, logs, find_required, False, deadline)
+    reads = read_shared_keys(cluster, writes, False, deadline)
+    return Readback(cutoff_time, [receive() for receive in receivers], reads)
+
+
+def restore_backup(record, options, directory, backup_start):
+    """Restores into a new local cluster of another shape, reads it, and then makes it lose data."""
+    target = LocalCluster(options.launcher, directory / "restored", options.base_port + RESTORE_PORT_OFFSET)
+    target.start_cluster(4, 16, [])
+    try:
+        target.run_operator_command("n0", "restore", "--dir", directory / "backup", "--slots", scenarios.BACKUP_SLOTS)
+        writes = [write for write in record.writes if write.start < record.backup_end_time and is_backed_up(write.key)]
+        restored = read_quorums(
+            target, record.logs, writes, lambda log: find_backed_up_sequences(log, backup_start), backup_start
+        )
+        restored.reads = [replace(read, start=backup_start, is_converged=False) for read in restored.reads]
+        record.restored = restored
+        scenarios.lose_two_disks(target, record)
+    finally:
+        target.run_lifecycle_command("stop")
+
+
+def record_run(cluster, record, options, directory):
+    generators = [
+        Generator(cluster, index, options.rate / options.generators, options.ramp_seconds)
+        for index in range(options.generators)
+    ]
+    has_backup = options.backup_after_seconds is not None
+    if has_backup:
+        delay_seconds = options.ramp_seconds + options.backup_after_seconds
+        receive_backup_times = start_process(lambda: scenarios.run_backup(cluster, directory / "backup", delay_seconds))
+    workload = Workload(cluster, options.seed, options.grace_ms / 1000)
+    record.writes, record.reads, record.rings = workload.writes, workload.reads, workload.rings
+    try:
+        time.sleep(options.ramp_seconds)
+        SCENARIOS[options.scenario](cluster, record, options)
+        record.replicas = read_replicas(cluster, generators, workload)
+    finally:
+        for generator in generators:
+            generator.request_stop()
+        workload.stop_clients()
+        record.logs = [generator.wait_for_log() for generator in generators]
+    record.final = read_quorums(
+        cluster, record.logs, record.writes, lambda log: log.find_required_sequences(math.inf), math.inf
+    )
+    scenarios.record_data_loss(cluster, record, "at most one disk lost at a time", False)
+    if has_backup:
+        backup_start, record.backup_end_time = receive_backup_times()
+        restore_backup(record, options, directory, backup_start)
+    if not options.hosts:
+        scenarios.write_to_isolated_node(cluster, record)
+
+
+def print_summary(record):
+    print(f"client writes: {dict(Counter(write.outcome for write in record.writes))}")
+    print(f"client reads: {dict(Counter(read.source for read in record.reads))}; rings: {len(record.rings)}")
+    restarted_keys = {write.key for write in record.writes if write.generation and write.outcome == "OK"}
+    print(f"keys whose writer restarted after a collection: {len(restarted_keys)}")
+    print(f"fleet writes: {count_outcomes(record.logs)}")
+    excused_count = sum(is_excused for log in record.logs for _, is_excused in list_late_writes(log))
+    print(f"fleet writes that waited over 2 s on a node that answered no PING: {excused_count}")
+    if record.isolated_outcomes:
+        print(f"2000 pipelined writes on an isolated node answered in {record.isolated_seconds:.2f} s")
+    for title, readback in (("replica copies", record.replicas), ("restored keys", record.restored)):
+        if readback:
+            times = [read.end for read in readback.reads]
+            times += [copy[1] for each in readback.observations for copies in each.values() for copy in copies]
+            print(f"{title}: {len(times)} read, the last {max(times) - readback.cutoff_time:.1f} s after the cutoff")
+    if fault := record.triple_fault:
+        for title, window in (("baseline", fault.baseline_window), ("triple fault", fault.fault_window)):
+            rate, p99 = measure_window(record.logs, *window)
+            print(f"{title}: {rate:.0f} accepted writes/s, p99 {p99 * 1000:.1f} ms")
+        print(f"trees rebuilt, keys repaired, hung transfers, sick node: {fault.samples}")
+
+
+def print_verdicts(record):
+    """Returns whether every check passed."""
+    print_summary(record)
+    receivers = {title: start_process(lambda check=check: list(check(record))) for title, check in list_checks(record).items()}
+    results = {title: receive() for title, receive in receivers.items()}
+    for title, violations in results.items():
+        kind_counts = dict(Counter(violation.kind for violation in violations))
+        print(f"FAIL {title}: {kind_counts}" if violations else f"PASS {title}", flush=True)
+        for kind in kind_counts:
+            for violation in [each for each in violations if each.kind == kind][:3]:
+                print(f"  {kind}: {violation.detail}")
+    return not any(results.values())
+
+
+def parse_hosts(text):
+    """Parses NAME=HOST:PORT,..."""
+    entries = [entry.split("=") for entry in text.split(",")]
+    return {name: (address.rpartition(":")[0], int(address.rpartition(":")[2])) for name, address in entries}
 
 
 def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--launcher", default=Path(__file__).resolve().parents[2] / "bin/weir")
-    parser.add_argument("--base-port", type=int, default=7600, help="node i uses three ports from BASE_PORT + 10*i")
-    parser.add_argument("--nodes", type=int, default=5, choices=range(3, 10))
-    parser.add_argument("--rounds", type=int, default=1, help="how many times each fault is injected")
-    parser.add_argument("--seed", type=int, default=random.randrange(1_000_000), help="selects the fault order")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of every node")
-    parser.add_argument("--self-test", action="store_true", help="only test the checker")
-    return parser.parse_args()
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--scenario", choices=SCENARIOS, default="faults", help="who injects which faults")
+    add("--hosts", type=parse_hosts, metavar="NAME=HOST:PORT,...", help="an empty test cluster, in place of a local one")
+    add("--spare", metavar="NAME", help="triple-fault: the node of --hosts that has not joined yet")
+    add("--stall-disk", action="store_true", help="triple-fault: the sick disk is stalled, not 50 ms slower")
+    add("--fault-seconds", type=int, default=60, help="the fault period of external and triple-fault")
+    add("--rate", type=int, default=1000, help="open-loop writes of 1 KB per second")
+    add("--generators", type=int, default=2, help="processes that share --rate; one sends up to about 5000 writes/s")
+    add("--ramp-seconds", type=int, default=10, help="the load rises for this long before the scenario starts")
+    add("--grace-ms", type=int, default=20000, help="tombstone.grace_ms of the nodes; at least 20000")
+    add("--backup-after-seconds", type=int, help="back up this far into the scenario, and check the restore")
+    add("--launcher", default=Path(__file__).resolve().parents[2] / "bin/weir", help="the weir command")
+    add("--base-port", type=int, default=7600, help="local clusters use up to 240 ports from here")
+    add("--nodes", type=int, default=5, choices=range(3, 10), help="the size of the local cluster")
+    add("--rounds", type=int, default=1, help="faults: how many times each is injected")
+    add("--seed", type=int, default=random.randrange(1_000_000), help="selects the fault order")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of every local node")
+    add("--record", type=Path, help="save the record here, even if the run passes")
+    add("--recheck", type=Path, metavar="RECORD", help="only check a record that you saved")
+    add("--doctor", type=Path, metavar="RECORD", help="only show that each check reports an edit to a record that you saved")
+    add("--self-test", action="store_true", help="only run the checker's unit tests")
+    options = parser.parse_args()
+    if options.hosts and options.scenario == "faults":
+        parser.error("--hosts needs --scenario external or triple-fault")
+    if options.hosts and options.scenario == "triple-fault" and options.spare not in options.hosts:
+        parser.error("--scenario triple-fault with --hosts needs --spare, with a name from --hosts")
+    if options.grace_ms < 20000:
+        parser.error("--grace-ms must be at least 20000, which exceeds the time for which a shared key is written")
+    return options
+
+
+def open_cluster(options, directory, stack):
+    if options.hosts:
+        cluster = Cluster(options.launcher, options.hosts, dict(os.environ))
+        if options.spare:
+            cluster.members.remove(options.spare)
+        return cluster
+    settings = ["fault_injection.enabled=true", f"tombstone.grace_ms={options.grace_ms}", *options.set]
+    if options.scenario == "triple-fault":
+        settings.append("transfer.stall_timeout_ms=off")
+    cluster = LocalCluster(options.launcher, directory / "cluster", options.base_port)
+    cluster.start_cluster(options.nodes, 128 if options.scenario == "triple-fault" else 32, settings)
+    stack.callback(cluster.run_lifecycle_command, "stop")
+    return cluster
 
 
 def main():
     options = parse_options()
-    if not unittest.TextTestRunner().run(unittest.defaultTestLoader.loadTestsFromTestCase(HistoryTest)).wasSuccessful():
-        return 1
     if options.self_test:
-        return 0
+        tests = unittest.defaultTestLoader.discover(str(Path(__file__).parent))
+        return 0 if unittest.TextTestRunner().run(tests).wasSuccessful() else 1
+    if options.recheck:
+        return 0 if print_verdicts(pickle.loads(options.recheck.read_bytes())) else 1
+    if options.doctor:
+        return 1 if list_undetected_edits(pickle.loads(options.doctor.read_bytes())) else 0
     directory = Path(tempfile.mkdtemp(prefix="weir-promise-check-"))
-    print(f"seed {options.seed}; a failed run keeps its logs and history in {directory}", flush=True)
-    cluster = Cluster(options.launcher, directory, options.base_port)
-    members = [f"n{index}" for index in range(options.nodes)]
-    settings = [part for setting in ["fault_injection.enabled=true", *options.set] for part in ("--set", setting)]
-    cluster.run_lifecycle_command(
-        "start", "--nodes", options.nodes, "--base-port", options.base_port, "--partitions", 32, "--small", *settings
-    )
-    workload = Workload(cluster, members, options.seed)
-    try:
-        results = run_check(cluster, members, workload, options)
-    finally:
-        cluster.run_lifecycle_command("stop")
-        workload.stop_clients()
-        (directory / "history.pickle").write_bytes(pickle.dumps((workload.writes, workload.reads)))
-    for promise, violations in results.items():
-        print(f"{'FAIL' if violations else 'PASS'} promise {promise}")
-        for violation in violations[:10]:
-            print(f"  {violation.kind}: {violation.detail}")
-    if any(results.values()):
+    print(f"seed {options.seed}; a failed run keeps its logs and record in {directory}", flush=True)
+    print(f"times are monotonic seconds; add {time.time() - time.monotonic():.3f} for Unix time", flush=True)
+    record = Record()
+    with ExitStack() as stack:
+        stack.callback(lambda: (options.record or directory / "record.pickle").write_bytes(pickle.dumps(record)))
+        record_run(open_cluster(options, directory, stack), record, options, directory)
+    if not print_verdicts(record):
         return 1
     shutil.rmtree(directory)
     return 0

@@ -1,13 +1,16 @@
-"""A local cluster, controlled only through the launcher, signals and its data directories."""
+"""A running cluster, as clients and operators reach it: RESP, HTTP and the command line."""
 
+import binascii
 import json
-import os
-import shutil
-import signal
+import random
+import ssl
 import subprocess
 import time
 import urllib.request
-from pathlib import Path
+
+from resp import Connection
+
+SLOT_COUNT = 16384
 
 
 def wait_until(condition, timeout_seconds, description):
@@ -18,66 +21,67 @@ def wait_until(condition, timeout_seconds, description):
         time.sleep(0.2)
 
 
-def is_running(pid):
-    """True until every thread has exited, which is when the ports and the directory lock are free."""
-    try:
-        is_zombie = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] == "Z"
-        return not is_zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+def compute_slot(key):
+    """`key` has no hash tag."""
+    return binascii.crc_hqx(key.encode(), 0) % SLOT_COUNT
 
 
 class Cluster:
-    def __init__(self, launcher, directory, base_port):
+    """`addresses` maps node names to (host, client port). `environment` holds the passwords and the trust file."""
+
+    def __init__(self, launcher, addresses, environment):
         self.launcher = str(launcher)
-        self.directory = Path(directory)
-        self.base_port = base_port
+        self.addresses = addresses
+        self.members = list(addresses)
         self.paused_names = set()
+        self.environment = environment
+        self.password = environment.get("WEIR_PASSWORD")
+        trust_file = environment.get("WEIR_TRUST_FILE")
+        self.tls_context = ssl.create_default_context(cafile=trust_file) if trust_file else None
+        self.opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
+        )
+
+    def open_connection(self, address, timeout_seconds):
+        return Connection(address, timeout_seconds, self.tls_context, self.password)
 
     def run_weir(self, *arguments, expect_success=True):
         command = [self.launcher, *map(str, arguments)]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=900, check=False)
+        result = subprocess.run(command, capture_output=True, text=True, timeout=900, check=False, env=self.environment)
         if expect_success and result.returncode != 0:
             raise RuntimeError(f"{' '.join(command)} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result
 
-    def run_lifecycle_command(self, *arguments):
-        return self.run_weir("cluster", *arguments, "--dir", self.directory)
-
     def run_operator_command(self, name, *arguments, expect_success=True):
-        return self.run_weir(*arguments, "--host", f"127.0.0.1:{self.get_port(name)}", expect_success=expect_success)
+        host, port = self.addresses[name]
+        return self.run_weir(*arguments, "--host", f"{host}:{port}", expect_success=expect_success)
 
-    def get_nodes(self):
-        return {node["name"]: node for node in json.loads((self.directory / "cluster.json").read_text())["nodes"]}
-
-    def get_port(self, name):
-        return self.base_port + 10 * int(name[1:])
-
-    def fetch_json(self, name, path, timeout_seconds=10):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://127.0.0.1:{self.get_port(name) + 1}{path}", timeout=timeout_seconds) as response:
+    def fetch_json(self, name, path, timeout_seconds=10, method="GET"):
+        host, port = self.addresses[name]
+        url = f"{'https' if self.tls_context else 'http'}://{host}:{port + 1}{path}"
+        password = self.environment.get("WEIR_OPERATOR_PASSWORD")
+        headers = {"Authorization": f"Bearer {password}"} if password else {}
+        request = urllib.request.Request(url, headers=headers, method=method)
+        with self.opener.open(request, timeout=timeout_seconds) as response:
             return json.load(response)
 
-    def send_signal(self, name, signal_number):
-        os.kill(self.get_nodes()[name]["pid"], signal_number)
+    def fetch_slot_table(self):
+        """Returns the replicas' addresses for each slot, from the first member that has a ring."""
+        for name in random.sample(self.members, len(self.members)):
+            try:
+                with self.open_connection(self.addresses[name], 1) as connection:
+                    ranges = connection.run_command("CLUSTER", "SLOTS")
+            except OSError:
+                continue
+            if isinstance(ranges, list) and ranges:
+                table = []
+                for first, last, *replicas in sorted(ranges):
+                    table += [[(replica[0].decode(), replica[1]) for replica in replicas]] * (last - first + 1)
+                return table
+        raise ConnectionError(f"none of {self.members} answered CLUSTER SLOTS")
 
-    def kill_node(self, name):
-        pid = self.get_nodes()[name]["pid"]
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not is_running(pid), 60, f"exit of {name}")
-
-    def get_data_directory(self, name):
-        return Path(self.get_nodes()[name]["data_directory"])
-
-    def wipe_node(self, name):
-        shutil.rmtree(self.get_data_directory(name))
-
-    def save_snapshot(self, name):
-        subprocess.run(["cp", "-a", self.get_data_directory(name), self.directory / f"{name}.snapshot"], check=True)
-
-    def restore_snapshot(self, name):
-        self.wipe_node(name)
-        (self.directory / f"{name}.snapshot").rename(self.get_data_directory(name))
+    def list_hung_transfers(self, name):
+        return [transfer for transfer in self.fetch_json(name, "/v1/transfers")["transfers"] if transfer["hung"]]
 
     def wait_until_healthy(self, members, timeout_seconds=180):
         """Waits until exactly `members` are listed, all are healthy, and no transfer is left."""

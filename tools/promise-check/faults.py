@@ -1,4 +1,4 @@
-"""The faults. Each one destroys at most one disk, and heals before it returns."""
+"""The faults of a local cluster. Each one destroys at most one disk, and heals before it returns."""
 
 import signal
 import time
@@ -13,10 +13,21 @@ OUTAGE_SECONDS = 4
 ROLLBACK_SECONDS = 7
 
 
+def race_abort_with_force(cluster, aborting_name, forcing_name):
+    with ThreadPoolExecutor(4) as executor:
+        commands = [
+            executor.submit(cluster.run_operator_command, name, "transfer", action, transfer["id"], expect_success=False)
+            for transfer in cluster.list_hung_transfers(aborting_name)[:2]
+            for name, action in ((aborting_name, "abort"), (forcing_name, "force"))
+        ]
+    for command in commands:
+        command.result()
+
+
 class Faults:
-    def __init__(self, cluster, members, random):
+    def __init__(self, cluster, random):
         self.cluster = cluster
-        self.members = members
+        self.members = cluster.members
         self.random = random
 
     def list_faults(self):
@@ -93,12 +104,8 @@ class Faults:
         self.cluster.kill_node(name)
         self.cluster.run_lifecycle_command("start-node", name)
 
-    def add_node(self):
-        self.cluster.run_lifecycle_command("add-node")
-        self.members.append(list(self.cluster.get_nodes())[-1])
-
     def add_and_remove_node(self):
-        self.add_node()
+        self.cluster.add_node()
         self.cluster.kill_node(self.members[-1])
         self.cluster.run_lifecycle_command("start-node", self.members[-1])
         self.cluster.wait_until_healthy(self.members)
@@ -111,23 +118,10 @@ class Faults:
 
     def race_abort_with_force_and_destroy_node(self):
         first, second, destroyed = self.random.sample(self.members, 3)
-
-        def list_hung_transfers():
-            return [each for each in self.cluster.fetch_json(first, "/v1/transfers")["transfers"] if each["hung"]]
-
         self.cluster.run_operator_command(first, "fault", "hang-transfer", "--count", 2)
-        self.add_node()
-        wait_until(lambda: len(list_hung_transfers()) == 2, 60, "2 hung transfers")
-        with ThreadPoolExecutor(4) as executor:
-            commands = [
-                executor.submit(
-                    self.cluster.run_operator_command, name, "transfer", action, transfer["id"], expect_success=False
-                )
-                for transfer in list_hung_transfers()
-                for name, action in ((first, "abort"), (second, "force"))
-            ]
-        for command in commands:
-            command.result()
+        self.cluster.add_node()
+        wait_until(lambda: len(self.cluster.list_hung_transfers(first)) == 2, 60, "2 hung transfers")
+        race_abort_with_force(self.cluster, first, second)
         self.cluster.run_operator_command(first, "fault", "clear")
         self.members.remove(destroyed)
         self.cluster.kill_node(destroyed)

@@ -11,7 +11,10 @@ NEVER_STORED = {"OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR"}
 
 @dataclass(eq=False)
 class Write:
-    """`value` is unique, or None for a delete. `seen_values` are the siblings of the context's read."""
+    """`value` is unique, or None for a delete. `seen_values` are the siblings of the context's read.
+
+    A writer that restarts at a lower sequence has a new `generation`. Its write must stay superseded until `hidden_until`.
+    """
 
     key: str
     value: str | None
@@ -22,6 +25,8 @@ class Write:
     sequence: int | None = None
     seen_values: list[str] = field(default_factory=list)
     ttl_seconds: int | None = None
+    generation: int = 0
+    hidden_until: float = -math.inf
 
 
 @dataclass(eq=False)
@@ -46,7 +51,8 @@ class Violation:
 def is_replaced_by(earlier, later):
     if earlier.value is not None and earlier.value in later.seen_values:
         return True
-    return earlier.writer is not None and earlier.writer == later.writer and earlier.sequence < later.sequence
+    is_same_writer = earlier.writer is not None and earlier.writer == later.writer
+    return is_same_writer and earlier.generation == later.generation and earlier.sequence < later.sequence
 
 
 class KeyHistory:
@@ -71,6 +77,9 @@ class KeyHistory:
                 visible.add(write)
         if read.source == "STALE":
             return
+        for write in visible:
+            if read.source == "QUORUM" and read.end < write.hidden_until:
+                yield Violation("early collection", f"{read} returned {write} within the grace period")
         required_outcomes = ACKNOWLEDGED if read.is_converged else {"OK"}
         explained = self.find_explained_writes(read, visible)
         for write in self.writes:
@@ -111,11 +120,15 @@ class KeyHistory:
                 yield Violation("false SUPERSEDED", f"nothing replaces {write}")
 
 
-def check_history(writes, reads):
+def build_histories(writes):
     writes_by_key = defaultdict(list)
     for write in writes:
         writes_by_key[write.key].append(write)
-    histories = {key: KeyHistory(key_writes) for key, key_writes in writes_by_key.items()}
+    return {key: KeyHistory(key_writes) for key, key_writes in writes_by_key.items()}
+
+
+def check_history(writes, reads):
+    histories = build_histories(writes)
     violations = [violation for history in histories.values() for violation in history.check_refusals()]
     for read in reads:
         violations += histories.get(read.key, KeyHistory([])).check_read(read)

@@ -16,12 +16,16 @@ def encode_command(*arguments):
 
 
 class Connection:
-    """One loopback connection. Network failures raise OSError; error replies are returned."""
+    """Network failures raise OSError; error replies are returned."""
 
-    def __init__(self, port, timeout_seconds=10.0):
-        self.socket = socket.create_connection(("127.0.0.1", port), timeout_seconds)
+    def __init__(self, address, timeout_seconds, tls_context, password):
+        self.socket = socket.create_connection(address, timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.reader = self.socket.makefile("rb")
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=address[0])
+        self.reader = self.socket.makefile("rb", 1 << 16)
+        if password and (reply := self.run_command("AUTH", password)) != "OK":
+            raise ConnectionError(f"{address} answered AUTH with {reply}")
 
     def __enter__(self):
         return self

@@ -56,6 +56,13 @@ class HistoryTest(unittest.TestCase):
         writes = [create_write("a", 0, "SUPERSEDED", writer="w", sequence=1)]
         self.assertEqual(list_violations(writes, []), ["false SUPERSEDED"])
 
+    def test_requires_restarted_sequence_after_grace_period(self):
+        delete = create_write(None, 0, writer="w", sequence=9)
+        writes = [delete, create_write("a", 2, writer="w", sequence=1, generation=1, hidden_until=20)]
+        self.assertEqual(list_violations(writes, ["a"]), ["early collection"])
+        self.assertEqual(list_violations(writes, ["a"], start=30), [])
+        self.assertEqual(list_violations(writes, [], start=30), ["lost write"])
+
     def test_reports_two_owners(self):
         rings = [(1, (("a", "b", "c"),)), (2, (("a", "b", "d"),)), (2, (("a", "b", "e"),))]
         self.assertEqual(check_rings(rings[:2]), [])

@@ -1,16 +1,20 @@
 """Concurrent clients that record every request and reply."""
 
+import collections
+import http.client
 import itertools
 import random
 import threading
 import time
 
-from history import ACKNOWLEDGED, Read, Write
-from resp import Connection, ErrorReply
+from history import ACKNOWLEDGED, CLOCK_TOLERANCE_SECONDS, Read, Write
+from resp import ErrorReply
 
 CLIENT_COUNT = 12
 CLIENT_TIMEOUT_SECONDS = 3
 ACTIVE_KEY_COUNT = 60
+RESTARTING_CLIENT_COUNT = 2
+RESTARTING_KEY_COUNT = 60
 
 # A key is active for ACTIVE_KEY_COUNT times this, so that it lives through a fault.
 KEY_ROTATION_SECONDS = 0.2
@@ -26,11 +30,10 @@ def parse_read(key, start, reply, node, is_converged=False):
 
 
 class Workload:
-    """`members` is shared with the fault schedule, which changes it."""
-
-    def __init__(self, cluster, members, seed):
+    def __init__(self, cluster, seed, grace_seconds):
         self.cluster = cluster
-        self.members = members
+        self.members = cluster.members
+        self.grace_seconds = grace_seconds
         self.writes = []
         self.reads = []
         self.rings = set()
@@ -40,6 +43,9 @@ class Workload:
         self.writes_only_new_keys = False
         self.crashes = []
         targets = [Client(self, index, seed).run_step for index in range(CLIENT_COUNT)] + [self.record_ring]
+        targets += [
+            RestartingClient(self, CLIENT_COUNT + index, seed).run_step for index in range(RESTARTING_CLIENT_COUNT)
+        ]
         self.threads = [threading.Thread(target=self.repeat_step, args=(target,), daemon=True) for target in targets]
         for thread in self.threads:
             thread.start()
@@ -56,8 +62,9 @@ class Workload:
     def record_ring(self):
         try:
             ring = self.cluster.fetch_json(random.choice(self.members[:]), "/v1/ring", 0.5)
-        except OSError:
+        except (OSError, http.client.HTTPException):
             return
+        time.sleep(0.05)
         if ring["epoch"] > 0:
             self.rings.add((ring["epoch"], tuple(tuple(partition["replicas"]) for partition in ring["partitions"])))
 
@@ -75,6 +82,7 @@ class Client:
         self.writer = f"writer-{index}"
         self.random = random.Random(seed * CLIENT_COUNT + index)
         self.connections = {}
+        self.retry_times = {}
         # The others leave requests in paused nodes, which run them late.
         self.avoids_paused_nodes = index % 3 != 0
 
@@ -100,26 +108,36 @@ class Client:
 
     def send_command(self, *arguments):
         """Returns the node and its reply, which is None after a network failure."""
-        skipped_names = self.workload.cluster.paused_names if self.avoids_paused_nodes else ()
-        node = self.random.choice([name for name in self.workload.members[:] if name not in skipped_names])
+        cluster = self.workload.cluster
+        skipped_names = cluster.paused_names if self.avoids_paused_nodes else ()
+        names = [name for name in self.workload.members[:] if name not in skipped_names]
+        responsive_names = [name for name in names if self.retry_times.get(name, 0) < time.monotonic()]
+        node = self.random.choice(responsive_names or names)
         try:
             if node not in self.connections:
-                self.connections[node] = Connection(self.workload.cluster.get_port(node), CLIENT_TIMEOUT_SECONDS)
+                self.connections[node] = cluster.open_connection(cluster.addresses[node], CLIENT_TIMEOUT_SECONDS)
             return node, self.connections[node].run_command(*arguments)
-        except OSError:
+        except OSError as error:
+            if isinstance(error, TimeoutError) and self.avoids_paused_nodes:
+                self.retry_times[node] = time.monotonic() + CLIENT_TIMEOUT_SECONDS
             if node in self.connections:
                 self.connections.pop(node).close()
             return node, None
 
-    def run_read(self, key):
-        """Returns the context and the values that it has seen, or None after an error."""
+    def send_read(self, key, *options):
+        """Returns the context and the recorded read, which are None after an error."""
         start = time.monotonic()
-        node, reply = self.send_command("KV.GET", key, *self.random.choice([[], [], ["STALE"]]))
+        node, reply = self.send_command("KV.GET", key, *options)
         if not isinstance(reply, list):
-            return None
+            return None, None
         read = parse_read(key, start, reply, node)
         self.workload.reads.append(read)
-        return reply[0], [value for value, _, _ in read.siblings]
+        return reply[0], read
+
+    def run_read(self, key):
+        """Returns the context and the values that it has seen, or None after an error."""
+        context, read = self.send_read(key, *self.random.choice([[], [], ["STALE"]]))
+        return read and (context, [value for value, _, _ in read.siblings])
 
     def run_write(self, key, is_delete=False, has_writer=False, context=None, ttl_seconds=None):
         unique_id = next(self.workload.unique_ids)
@@ -147,3 +165,59 @@ class Client:
     def send_write(self, command):
         _, reply = self.send_command(*command)
         return reply.code if isinstance(reply, ErrorReply) else reply or "UNKNOWN"
+
+
+class RestartingClient(Client):
+    """Deletes or expires a high sequence, then writes low sequences until Weir has forgotten the high one."""
+
+    def __init__(self, workload, index, seed):
+        super().__init__(workload, index, seed)
+        self.avoids_paused_nodes = True
+        self.scripts = collections.deque(self.run_script() for _ in range(RESTARTING_KEY_COUNT))
+
+    def run_step(self):
+        if not self.workload.writes_only_new_keys:
+            script = self.scripts.popleft()
+            self.scripts.append(script if next(script, False) else self.run_script())
+
+    def write_sequence(self, key, sequence, is_delete=False, writer=None, **fields):
+        value = None if is_delete else f"value-{next(self.workload.unique_ids)}"
+        write = Write(key, value, time.monotonic(), writer=writer or self.writer, sequence=sequence, **fields)
+        command = ["KV.DEL", key] if is_delete else ["KV.PUT", key, value]
+        command += ["WRITER", write.writer, "SEQ", sequence, *(["TTL", write.ttl_seconds] if write.ttl_seconds else [])]
+        self.workload.writes.append(write)
+        return write, self.send_write(command)
+
+    def record_write(self, *arguments, **fields):
+        write, outcome = self.write_sequence(*arguments, **fields)
+        write.outcome, write.end = outcome, time.monotonic()
+        return write
+
+    def run_script(self):
+        """The life of one key. Yields True between its steps."""
+        key = f"restart-{next(self.workload.unique_ids)}"
+        if self.random.random() < 0.5:
+            self.record_write(key, 1, writer="other-writer")
+        if self.random.random() < 0.5:
+            removals = [self.record_write(key, 2**40), self.record_write(key, 2**40 + 1, True)]
+        else:
+            removals = [self.record_write(key, 2**40, ttl_seconds=1)]
+        # A high sequence with an unknown outcome may arrive at any later time.
+        if any(write.outcome != "OK" for write in removals):
+            return
+        hidden_until = removals[-1].start + self.workload.grace_seconds - CLOCK_TOLERANCE_SECONDS
+        for sequence in itertools.count(1):
+            for _ in range(self.random.randrange(1, 6)):
+                yield True
+            write, outcome = self.write_sequence(key, sequence, generation=1, hidden_until=hidden_until)
+            # Until a quorum read shows that the high sequence is forgotten, it may have replaced this write.
+            write.outcome = f"UNCONFIRMED {outcome}"
+            _, read = self.send_read(key)
+            if outcome == "OK" and read and any(value == write.value for value, _, _ in read.siblings):
+                write.outcome, write.end = outcome, time.monotonic()
+                break
+        for step in range(1, 9):
+            yield True
+            if self.random.random() < 0.2:
+                self.record_write(key, sequence + step, generation=1)
+            self.send_read(key)

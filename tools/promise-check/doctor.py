@@ -1,0 +1,124 @@
+"""Edits a real record in ways that break one promise each, to show that the check of that promise fails."""
+
+import math
+from dataclasses import replace
+
+from fleet import ABSENT, INVALID, OUTCOMES
+from generator import start_process
+from history import ACKNOWLEDGED, build_histories
+from readback import CONVERGENCE_SECONDS
+from record import (
+    check_backup,
+    check_convergence,
+    check_data_loss_reports,
+    check_durability,
+    check_no_hangs,
+    check_one_owner,
+    check_triple_fault,
+    list_checks,
+)
+
+
+def edit_copy(readback, sequence=None, delay_seconds=0):
+    copies = next(iter(readback.observations[0].values()))
+    node, read_time, read_sequence = copies[0]
+    copies[0] = (node, read_time + delay_seconds, read_sequence if sequence is None else sequence)
+
+
+def drop_sibling(record):
+    """Removes the last write of a key, which nothing can have replaced, from the final read."""
+    last_writes = {write.key: write for write in record.writes}
+    for read in record.final.reads:
+        write = last_writes[read.key]
+        others = [sibling for sibling in read.siblings if sibling[0] != write.value]
+        if write.outcome in ACKNOWLEDGED and not write.ttl_seconds and 0 < len(others) < len(read.siblings):
+            read.siblings = others
+            return
+
+
+def add_replaced_value(record):
+    histories = build_histories(record.writes[:2000])
+    for read in record.final.reads:
+        for later, replaced in histories[read.key].replaced_writes.items() if read.key in histories else ():
+            if later.outcome == "OK" and replaced and replaced[0].value:
+                read.siblings.append((replaced[0].value, replaced[0].writer, replaced[0].sequence))
+                return
+
+
+def lose_restarted_sequence(record):
+    keys = {write.key for write in record.writes if write.generation and write.outcome == "OK"}
+    for read in record.final.reads:
+        if read.key in keys:
+            read.siblings = []
+
+
+def show_restarted_sequence_early(record):
+    write = next(write for write in record.writes if write.generation)
+    siblings = [(write.value, write.writer, write.sequence)]
+    record.reads.append(replace(record.final.reads[0], key=write.key, start=write.start, end=write.start, siblings=siblings))
+
+
+def edit_fault_window(record, interval, delay_seconds=0, outcome="OK"):
+    start, end = record.triple_fault.fault_window
+    for log in record.logs:
+        for index in range(0, len(log.outcomes), interval):
+            if start <= log.scheduled_times[index] < end:
+                log.end_times[index] += delay_seconds
+                log.outcomes[index] = OUTCOMES.index(outcome)
+
+
+def stop_repair(record):
+    record.triple_fault.samples.append(record.triple_fault.samples[-1])
+
+
+def hang_write(record):
+    record.logs[0].end_times[0] = math.inf
+    record.logs[0].stalls = []
+
+
+def add_second_owner(record):
+    epoch, placements = next(iter(record.rings))
+    record.rings.add((epoch, (("x", "y", "z"), *placements[1:])))
+
+
+def invert_data_loss_reports(record):
+    record.data_loss_reports = [(situation, each, not each) for situation, each, _ in record.data_loss_reports]
+
+
+EDITS = [
+    (check_durability, "lost write", lambda record: edit_copy(record.final, ABSENT)),
+    (check_durability, "invented value", lambda record: edit_copy(record.final, INVALID)),
+    (check_durability, "dropped sibling", drop_sibling),
+    (check_durability, "stale read", add_replaced_value),
+    (check_durability, "lost write", lose_restarted_sequence),
+    (check_durability, "early collection", show_restarted_sequence_early),
+    (check_convergence, "lost write", lambda record: edit_copy(record.replicas, ABSENT)),
+    (check_convergence, "late copy", lambda record: edit_copy(record.replicas, delay_seconds=CONVERGENCE_SECONDS)),
+    (check_convergence, "unread copy", lambda record: record.replicas.observations[0].popitem()),
+    (check_triple_fault, "high p99", lambda record: edit_fault_window(record, 50, delay_seconds=0.05)),
+    (check_triple_fault, "low throughput", lambda record: edit_fault_window(record, 4, outcome="OVERLOADED")),
+    (check_triple_fault, "inconclusive", stop_repair),
+    (check_no_hangs, "late answer", hang_write),
+    (check_no_hangs, "single copy", lambda record: record.isolated_outcomes.append("HINTED")),
+    (check_one_owner, "two owners", add_second_owner),
+    (check_backup, "lost write", lambda record: edit_copy(record.restored, ABSENT)),
+    (check_data_loss_reports, "false DATA_LOSS", invert_data_loss_reports),
+]
+
+
+def list_undetected_edits(record):
+    """An edit is detected if its check reports a violation of the expected kind that the unedited record lacks."""
+
+    def list_details(check, kind, edit):
+        edit(record)
+        return {violation.detail for violation in check(record) if violation.kind == kind}
+
+    undetected = []
+    for check, kind, edit in EDITS:
+        if check in list_checks(record).values():
+            # Each child process edits its own copy of the record.
+            receivers = [start_process(lambda: list_details(check, kind, each)) for each in (lambda _: None, edit)]
+            before, after = (receive() for receive in receivers)
+            print(f"{'detected' if after - before else 'UNDETECTED'}: {kind} by {check.__name__}", flush=True)
+            undetected += [] if after - before else [edit]
+    return undetected

@@ -1,0 +1,142 @@
+"""The record of the open-loop fleet traffic, and the rules for promises 1 to 5 on it."""
+
+import bisect
+import hashlib
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from history import ACKNOWLEDGED, NEVER_STORED, Violation
+
+OUTCOMES = ["PENDING", "OK", "HINTED", "UNAVAILABLE", "SUPERSEDED", "OVERLOADED", "DISCONNECTED", "UNSENT", "OTHER"]
+ACKNOWLEDGED_CODES = {OUTCOMES.index(outcome) for outcome in ACKNOWLEDGED}
+VALUE_BYTES = 1024
+WRITER = "vehicle"
+HISTORY_INTERVAL = 4
+
+# What a read returned, other than a sequence.
+ABSENT, INVALID, FAILED = -1, -2, -3
+
+ERROR_DEADLINE_SECONDS = 2
+MINIMUM_THROUGHPUT_SHARE = 0.8
+P99_LIMIT_SECONDS = 0.05
+
+
+@dataclass
+class FleetLog:
+    """One generator's writes. The index of a write is its sequence, and determines its key and value.
+
+    `nodes` holds the id of the node that each write was sent to, and `stalls` (node id, start, end) of each slow PING.
+    """
+
+    generator: int
+    vehicle_count: int
+    scheduled_times: list
+    end_times: list
+    outcomes: list
+    nodes: list
+    stalls: list = field(default_factory=list)
+
+    def get_key_id(self, sequence):
+        """`vehicle_count` is a multiple of HISTORY_INTERVAL, so new keys and overwritten keys have distinct ids."""
+        return sequence if sequence % HISTORY_INTERVAL == 0 else sequence % self.vehicle_count
+
+    def format_key(self, key_id):
+        return f"fleet-{self.generator}-{key_id}"
+
+    def compute_value(self, sequence):
+        return hashlib.shake_128(b"%d %d" % (self.generator, sequence)).digest(VALUE_BYTES)
+
+    def parse_sequence(self, reply):
+        """Returns the sequence in a reply of KV.GET or KV.LOCAL, if it is the only sibling and its value is intact."""
+        if not isinstance(reply, list):
+            return FAILED
+        if not reply[1]:
+            return ABSENT
+        (value, writer, sequence, _), *others = reply[1]
+        is_intact = not others and writer == WRITER.encode() and value == self.compute_value(int(sequence))
+        return int(sequence) if is_intact else INVALID
+
+    def find_required_sequences(self, cutoff_time, outcomes=ACKNOWLEDGED):
+        """Returns the highest sequence of each key id that had one of `outcomes` before `cutoff_time`."""
+        codes = {OUTCOMES.index(outcome) for outcome in outcomes}
+        return {
+            self.get_key_id(sequence): sequence
+            for sequence, (code, end) in enumerate(zip(self.outcomes, self.end_times))
+            if code in codes and end < cutoff_time
+        }
+
+    def was_written(self, key_id, sequence, read_time):
+        return (
+            0 <= sequence < len(self.outcomes)
+            and self.get_key_id(sequence) == key_id
+            and self.scheduled_times[sequence] <= read_time
+            and OUTCOMES[self.outcomes[sequence]] not in {*NEVER_STORED, "UNSENT"}
+        )
+
+
+def check_observations(log, required, observations, copy_count, deadline=math.inf):
+    """`observations` maps a key id to one (node, time, sequence) for each of its `copy_count` copies."""
+    for key_id, expected in required.items():
+        copies = observations.get(key_id, [])
+        if len({node for node, _, _ in copies}) != copy_count:
+            yield Violation("unread copy", f"{log.format_key(key_id)} has {copies}, expected {copy_count} copies")
+        for node, read_time, sequence in copies:
+            if sequence == FAILED:
+                kind = "failed read"
+            elif sequence != ABSENT and not log.was_written(key_id, sequence, read_time):
+                kind = "invented value"
+            elif sequence < expected:
+                kind = "lost write"
+            elif read_time > deadline:
+                kind = "late copy"
+            else:
+                continue
+            yield Violation(
+                kind,
+                f"{log.format_key(key_id)} on {node} has sequence {sequence} at {read_time:.3f}; {expected} was "
+                f"{OUTCOMES[log.outcomes[expected]]} at {log.end_times[expected]:.3f}",
+            )
+
+
+def list_late_writes(log):
+    """Yields (sequence, whether its node was unresponsive) for each write without an answer within the deadline."""
+    for sequence, (start, end) in enumerate(zip(log.scheduled_times, log.end_times)):
+        if end - start > ERROR_DEADLINE_SECONDS:
+            node, deadline = log.nodes[sequence], start + ERROR_DEADLINE_SECONDS
+            yield sequence, any(node == other and first < deadline and last > start for other, first, last in log.stalls)
+
+
+def check_deadlines(log):
+    for sequence, is_excused in list_late_writes(log):
+        if not is_excused:
+            start, outcome = log.scheduled_times[sequence], OUTCOMES[log.outcomes[sequence]]
+            elapsed_seconds = log.end_times[sequence] - start
+            yield Violation("late answer", f"{outcome} after {elapsed_seconds:.2f} s for a write at {start:.3f}")
+
+
+def measure_window(logs, start, end):
+    """Returns the accepted writes per second and the p99 from the scheduled time. A miss has infinite latency."""
+    latencies = []
+    for log in logs:
+        first, last = (bisect.bisect_left(log.scheduled_times, time) for time in (start, end))
+        latencies += [
+            log.end_times[index] - log.scheduled_times[index] if log.outcomes[index] in ACKNOWLEDGED_CODES else math.inf
+            for index in range(first, last)
+        ]
+    latencies.sort()
+    accepted_count = bisect.bisect_left(latencies, math.inf)
+    return accepted_count / (end - start), latencies[len(latencies) * 99 // 100] if latencies else math.inf
+
+
+def check_liveness(logs, baseline_window, fault_window):
+    baseline_rate, _ = measure_window(logs, *baseline_window)
+    fault_rate, fault_p99 = measure_window(logs, *fault_window)
+    if fault_rate < MINIMUM_THROUGHPUT_SHARE * baseline_rate:
+        yield Violation("low throughput", f"{fault_rate:.0f} writes/s against a baseline of {baseline_rate:.0f}")
+    if fault_p99 >= P99_LIMIT_SECONDS:
+        yield Violation("high p99", f"{fault_p99 * 1000:.1f} ms")
+
+
+def count_outcomes(logs):
+    return dict(sum((Counter(OUTCOMES[code] for code in log.outcomes) for log in logs), Counter()))

@@ -1,0 +1,139 @@
+"""Everything that a run recorded, and the verdict on each promise. Nothing here talks to a cluster."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from cluster import SLOT_COUNT, compute_slot
+from fleet import ERROR_DEADLINE_SECONDS, check_deadlines, check_liveness, check_observations
+from history import Violation, check_history, check_rings
+from readback import CONVERGENCE_SECONDS
+
+BACKUP_SLOT_COUNT = SLOT_COUNT // 4
+
+
+@dataclass
+class Readback:
+    """`observations` has one entry per generator, and `reads` covers the keys of the recording clients."""
+
+    cutoff_time: float
+    observations: list
+    reads: list
+
+
+@dataclass
+class TripleFault:
+    """A sample is (trees rebuilt, keys repaired, hung transfers, state of the sick node)."""
+
+    baseline_window: tuple
+    fault_window: tuple
+    samples: list
+
+
+@dataclass
+class Record:
+    """`data_loss_reports` holds (situation, whether DATA_LOSS is expected, whether it was reported)."""
+
+    writes: list = field(default_factory=list)
+    reads: list = field(default_factory=list)
+    rings: set = field(default_factory=set)
+    logs: list = field(default_factory=list)
+    replicas: Readback | None = None
+    final: Readback | None = None
+    restored: Readback | None = None
+    backup_end_time: float = math.inf
+    triple_fault: TripleFault | None = None
+    isolated_outcomes: list = field(default_factory=list)
+    isolated_seconds: float = 0
+    data_loss_reports: list = field(default_factory=list)
+
+
+def is_backed_up(key):
+    return compute_slot(key) < BACKUP_SLOT_COUNT
+
+
+def find_backed_up_sequences(log, cutoff_time):
+    required = log.find_required_sequences(cutoff_time, {"OK"})
+    return {key_id: sequence for key_id, sequence in required.items() if is_backed_up(log.format_key(key_id))}
+
+
+def check_reads(writes, reads):
+    yield from (Violation("failed read", str(read)) for read in reads if read.source == "FAILED")
+    yield from check_history(writes, [read for read in reads if read.source != "FAILED"])
+
+
+def check_durability(record):
+    if not any(read.source == "QUORUM" and read.siblings for read in record.reads):
+        yield Violation("inconclusive", "no quorum read returned a value")
+    yield from check_reads(record.writes, record.reads + record.final.reads)
+    for log, observations in zip(record.logs, record.final.observations):
+        required = log.find_required_sequences(math.inf)
+        if not required:
+            yield Violation("inconclusive", f"generator {log.generator} had no write acknowledged")
+        yield from check_observations(log, required, observations, 1)
+
+
+def check_convergence(record):
+    healed_time, reads = record.replicas.cutoff_time, record.replicas.reads
+    deadline = healed_time + CONVERGENCE_SECONDS
+    yield from check_reads(record.writes, reads)
+    yield from (Violation("late copy", str(read)) for read in reads if read.end > deadline)
+    copy_counts = Counter(read.key for read in reads)
+    for key in {write.key for write in record.writes if write.end < healed_time}:
+        if copy_counts[key] != 3:
+            yield Violation("unread copy", f"{copy_counts[key]} copies of {key} were read")
+    for log, observations in zip(record.logs, record.replicas.observations):
+        yield from check_observations(log, log.find_required_sequences(healed_time), observations, 3, deadline)
+
+
+def check_triple_fault(record):
+    fault = record.triple_fault
+    yield from check_liveness(record.logs, fault.baseline_window, fault.fault_window)
+    trees, keys, hung_counts, states = zip(*fault.samples)
+    if any(later <= earlier for earlier, later in zip(trees, trees[1:])) or keys[-1] == keys[0]:
+        yield Violation("inconclusive", f"repair did not progress throughout: trees {trees}, keys {keys}")
+    if not all(hung_counts) or "slow" not in states:
+        yield Violation("inconclusive", f"a fault was missing: hung transfers {hung_counts}, sick node {states}")
+
+
+def check_no_hangs(record):
+    for log in record.logs:
+        yield from check_deadlines(log)
+    yield from (Violation("single copy", each) for each in record.isolated_outcomes if each in ("OK", "HINTED"))
+    if record.isolated_seconds > ERROR_DEADLINE_SECONDS:
+        yield Violation("late answer", f"an isolated node's last reply took {record.isolated_seconds:.2f} s")
+
+
+def check_one_owner(record):
+    if not record.rings:
+        yield Violation("inconclusive", "no ring was recorded")
+    yield from check_rings(record.rings)
+
+
+def check_backup(record):
+    """A restored key must pass as a quorum read that began with the backup."""
+    restored = record.restored
+    writes = [write for write in record.writes if write.start < record.backup_end_time and is_backed_up(write.key)]
+    yield from (violation for violation in check_reads(writes, restored.reads) if violation.kind != "false SUPERSEDED")
+    for log, observations in zip(record.logs, restored.observations):
+        yield from check_observations(log, find_backed_up_sequences(log, restored.cutoff_time), observations, 1)
+
+
+def check_data_loss_reports(record):
+    for situation, is_expected, is_reported in record.data_loss_reports:
+        if is_expected != is_reported:
+            yield Violation("missing DATA_LOSS" if is_expected else "false DATA_LOSS", situation)
+
+
+def list_checks(record):
+    """Returns the checks for which `record` has evidence, by title."""
+    checks = [
+        ("promises 1, 2: no lost, dropped, stale or invented value", check_durability, record.final),
+        ("promise 3: convergence", check_convergence, record.replicas),
+        ("promise 4: writes keep flowing", check_triple_fault, record.triple_fault),
+        ("promise 5: no hangs", check_no_hangs, record.logs),
+        ("promise 6: one owner", check_one_owner, record.final),
+        ("backup and restore", check_backup, record.restored),
+        ("DATA_LOSS", check_data_loss_reports, record.data_loss_reports),
+    ]
+    return {title: check for title, check, evidence in checks if evidence}

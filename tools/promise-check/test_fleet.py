@@ -1,0 +1,60 @@
+"""Shows that the rules for fleet traffic report each kind of violation, and accept what the guarantees allow."""
+
+import unittest
+
+from fleet import ABSENT, FAILED, INVALID, OUTCOMES, FleetLog, check_deadlines, check_liveness, check_observations
+
+
+def create_log():
+    """200 writes, one a second, each answered OK after 10 ms. Sequences 1, 5, 9... overwrite key 1."""
+    times = [float(index) for index in range(200)]
+    return FleetLog(0, 4, times, [time + 0.01 for time in times], [OUTCOMES.index("OK")] * 200, [0] * 200)
+
+
+def list_kinds(violations):
+    return [violation.kind for violation in violations]
+
+
+def check_copy(log, sequence, read_time=20):
+    return list_kinds(check_observations(log, {1: 5}, {1: [("n0", read_time, sequence)]}, 1, 60))
+
+
+class FleetTest(unittest.TestCase):
+    def test_accepts_required_or_later_sequence(self):
+        self.assertEqual(check_copy(create_log(), 5) + check_copy(create_log(), 9), [])
+
+    def test_reports_lost_write(self):
+        for sequence in (1, ABSENT):
+            self.assertEqual(check_copy(create_log(), sequence), ["lost write"])
+
+    def test_reports_damaged_foreign_future_and_refused_values(self):
+        log = create_log()
+        log.outcomes[9] = OUTCOMES.index("OVERLOADED")
+        for sequence in (INVALID, 6, 21, 9):
+            self.assertEqual(check_copy(log, sequence), ["invented value"])
+
+    def test_reports_late_and_failed_reads(self):
+        self.assertEqual(check_copy(create_log(), 5, 61), ["late copy"])
+        self.assertEqual(check_copy(create_log(), FAILED), ["failed read"])
+
+    def test_compares_every_byte_of_value(self):
+        log = create_log()
+        sibling = [log.compute_value(5), b"vehicle", b"5", 0]
+        self.assertEqual(log.parse_sequence([b"", [sibling], b"LOCAL"]), 5)
+        self.assertEqual(log.parse_sequence([b"", [sibling, sibling], b"LOCAL"]), INVALID)
+        self.assertEqual(log.parse_sequence([b"", [[sibling[0][:-1], *sibling[1:]]], b"LOCAL"]), INVALID)
+
+    def test_excuses_late_answer_only_during_stall_of_its_node(self):
+        log = create_log()
+        log.end_times[10] = 12.1
+        for stall, expected in (((0, 11, 12), []), ((1, 11, 12), ["late answer"]), ((0, 5, 9), ["late answer"])):
+            log.stalls = [stall]
+            self.assertEqual(list_kinds(check_deadlines(log)), expected)
+
+    def test_counts_refusals_as_misses(self):
+        log = create_log()
+        self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), [])
+        log.outcomes[100:102] = [OUTCOMES.index("OVERLOADED")] * 2
+        self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), ["high p99"])
+        log.outcomes[100:121] = [OUTCOMES.index("OVERLOADED")] * 21
+        self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), ["low throughput", "high p99"])
