@@ -179,4 +179,5 @@ A restarted node spends more CPU on compiling than on its event loop. One VM, a 
 | And `-XX:FreqInlineSize=100` | 8.5 s | 24 s |
 | And `-XX:MaxInlineLevel=6` | 9.7 s | 26 s |
 
-At 80,000 writes/s after a 32 s ramp, all three took 57 µs per write, and the default 63 and 65. A fully warm JVM was not compared.
+At 80,000 writes/s after a 32 s ramp, all three took 57 µs per write, and the default 63 and 65. A later pair with a 120 s outage showed no gain from the
+first two options: 30.5 s against 31.2 s. write-path-speed.md has their cost in a warm JVM.

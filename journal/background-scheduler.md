@@ -73,3 +73,19 @@ backlog grows at the write rate: at 3 times that rate a 2-minute outage takes 40
 The signals are local. On the six VMs the returning node showed a write latency of 4 ms while clients saw a p99 of 55 to 70 ms; the
 delay was probably in the network tunnel, which competes for the same two cores. The latency of coordinated writes would include
 it, and was not tried as a signal, because the rate was already near the guaranteed multiple.
+
+## Latency after a partition heals is not the scheduler's
+
+Six nodes on one 8-core VM, 2,000 writes/s, split in half for 40 s. The new limits did not help: the p99 stayed above 100 ms while
+a node repaired only 700 to 2,000 keys a second. All six JVMs were compiling the repair code. One run each, with the new limits:
+
+| JVM options | Check reads/s | Write p99 of the next 12 to 15 s | Worst second | Converged |
+|---|---|---|---|---|
+| Default | 20,000 | 111 ms | 160 ms | 9 s |
+| Default | 200 | 87 ms | 134 ms | 8 s |
+| `InlineSmallCode=1000`, `FreqInlineSize=100`, `MaxInlineLevel=6` | 20,000 | 62 ms | 81 ms | 4 s |
+| `InlineSmallCode=1000`, `FreqInlineSize=100` | 200 | 31 ms | 58 ms | 4 s |
+| The C1 compiler alone | 20,000 | 34 ms | 60 ms | 4 s |
+
+The launcher has only `InlineSmallCode=1000`, which was not measured here by itself. Fewer compiler threads on a shared host, and
+`FreqInlineSize` for the repair packages alone, were not tried.
