@@ -15,14 +15,9 @@ It now drops a dial that timed out.
 
 ## Wrong guesses about the test setup
 
-- **The first timing runs failed without any fault.** Six new JVMs at 2,000 writes/s used 6.7 of 8 cores, and the
-  baseline p99 was 98 to 130 ms. With `-XX:TieredStopAtLevel=1` it was 9 to 13 ms in the same scenarios, so the nodes
-  run that way. The tests therefore do not exercise the optimizing compiler.
-- **The convergence sweep was 25 times the load.** At 50,000 local reads/s, writes beside it had a p99 of 63 to 150 ms.
-  With timing checks it now samples 1/8 of the vehicles at 6,000 reads/s, and `repair verify` then compares everything.
-  Both changes were made at once; the limits did not change.
-- **`DISK_SLOW` is relative to the other nodes.** On a machine with a load average of 150 it came and went, so the
-  scenario waits for the code during the fault instead of sampling it once.
+- **Three checks were eased after timing failures**, on a machine with a load average above 100. Nodes ran with
+  `-XX:TieredStopAtLevel=1`, convergence was checked for 1/8 of the vehicles (1/16 in one soak), and `DISK_SLOW` was
+  awaited instead of sampled. All three are undone; see "Restoring the strict checks".
 - **A corrupt index stops the node.** The scenario first assumed an automatic refill. The node exits and names the
   remedy, and the scenario now follows that.
 - **`SUPERSEDED` for a delete looked like a wrong answer**, once in each of three long runs. A read does not list
@@ -30,7 +25,7 @@ It now drops a dial that timed out.
   The checker now accepts that for a delete alone. In two further runs with three times the
   multi-writer traffic, the new rule applied 11 times.
 
-## Measured
+## Measured with the eased checks
 
 On 8-core virtual machines, 6 nodes, 2,000 writes/s. Each figure is the worst phase's write p99, from one run.
 
@@ -59,6 +54,74 @@ alternating runs on a later build, with a quieter baseline, gave 36 ms at a limi
 and all converged in 6 to 7 s. That is too little evidence to change the default. The check remains, and it can fail
 on 8 cores.
 
+## Restoring the strict checks
+
+Nodes run with the launcher's JVM options, and every copy of every acknowledged key is read. The review found further
+gaps, now closed:
+
+- The keys that a scenario writes itself, up to 300,000, had no convergence deadline.
+- Open-ended waits were one phase, so "every 30 s" did not hold for them.
+- The random faults and the soak had no throughput check.
+- Nothing tested the bound on repair bytes to a slow node, or the age and error text of a failing handoff.
+
+Three things differ from the first version of the tests, each chosen after a failure. No limit changed.
+
+| Change | Evidence |
+|---|---|
+| The warm-up takes 60 s, not 10 s | Without any fault, the p99 was 5 to 126 ms after 13 s and 4 to 13 ms after 53 s. |
+| The sweep is spread over 35 s, not run at 50,000 reads/s | At that rate it left at most 12% of the CPU idle. Of the first 12 scenarios 9 failed, 7 of them with 61 to 100 ms in the phase of the sweep. |
+| One sweep runs during the warm-up | Both 5-minute scenarios had a p99 of 54 ms in the sweep's phase, all from its first 3 s, when every JVM compiled the local read path. |
+
+The generator's JVM also has the heap options of `weir bench`.
+
+### Results
+
+All 36 scenarios ran once at full length through Maven, each alone on an 8-core virtual machine, before the third change.
+26 passed. The other 10 missed only the 50 ms limit; none lost a write, gave a wrong answer, converged late or missed a deadline.
+In the failures that were traced, at most 11% of the CPU was idle during the worst seconds, 20 to 50 threads were runnable, and
+user time was high. Six nodes of 2 cores and a generator need 14 cores, so a compiling JVM slows all the others here.
+The hosts also withheld up to 8% of the CPU time, and the baseline p99 varied from 2 to 42 ms.
+
+Nine of the ten ran once more after the third change, on later builds and mostly on other machines. That change concerns
+only the sweep's phase, so the passes of the rolling restart and the flipped bit may be noise.
+
+| Scenario | Worst checked p99, ms | After the third change | Phase of the miss |
+|---|---|---|---|
+| All nodes restart and rebuild 64 trees | 158 | 142 | The first 12 s of six new JVMs |
+| Random faults | 215, with 9 phases over the limit | Not run | Single faults and recoveries |
+| Failing handoff | 98 | 59 | Two nodes killed, beside a bulk write of 40,000 keys |
+| No metadata quorum | 58 | 61 | Three nodes start at once |
+| Cluster split in half | 101 | 59 | Healing |
+| 1 Mbit/s | 55 | 37 | The sweep |
+| Slow disk under repair | 54 | 29 | The sweep |
+| Stalled disk | 55 | 26 | Healing and the sweep |
+| Rolling restart | 52 | 26 | The first restart |
+| Flipped bit in the log | 77 | 31 | The restart |
+
+A missed latency limit used to skip the hint, `repair verify` and ownership checks, so the throughput check now runs last.
+Those three checks have therefore not run at the end of the random faults or the failing handoff.
+
+### JVM options against the compile bursts
+
+A fault takes branches that no node has taken before, so all of them deoptimize the write path at the same moment.
+Each figure is the worst phase's p99 in one run at scale 0.25. Figures in one column and with the same letter share a machine.
+
+| Option | Partition heals | Rolling restart | All nodes restart |
+|---|---|---|---|
+| None | 145 (a), 88 (c) | 29 (a) | 157 (at scale 1) |
+| Compiler threads at nice 19 | 61 (b) | 37 (b) | 117 |
+| `-XX:ActiveProcessorCount=2` | 62 (b) | 25 (b) | |
+| Both | 72 (a) | 22 (a) | |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 42 (c) | | |
+| Those with nice 19 | 34 (b) | 23 (a) | |
+| All three | 56 (a) | 19 (b) | |
+
+Only the trap limits helped clearly, though the first run on machine c had a noisier baseline (16 against 4 ms). They cost CPU at
+saturation. With 3 nodes of 2 cores, six alternating pairs gave these µs per write without and with them: 49/59, 48/52,
+62/59, 49/59, 81/78 and 63/66. The three fastest pairs lose 9 to 21%, all the time, to gain a few seconds after a fault,
+so the launcher does not set them. With them, the blocked-rebuild scenario still failed once, at 63 ms. Not measured: the same scenarios
+with 2 cores for each node.
+
 ## Planted bugs
 
 | Bug | Result in the quick set |
@@ -72,4 +135,13 @@ on 8 cores.
 and none was lost. On the node that was never restarted, from minute 5 to the end: 26,000 to 30,000 keys, 109 to 119
 file handles and 140 to 165 MiB of disk. Peak RSS rose from 157 to 180 MiB. That is inside the test's tolerance but not
 flat, so a second run took heap histograms: the live heap was 12.9 MB after 4 minutes and 11.7 MB after 17. The growth
-is outside the live heap, and its source was not identified.
+is outside the live heap, and the next runs found its source.
+
+| Run, with native memory tracking | RSS of the node that is never restarted | Cause |
+|---|---|---|
+| Default JVM options, 2,000 writes/s, 30 minutes | 891 MiB at minute 3, 898 at 12, 899 at 30 | The code cache grew from 41 to 52 MB and levelled off. |
+| `--small`, 1,000 writes/s, stopped after 39 minutes | 150 MiB at minute 3, 188 at 33, linear | The serial collector expanded the old generation by 0.9 MB a minute instead of collecting it. A forced collection left 14 of 40 MB. The 192 MiB heap limit bounds this. |
+
+Neither is a leak. The first run passed every check, with a write p99 of 4 to 23 ms in each 30 s and 5.3 million copies
+confirmed in 46 s. The RSS tolerance was 15% plus 32 MiB, which is 167 MiB with a pre-touched heap. It is now 32 MiB.
+A 24-minute run on a later build also passed, with 915 to 920 MiB and a p99 of at most 40 ms.
