@@ -70,7 +70,7 @@ public final class BenchCommand extends ReportCommand {
     requirePhase("--baseline-phase", phases);
     requirePhase("--fault-phase", phases);
     if (outputDirectory != null) {
-      new RunDirectory(outputDirectory).create();
+      new RunDirectory(outputDirectory).createDirectory();
     }
     double defaultRate = config.writeRate;
     // The thread count follows the highest rate, and the run starts at the first phase's rate.
@@ -88,7 +88,7 @@ public final class BenchCommand extends ReportCommand {
         if (!quiet) {
           printStatus("reading back every acknowledged write");
         }
-        run.verify();
+        run.verifyWrites();
         saveRun(run);
       }
       return run.getReport();
@@ -125,7 +125,7 @@ public final class BenchCommand extends ReportCommand {
 
   private void saveRun(BenchRun run) throws IOException {
     if (outputDirectory != null) {
-      run.save(outputDirectory);
+      run.saveResults(outputDirectory);
     }
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A running load with its history. The usual order of calls is {@link #start}, {@link #beginPhase}
  * for each further phase, {@link #checkConvergence} once faults have healed, {@link #stop}, {@link
- * #verify}, {@link #getReport} and {@link #close}, all from one thread.
+ * #verifyWrites}, {@link #getReport} and {@link #close}, all from one thread.
  */
 public final class BenchRun implements AutoCloseable {
   private static final Pattern PHASE_NAME = Pattern.compile("[\\p{L}\\p{N}_.-]+");
@@ -214,7 +214,7 @@ public final class BenchRun implements AutoCloseable {
   }
 
   /** Stops the load and checks promise 1 by reading back every key with an acknowledged write. */
-  public void verify() {
+  public void verifyWrites() {
     stop();
     verifier.readBack();
   }
@@ -224,15 +224,17 @@ public final class BenchRun implements AutoCloseable {
     return Report.from(collectResults());
   }
 
-  /** Creates {@code directory} for a later {@link #save}, and refuses one that holds a run. */
+  /**
+   * Creates {@code directory} for a later {@link #saveResults}, and refuses one that holds a run.
+   */
   public static void createOutputDirectory(Path directory) throws IOException {
-    new RunDirectory(directory).create();
+    new RunDirectory(directory).createDirectory();
   }
 
   /**
    * Stops the load and writes the report, histograms, timeline and history to {@code directory}.
    */
-  public void save(Path directory) throws IOException {
+  public void saveResults(Path directory) throws IOException {
     stop();
     Files.createDirectories(directory);
     RunDirectory output = new RunDirectory(directory);
@@ -243,9 +245,9 @@ public final class BenchRun implements AutoCloseable {
   }
 
   /**
-   * Checks the history that {@link #save} wrote to {@code directory} against {@code store}: first
-   * promise 3 if {@code checkConvergence} is set, then promises 1 and 2. {@code configOverrides}
-   * may change the recorded timeouts and convergence parameters.
+   * Checks the history that {@link #saveResults} wrote to {@code directory} against {@code store}:
+   * first promise 3 if {@code checkConvergence} is set, then promises 1 and 2. {@code
+   * configOverrides} may change the recorded timeouts and convergence parameters.
    */
   public static Report verifyRecorded(
       Path directory, Store store, boolean checkConvergence, Consumer<BenchConfig> configOverrides)

@@ -70,7 +70,8 @@ final class ConvergenceSweep extends Sweep {
   boolean recordViolation(
       History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs) {
     if (discrepancy != null && discrepancy.type() == Discrepancy.Type.INVALID) {
-      history.results.violations.add(Violations.Type.INVALID_VALUE, read.describe(discrepancy));
+      history.results.violations.addViolation(
+          Violations.Type.INVALID_VALUE, read.describe(discrepancy));
     }
     // The copy has not converged either, so it stays unconfirmed.
     return false;

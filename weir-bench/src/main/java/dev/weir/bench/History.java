@@ -70,7 +70,7 @@ final class History {
 
   /** Records an attempt of the latest or history report {@code writeIndex}, and builds it. */
   Store.Write sendReport(long writeIndex, long nowMs) {
-    log.update(writeIndex, WriteLog.SENT, nowMs);
+    log.updateEntry(writeIndex, WriteLog.SENT, nowMs);
     updateHighestIndexes(writeIndex);
     KeyKind kind = log.getKind(writeIndex);
     int vehicleIndex = log.getVehicleIndex(writeIndex);
@@ -92,7 +92,7 @@ final class History {
       boolean delete,
       long nowMs) {
     long writeIndex = log.append(KeyKind.SHARED, vehicleIndex, nowMs);
-    log.update(writeIndex, WriteLog.SENT, nowMs);
+    log.updateEntry(writeIndex, WriteLog.SENT, nowMs);
     byte[] key = keySpace.getKey(KeyKind.SHARED, vehicleIndex, writeIndex);
     long[] seenIndexes = basis == null ? null : decodeWriteIndexes(key, basis.siblings());
     getSharedKey(vehicleIndex).addWrite(writeIndex, writer, seenIndexes, delete);
@@ -110,17 +110,17 @@ final class History {
     KeyKind kind = log.getKind(writeIndex);
     int vehicleIndex = log.getVehicleIndex(writeIndex);
     if (ok || code.equals(Store.HINTED)) {
-      log.update(writeIndex, WriteLog.ACKNOWLEDGED | (ok ? WriteLog.OK : 0), nowMs);
+      log.updateEntry(writeIndex, WriteLog.ACKNOWLEDGED | (ok ? WriteLog.OK : 0), nowMs);
       updateHighestIndexes(writeIndex);
       if (kind == KeyKind.SHARED) {
         getSharedKey(vehicleIndex).recordAcknowledgement(writeIndex, ok);
       }
       return;
     }
-    log.update(writeIndex, WriteLog.FAILED, nowMs);
+    log.updateEntry(writeIndex, WriteLog.FAILED, nowMs);
     if (code.equals(Store.SUPERSEDED) && !hasSuccessor(kind, vehicleIndex, writeIndex)) {
       String key = new String(keySpace.getKey(kind, vehicleIndex, writeIndex), US_ASCII);
-      results.violations.add(
+      results.violations.addViolation(
           Violations.Type.UNJUSTIFIED_SUPERSEDED, key + " sequence " + writeIndex);
     }
   }
@@ -171,9 +171,9 @@ final class History {
           case OBSOLETE -> Violations.Type.OBSOLETE_VALUE;
           case MISSING -> missingType;
         };
-    results.violations.add(type, read.describe(discrepancy));
+    results.violations.addViolation(type, read.describe(discrepancy));
     if (type == missingType && read.kind == KeyKind.SHARED) {
-      results.violations.add(Violations.Type.DROPPED_SIBLING, read.describe(discrepancy));
+      results.violations.addViolation(Violations.Type.DROPPED_SIBLING, read.describe(discrepancy));
     }
     return false;
   }

@@ -35,7 +35,7 @@ final class Json {
 
   private Json() {}
 
-  static String format(Object value) {
+  static String formatValue(Object value) {
     try {
       return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
     } catch (JsonProcessingException e) {

@@ -50,7 +50,7 @@ final class LaneRecorder {
       window.watchedWrites().addResult(code, scheduledNanos, sendNanos, replyNanos);
     }
     measurements
-        .getPartitionTally(partition, partitionDigits)
+        .getPartitionStats(partition, partitionDigits)
         .addResult(code, scheduledNanos, sendNanos, replyNanos);
     progress.writes().addResult(code, scheduledNanos, sendNanos, replyNanos);
   }

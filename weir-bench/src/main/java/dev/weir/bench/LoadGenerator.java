@@ -85,7 +85,7 @@ final class LoadGenerator {
     while (writeSchedule.isDue(fromNanos - 1)) {
       sendWrite(writeSchedule.takeNextNanos(), System.nanoTime());
     }
-    writeSchedule.restart(fromNanos, totalWriteRate * config.getLaneShare());
+    writeSchedule.restartAt(fromNanos, totalWriteRate * config.getLaneShare());
   }
 
   /** While set, no coordinated read is sent, and shared keys are not written. */

@@ -30,7 +30,7 @@ final class MergeCommand extends ReportCommand {
     Report report = Report.fromMerged(merged);
     if (outputDirectory != null) {
       RunDirectory output = new RunDirectory(outputDirectory);
-      output.create();
+      output.createDirectory();
       output.saveResults(merged, report);
     }
     return report;

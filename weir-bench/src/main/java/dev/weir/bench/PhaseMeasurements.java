@@ -10,7 +10,7 @@ final class PhaseMeasurements {
   /** One window per second since the start of the phase. */
   final List<Window> windows = new ArrayList<>();
 
-  final Map<Integer, Tally> writesByPartition = new HashMap<>();
+  final Map<Integer, RequestStats> writesByPartition = new HashMap<>();
   long startEpochMs = Long.MAX_VALUE;
   double seconds;
   double clientCpuSeconds;
@@ -30,13 +30,13 @@ final class PhaseMeasurements {
     return windows.get(second);
   }
 
-  Tally getPartitionTally(int partition, int significantDigits) {
-    Tally tally = writesByPartition.get(partition);
-    if (tally == null) {
-      tally = new Tally(significantDigits);
-      writesByPartition.put(partition, tally);
+  RequestStats getPartitionStats(int partition, int significantDigits) {
+    RequestStats stats = writesByPartition.get(partition);
+    if (stats == null) {
+      stats = new RequestStats(significantDigits);
+      writesByPartition.put(partition, stats);
     }
-    return tally;
+    return stats;
   }
 
   void add(PhaseMeasurements other) {
@@ -44,8 +44,8 @@ final class PhaseMeasurements {
       getWindow(second).add(other.windows.get(second));
     }
     other.writesByPartition.forEach(
-        (partition, tally) ->
-            getPartitionTally(partition, tally.getSignificantDigits()).add(tally));
+        (partition, stats) ->
+            getPartitionStats(partition, stats.getSignificantDigits()).add(stats));
     startEpochMs = Math.min(startEpochMs, other.startEpochMs);
     seconds = Math.max(seconds, other.seconds);
     clientCpuSeconds += other.clientCpuSeconds;

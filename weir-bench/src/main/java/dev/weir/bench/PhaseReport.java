@@ -77,7 +77,7 @@ public record PhaseReport(
   }
 
   private static @Nullable Worst findWorstSecond(
-      List<Window> windows, Function<Window, Tally> selector) {
+      List<Window> windows, Function<Window, RequestStats> selector) {
     return findWorst(
         IntStream.range(0, windows.size())
             .boxed()
@@ -85,9 +85,9 @@ public record PhaseReport(
                 Collectors.toMap(second -> second, second -> selector.apply(windows.get(second)))));
   }
 
-  private static @Nullable Worst findWorst(Map<Integer, Tally> tallies) {
+  private static @Nullable Worst findWorst(Map<Integer, RequestStats> tallies) {
     Map<Integer, Figures> figures = new TreeMap<>();
-    tallies.forEach((index, tally) -> figures.put(index, tally.toFigures(1)));
+    tallies.forEach((index, stats) -> figures.put(index, stats.toFigures(1)));
     figures.values().removeIf(candidate -> candidate.offered() == 0);
     if (figures.isEmpty()) {
       return null;

@@ -14,7 +14,7 @@ final class Promises {
 
   private Promises() {}
 
-  static List<Verdict> evaluate(RunResults results, List<PhaseReport> phases) {
+  static List<Verdict> evaluatePromises(RunResults results, List<PhaseReport> phases) {
     BenchConfig config = results.config();
     return List.of(
         evaluateDurability(results.checks()),
@@ -37,7 +37,7 @@ final class Promises {
 
   private static Verdict evaluateDurability(CheckResults checks) {
     SweepResult readBack = checks.readBack;
-    List<String> failures = new ArrayList<>(checks.violations.describe(1));
+    List<String> failures = new ArrayList<>(checks.violations.describeViolations(1));
     if (readBack != null && (readBack.unconfirmedCount() > 0 || !readBack.complete())) {
       failures.add(describeUnconfirmed(readBack, "keys"));
     }
@@ -57,7 +57,7 @@ final class Promises {
   }
 
   private static Verdict evaluateIntegrity(CheckResults checks) {
-    List<String> failures = checks.violations.describe(2);
+    List<String> failures = checks.violations.describeViolations(2);
     if (!failures.isEmpty()) {
       return new Verdict(2, Status.FAIL, String.join("; ", failures));
     }

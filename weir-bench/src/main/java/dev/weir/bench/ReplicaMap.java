@@ -16,7 +16,7 @@ record ReplicaMap(List<List<String>> replicaNamesByPartition) {
   private static final byte[][] KEYS_BY_SLOT = findKeysBySlot();
 
   /** Asks for the replicas of one key in each partition. */
-  static CompletableFuture<ReplicaMap> load(Store store, int partitionCount) {
+  static CompletableFuture<ReplicaMap> loadFromStore(Store store, int partitionCount) {
     List<List<String>> names = new ArrayList<>(Collections.nCopies(partitionCount, List.of()));
     CompletableFuture<Void> loaded = CompletableFuture.completedFuture(null);
     for (int first = 0; first < partitionCount; first += REQUEST_BATCH_SIZE) {

@@ -22,7 +22,7 @@ public record Report(
         config,
         List.copyOf(results.generatorIndexes()),
         phases,
-        Promises.evaluate(results, phases));
+        Promises.evaluatePromises(results, phases));
   }
 
   static Report fromMerged(RunResults results) {
@@ -59,7 +59,7 @@ public record Report(
   }
 
   public String formatTable() {
-    return ReportTable.format(phases);
+    return ReportTable.formatPhases(phases);
   }
 
   public String formatVerdicts() {
@@ -67,6 +67,6 @@ public record Report(
   }
 
   public String toJson() {
-    return Json.format(this);
+    return Json.formatValue(this);
   }
 }

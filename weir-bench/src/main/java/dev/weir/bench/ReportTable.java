@@ -13,7 +13,7 @@ final class ReportTable {
 
   private ReportTable() {}
 
-  static String format(List<PhaseReport> phases) {
+  static String formatPhases(List<PhaseReport> phases) {
     ReportTable table = new ReportTable();
     phases.forEach(table::addPhase);
     return table.text.toString();

@@ -33,7 +33,7 @@ record RunDirectory(Path path) {
   record RecordedRun(BenchConfig config, List<History> histories) {}
 
   /** Creates the directory, and refuses one that holds another run. */
-  void create() throws IOException {
+  void createDirectory() throws IOException {
     if (Files.exists(path.resolve(RESULTS_FILE)) || Files.exists(path.resolve(HISTORY_FILE))) {
       throw new IOException("output directory %s already holds a run".formatted(path));
     }
@@ -93,7 +93,7 @@ record RunDirectory(Path path) {
       throws IOException {
     List<LaneHeader> lanes = new ArrayList<>();
     for (History history : histories) {
-      history.log.save(getLogFile(lanes.size()));
+      history.log.saveToFile(getLogFile(lanes.size()));
       lanes.add(new LaneHeader(history.log.getSize(), history.sharedKeys));
     }
     Json.MAPPER.writeValue(
@@ -111,7 +111,7 @@ record RunDirectory(Path path) {
           new History(
               file.config,
               new KeySpace(file.config, file.runId, laneIndex),
-              WriteLog.load(getLogFile(laneIndex), file.startEpochMs, lane.writeCount),
+              WriteLog.loadFromFile(getLogFile(laneIndex), file.startEpochMs, lane.writeCount),
               lane.sharedKeys));
     }
     return new RecordedRun(file.config, histories);

@@ -7,10 +7,10 @@ final class Schedule {
   private long count;
 
   Schedule(long startNanos, double ratePerSecond) {
-    restart(startNanos, ratePerSecond);
+    restartAt(startNanos, ratePerSecond);
   }
 
-  void restart(long startNanos, double ratePerSecond) {
+  void restartAt(long startNanos, double ratePerSecond) {
     originNanos = startNanos;
     intervalNanos = 1e9 / ratePerSecond;
     count = 0;

@@ -27,7 +27,7 @@ final class Verifier implements AutoCloseable {
     RuntimeException failure = new IllegalStateException("no node is known");
     for (int attempt = 0; attempt < REPLICA_MAP_ATTEMPT_COUNT; attempt++) {
       try {
-        return ReplicaMap.load(store, getPartitionCount(store)).join();
+        return ReplicaMap.loadFromStore(store, getPartitionCount(store)).join();
       } catch (CompletionException e) {
         failure = e;
       }
@@ -84,7 +84,7 @@ final class Verifier implements AutoCloseable {
         continue;
       }
       // A failed refresh leaves the previous map in use until the next one.
-      ReplicaMap.load(store, replicaMap.getPartitionCount())
+      ReplicaMap.loadFromStore(store, replicaMap.getPartitionCount())
           .thenAccept(
               newMap -> {
                 loadedEpoch.set(previousEpoch);

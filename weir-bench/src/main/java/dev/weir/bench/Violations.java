@@ -33,7 +33,7 @@ final class Violations {
   private final Map<Type, Long> counts = new EnumMap<>(Type.class);
   private final Map<Type, List<String>> examples = new EnumMap<>(Type.class);
 
-  void add(Type type, String example) {
+  void addViolation(Type type, String example) {
     counts.merge(type, 1L, Long::sum);
     addExample(type, example);
   }
@@ -48,7 +48,7 @@ final class Violations {
   }
 
   /** One description per violated type of {@code promise}. */
-  List<String> describe(int promise) {
+  List<String> describeViolations(int promise) {
     return counts.keySet().stream()
         .filter(type -> type.promise == promise)
         .sorted()

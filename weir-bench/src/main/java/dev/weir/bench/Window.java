@@ -1,9 +1,14 @@
 package dev.weir.bench;
 
 /** The requests of one period. The watched tallies cover the watched node's keys only. */
-record Window(Tally writes, Tally reads, Tally watchedWrites, Tally watchedReads) {
+record Window(
+    RequestStats writes,
+    RequestStats reads,
+    RequestStats watchedWrites,
+    RequestStats watchedReads) {
   static Window createEmpty() {
-    return new Window(new Tally(), new Tally(), new Tally(), new Tally());
+    return new Window(
+        new RequestStats(), new RequestStats(), new RequestStats(), new RequestStats());
   }
 
   void add(Window other) {

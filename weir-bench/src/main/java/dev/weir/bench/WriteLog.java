@@ -71,7 +71,7 @@ final class WriteLog {
   }
 
   /** Sets {@code flags} and records a send or a reply at {@code nowMs}. */
-  void update(long index, long flags, long nowMs) {
+  void updateEntry(long index, long flags, long nowMs) {
     long entry = getEntry(index);
     long delay = Math.min(MAX_DELAY, (nowMs - getCreationMs(index)) / TIME_UNIT_MS + 1);
     long otherBits = entry & ~(MAX_DELAY << DELAY_SHIFT);
@@ -103,7 +103,7 @@ final class WriteLog {
         : getCreationMs(index) + delay * TIME_UNIT_MS;
   }
 
-  void save(Path file) throws IOException {
+  void saveToFile(Path file) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
             file,
@@ -120,7 +120,7 @@ final class WriteLog {
     }
   }
 
-  static WriteLog load(Path file, long startEpochMs, long expectedSize) throws IOException {
+  static WriteLog loadFromFile(Path file, long startEpochMs, long expectedSize) throws IOException {
     WriteLog log = new WriteLog(startEpochMs);
     try (FileChannel channel = FileChannel.open(file)) {
       if (channel.size() != expectedSize * Long.BYTES) {

@@ -56,7 +56,7 @@ class BenchRunTest {
       run.beginPhase("healed");
       run.checkConvergence();
       waitUntil(() -> !progressReports.isEmpty());
-      run.verify();
+      run.verifyWrites();
       Report report = run.getReport();
 
       assertThat(report.verdicts().subList(0, 3)).allMatch(verdict -> verdict.status() == PASS);
@@ -199,7 +199,7 @@ class BenchRunTest {
   private Report runAndVerify() {
     try (BenchRun run = startRun()) {
       waitForWrites(5000);
-      run.verify();
+      run.verifyWrites();
       return run.getReport();
     }
   }

@@ -31,7 +31,7 @@ class WeirStoreTest {
       run.waitUntilElapsed(0.3);
       run.stop();
       assertThat(run.checkConvergence().join().detail()).contains("nor a successor");
-      run.verify();
+      run.verifyWrites();
       assertThat(run.getReport().getVerdict(1).detail()).contains("LOST_WRITE");
       assertThat(run.getReport().getVerdict(3).status()).isEqualTo(Verdict.Status.FAIL);
     }

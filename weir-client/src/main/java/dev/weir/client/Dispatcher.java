@@ -151,7 +151,7 @@ final class Dispatcher {
       failWithTimeout(operation);
       return;
     }
-    hedgePolicy.depositToken();
+    hedgePolicy.addToken();
     Node node = router.selectNode(operation, nowNanos);
     if (node == null) {
       failOperation(operation, router.getRefusal(operation, nowNanos));
@@ -327,7 +327,7 @@ final class Dispatcher {
     for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
       Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
       if (tryMoveOperation(operation, node, nowNanos)) {
-        operation.withdrawAttempt(node);
+        operation.cancelAttempt(node);
       } else if (!operation.done) {
         connection.unsentOperations.add(operation, nowNanos);
       }

@@ -18,7 +18,7 @@ final class HedgePolicy {
   private int tokenCount = MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT;
   private long smoothedLatencyNanos = MAX_DELAY_NANOS / LATENCY_MULTIPLE;
 
-  void depositToken() {
+  void addToken() {
     tokenCount = Math.min(tokenCount + 1, MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT);
   }
 

@@ -40,7 +40,7 @@ final class NodeHealth {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A node that fails within this time after its return cools down for twice as long. */
-  private static final long RELAPSE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RECURRENCE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Runnable coolDownListener;
   private State state = State.HEALTHY;
@@ -57,7 +57,7 @@ final class NodeHealth {
 
   NodeHealth(long nowNanos, Runnable coolDownListener) {
     this.coolDownListener = coolDownListener;
-    returnNanos = nowNanos - RELAPSE_WINDOW_NANOS;
+    returnNanos = nowNanos - RECURRENCE_WINDOW_NANOS;
   }
 
   State getState() {
@@ -123,9 +123,9 @@ final class NodeHealth {
     if (state != State.HEALTHY) {
       return;
     }
-    boolean relapsed = nowNanos - returnNanos < RELAPSE_WINDOW_NANOS;
+    boolean isRecurrence = nowNanos - returnNanos < RECURRENCE_WINDOW_NANOS;
     coolDownNanos =
-        relapsed ? Math.min(2 * coolDownNanos, MAX_COOL_DOWN_NANOS) : MIN_COOL_DOWN_NANOS;
+        isRecurrence ? Math.min(2 * coolDownNanos, MAX_COOL_DOWN_NANOS) : MIN_COOL_DOWN_NANOS;
     coolDownEndNanos = nowNanos + coolDownNanos;
     nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
     state = State.COOLING;

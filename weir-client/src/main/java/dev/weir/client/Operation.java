@@ -78,7 +78,7 @@ final class Operation<T> {
   }
 
   /** Withdraws an attempt that was never sent, which makes {@code node} eligible again. */
-  void withdrawAttempt(Node node) {
+  void cancelAttempt(Node node) {
     activeAttemptCount--;
     if (node == firstNode) {
       firstNode = null;

@@ -58,7 +58,7 @@ class NodeHealthTest {
   }
 
   @Test
-  void doublesTheCoolDownOnEachRelapse() {
+  void doublesTheCoolDownOnEachRecurrence() {
     List<Long> durationsMs = new ArrayList<>();
     for (int failure = 0; failure < 7; failure++) {
       long startNanos = nowNanos;

@@ -45,11 +45,11 @@ record HttpTestClient(int clientPort) {
 
   Response sendRaw(String request) throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), clientPort + 1)) {
-      return exchange(socket, request);
+      return sendRawRequest(socket, request);
     }
   }
 
-  static Response exchange(Socket socket, String request) throws IOException {
+  static Response sendRawRequest(Socket socket, String request) throws IOException {
     socket.setSoTimeout(20_000);
     socket.getOutputStream().write(request.getBytes(ISO_8859_1));
     String text = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);

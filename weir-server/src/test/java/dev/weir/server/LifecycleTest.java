@@ -31,10 +31,11 @@ class LifecycleTest {
 
   @Test
   void namesAPortInUseAndReleasesEverything() throws IOException {
-    try (ServerSocket occupant = TestSupport.bindLoopback(port + 2)) {
+    try (ServerSocket conflictingSocket = TestSupport.bindLoopback(port + 2)) {
       assertThatThrownBy(this::startNode)
           .isInstanceOf(ConfigurationException.class)
-          .hasMessageContainingAll("peer port 127.0.0.1:" + occupant.getLocalPort(), "in use");
+          .hasMessageContainingAll(
+              "peer port 127.0.0.1:" + conflictingSocket.getLocalPort(), "in use");
     }
     startNode().close();
     assertThat(List.of(port, port + 1, port + 2)).allMatch(TestSupport::isPortFree);
@@ -57,7 +58,7 @@ class LifecycleTest {
   }
 
   @Test
-  void drainsOnCloseSteersClientsAwayAndRejoins() throws Exception {
+  void drainsOnCloseRedirectsClientsAndRejoins() throws Exception {
     try (var cluster = new TestCluster(directory, Map.of())) {
       cluster.formRing();
       try (RespTestClient client = cluster.connect(2)) {

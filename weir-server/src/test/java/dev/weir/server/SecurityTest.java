@@ -102,7 +102,7 @@ class SecurityTest {
           RespTestClient plaintext = cluster.connect(0)) {
         assertThat(client.call("KV.PUT", "k", "hi")).isEqualTo("+OK");
         String request = HttpTestClient.formatRequest("GET /v1/kv/k", "", "Connection: close");
-        assertThat(HttpTestClient.exchange(https, request).getBody()).contains("aGk=");
+        assertThat(HttpTestClient.sendRawRequest(https, request).getBody()).contains("aGk=");
         assertThat(plaintext.appendCommand("GET", "k").readRawToEnd()).doesNotContain("hi");
         assertThat(client.call("CLUSTER", "SHARDS").toString())
             .contains("tls-port, " + firstPort)

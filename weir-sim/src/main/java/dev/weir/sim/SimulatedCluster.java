@@ -193,7 +193,7 @@ public final class SimulatedCluster {
   }
 
   /** Blocks every link to and from {@code host}, until {@link SimulatedNetwork#heal}. */
-  public void isolate(SimulatedHost host) {
+  public void isolateHost(SimulatedHost host) {
     for (SimulatedHost other : hosts) {
       network.blockLink(host.getId(), other.getId());
       network.blockLink(other.getId(), host.getId());
@@ -289,10 +289,6 @@ public final class SimulatedCluster {
     if (!simulator.tryRunUntil(condition, timeout)) {
       throw new AssertionError("the condition did not hold within timeout=" + timeout);
     }
-  }
-
-  public boolean hasConverged() {
-    return ConvergenceChecker.findDivergence(this, key -> true).isEmpty();
   }
 
   public Duration waitUntilConverged() {

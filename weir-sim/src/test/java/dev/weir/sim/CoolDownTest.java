@@ -13,50 +13,50 @@ import org.junit.jupiter.api.Test;
 class CoolDownTest {
   private final SimulatedCluster cluster = SimulatedCluster.builder().build();
   private final SimulatedHost observer = cluster.getHost(0);
-  private final SimulatedHost sickHost = cluster.getHost(1);
+  private final SimulatedHost faultyHost = cluster.getHost(1);
   private final List<Response<WriteOutcome>> writes = new ArrayList<>();
 
   @Test
   void slowDiskIsCooledWithin500MsAndReturnsGradually() {
     runLoad(1_000);
-    sickHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+    faultyHost.getDisk().setSyncLatency(Duration.ofMillis(40));
 
     runLoad(500);
-    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.COOLING);
     runLoad(5_000);
     assertThat(observer.getNode().getHealth().getStatus().coolDownCount()).isEqualTo(1);
 
-    sickHost.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
+    faultyHost.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY);
     runLoad(700);
-    assertThat(getSickHostState()).isEqualTo(PeerState.PROBING);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.PROBING);
     runLoad(1_000);
-    assertThat(getSickHostState()).isEqualTo(PeerState.HEALTHY);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.HEALTHY);
     assertAllWritesAcknowledged();
   }
 
   @Test
   void stalledDiskIsCooledWithin500Ms() {
     runLoad(1_000);
-    sickHost.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    faultyHost.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
 
     runLoad(500);
 
-    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.COOLING);
     assertAllWritesAcknowledged();
   }
 
   @Test
   void pausedProcessIsCooledWithin500MsAndCoolsNoOneWhenItResumes() {
     runLoad(1_000);
-    sickHost.getLoop().pause();
+    faultyHost.getLoop().pause();
 
     runLoad(500);
-    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.COOLING);
     runLoad(3_000);
-    sickHost.getLoop().resume();
+    faultyHost.getLoop().resume();
     runLoad(1_000);
 
-    assertThat(sickHost.getNode().getHealth().getStatus().coolDownCount()).isZero();
+    assertThat(faultyHost.getNode().getHealth().getStatus().coolDownCount()).isZero();
     assertAllWritesAcknowledged();
   }
 
@@ -73,9 +73,9 @@ class CoolDownTest {
 
   @Test
   void cooledNodeIsUsedWhenItIsTheOnlyWayToTwoCopies() {
-    sickHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+    faultyHost.getDisk().setSyncLatency(Duration.ofMillis(40));
     runLoad(1_000);
-    assertThat(getSickHostState()).isEqualTo(PeerState.COOLING);
+    assertThat(getFaultyHostState()).isEqualTo(PeerState.COOLING);
 
     cluster.getHosts().subList(2, 5).forEach(SimulatedHost::crash);
     runLoad(500);
@@ -83,8 +83,8 @@ class CoolDownTest {
     assertAllWritesAcknowledged();
   }
 
-  private PeerState getSickHostState() {
-    return observer.getNode().getHealth().getState(sickHost.getId());
+  private PeerState getFaultyHostState() {
+    return observer.getNode().getHealth().getState(faultyHost.getId());
   }
 
   private void runLoad(int durationMs) {

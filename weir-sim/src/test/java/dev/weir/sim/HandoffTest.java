@@ -125,7 +125,7 @@ class HandoffTest {
   @Test
   void refusesHintsOfNodeRemovedByForce() {
     crashReplicas(0, 1, 2);
-    cluster.isolate(fallback);
+    cluster.isolateHost(fallback);
     cluster.waitForResponse(cluster.submitWrite(fallback, KEY, "unacknowledged"));
     assertThat(cluster.getDurableValues(fallback, KEY)).containsExactly("unacknowledged");
     replicas.forEach(SimulatedHost::start);
@@ -148,7 +148,7 @@ class HandoffTest {
     cluster.callNode(
         fallback, node -> node.getOperations().removeNode(fallback.getId(), false, false));
     cluster.runFor(Duration.ofMillis(100));
-    cluster.isolate(fallback);
+    cluster.isolateHost(fallback);
     cluster.getNetwork().unblockLink(fallback.getId(), replicas.get(0).getId());
     cluster.getNetwork().unblockLink(replicas.get(0).getId(), fallback.getId());
     assertThat(cluster.waitForResponse(cluster.submitWrite(fallback, KEY, "a")).getErrorCode())

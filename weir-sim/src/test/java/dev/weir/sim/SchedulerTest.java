@@ -174,7 +174,7 @@ class SchedulerTest {
   }
 
   @Test
-  void servesRiskierClassFirst() {
+  void servesHigherPriorityClassFirst() {
     startScheduler(Map.of());
     startBackgroundWork(WorkClass.REBUILD);
     startBackgroundWork(WorkClass.HANDOFF);

@@ -66,7 +66,7 @@ class WriteQuorumTest {
 
   @Test
   void isolatedCoordinatorAnswersWithinTheDeadline() {
-    cluster.isolate(coordinator);
+    cluster.isolateHost(coordinator);
 
     Response<WriteOutcome> write = cluster.submitWrite(coordinator, KEY, "speed=40");
 

@@ -48,7 +48,7 @@ final class Checkpointer {
   private final KeyIndex index;
   private final CommitLog log;
   private final DiskSpace diskSpace;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
   private final ClientWrites clientWrites;
   private final long maxLogBytes;
   private final long maxCacheBytes;

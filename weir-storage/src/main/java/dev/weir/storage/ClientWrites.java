@@ -133,7 +133,8 @@ final class ClientWrites {
     }
     long watermarkMs = index.getWatermarkMs(key.partitionIndex());
     if (unmergedBytes > MAX_UNMERGED_BYTES
-        || WriteRule.decide(KeyState.EMPTY, delta, origin, watermarkMs).loggedDelta() == null) {
+        || WriteRule.decideWrite(KeyState.EMPTY, delta, origin, watermarkMs).loggedDelta()
+            == null) {
       writer.refuseWrite(callback);
       return;
     }
@@ -234,7 +235,7 @@ final class ClientWrites {
     } else {
       write.isAnswered = true;
       // The watermark was checked before the append.
-      WriteRule.Decision decision = WriteRule.decide(current, write.delta, write.origin, 0);
+      WriteRule.Decision decision = WriteRule.decideWrite(current, write.delta, write.origin, 0);
       long sequence = write.position.sequence();
       if (decision.loggedDelta() != null) {
         index.replaceState(write.key, current, decision.state());

@@ -40,7 +40,7 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory open(Path path, String nodeName) throws IOException {
     try {
       DurableFiles.createDirectories(path);
-      DataDirectory directory = lock(path.toRealPath());
+      DataDirectory directory = lockDirectory(path.toRealPath());
       try {
         directory.checkIdentity(nodeName);
       } catch (IOException | RuntimeException e) {
@@ -53,7 +53,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private static DataDirectory lock(Path path) throws IOException {
+  private static DataDirectory lockDirectory(Path path) throws IOException {
     if (OPEN_DIRECTORIES.add(path)) {
       FileChannel channel = null;
       boolean isLocked = false;

@@ -58,7 +58,7 @@ final class DeltaWriter {
       Origin origin,
       Consumer<ApplyResult> callback) {
     WriteRule.Decision decision =
-        WriteRule.decide(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
+        WriteRule.decideWrite(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
       KeyState located = appendDelta(key, decision.loggedDelta(), isNewKey);
       // Only the versions that come from the delta have loaded values.

@@ -248,7 +248,7 @@ final class KeyIndex {
     keyCount += summary.getKeyCount();
     TreeRebuild rebuild = rebuilds.get(partitionIndex);
     if (rebuild != null && Long.compareUnsigned(key.getHash(), rebuild.nextHash) < 0) {
-      rebuild.tree.update(key, oldState, stored);
+      rebuild.tree.updateKey(key, oldState, stored);
     }
     cache.putState(partitionIndex, key, stored, flags);
   }

@@ -281,7 +281,7 @@ final class KeyScanner {
                 return isFinished; // A concurrent step covered this range.
               }
               for (KeyEntry entry : page.entries()) {
-                rebuild.tree.update(entry.key(), KeyState.EMPTY, entry.state());
+                rebuild.tree.updateKey(entry.key(), KeyState.EMPTY, entry.state());
               }
               rebuild.nextHash = page.lastHash() + 1;
               if (page.lastHash() != MAX_HASH) {

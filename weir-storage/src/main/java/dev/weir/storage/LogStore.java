@@ -43,7 +43,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   final StoreResources resources;
   final KeyIndex index;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
   private final CommitLog log;
   private final DiskSpace diskSpace;
   private final DeltaWriter writer;

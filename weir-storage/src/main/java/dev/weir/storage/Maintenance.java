@@ -18,7 +18,7 @@ final class Maintenance {
 
   private final KeyFilters filters;
   private final DeltaWriter writer;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
   private final SegmentCleaner cleaner;
   private final TombstoneCollector collector;
   private final List<LongFunction<CompletableFuture<Long>>> jobs;
@@ -31,7 +31,7 @@ final class Maintenance {
       KeyFilters filters,
       Checkpointer checkpointer,
       DeltaWriter writer,
-      DataLoss dataLoss,
+      DataLossTracker dataLoss,
       SegmentCleaner cleaner,
       TombstoneCollector collector,
       Scrubber scrubber) {

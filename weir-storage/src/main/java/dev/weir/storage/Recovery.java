@@ -48,7 +48,7 @@ final class Recovery {
 
   final Manifest manifest;
   final KeyIndex index;
-  final DataLoss dataLoss;
+  final DataLossTracker dataLoss;
   private final StoreResources resources;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
 
@@ -64,7 +64,7 @@ final class Recovery {
 
   Recovery(StoreResources resources) throws IOException {
     this.resources = resources;
-    manifest = Manifest.load(resources.database);
+    manifest = Manifest.loadFromDatabase(resources.database);
     unmergedAddresses = new LongOpenHashSet(manifest.unmergedAddresses());
     nextSequence = manifest.replayStart().sequence();
     int nextValueSegmentId = manifest.nextValueSegmentId();
@@ -77,7 +77,7 @@ final class Recovery {
       }
     }
     index = new KeyIndex(resources, manifest.generation(), nextValueSegmentId);
-    dataLoss = new DataLoss(index);
+    dataLoss = new DataLossTracker(index);
   }
 
   void recoverState() throws IOException {
@@ -227,7 +227,7 @@ final class Recovery {
       index.mergeDelta(logged.key(), current, delta);
       return;
     }
-    WriteRule.Decision decision = WriteRule.decide(current, delta, Origin.CLIENT, 0);
+    WriteRule.Decision decision = WriteRule.decideWrite(current, delta, Origin.CLIENT, 0);
     if (decision.loggedDelta() != null) {
       index.replaceState(logged.key(), current, decision.state());
     } else if (!current.merge(delta).equals(current)) {

@@ -30,7 +30,7 @@ final class Scrubber {
   private final KeyScanner scanner;
   private final ValueReader reader;
   private final Checkpointer checkpointer;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
   private final SegmentScan scan;
 
   /**

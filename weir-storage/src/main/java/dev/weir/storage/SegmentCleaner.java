@@ -26,7 +26,7 @@ final class SegmentCleaner {
   private final KeyIndex index;
   private final Checkpointer checkpointer;
   private final DiskSpace diskSpace;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
   private final SegmentScan scan;
   private final long allowedGarbageBytes;
   private double pressure;
@@ -37,7 +37,7 @@ final class SegmentCleaner {
       KeyIndex index,
       Checkpointer checkpointer,
       DiskSpace diskSpace,
-      DataLoss dataLoss) {
+      DataLossTracker dataLoss) {
     this.resources = resources;
     this.index = index;
     this.checkpointer = checkpointer;

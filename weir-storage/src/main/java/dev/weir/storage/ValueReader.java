@@ -36,9 +36,9 @@ final class ValueReader {
   private final HotFrameCache hotFrames;
   private final StoreResources resources;
   private final KeyIndex index;
-  private final DataLoss dataLoss;
+  private final DataLossTracker dataLoss;
 
-  ValueReader(StoreResources resources, KeyIndex index, DataLoss dataLoss) {
+  ValueReader(StoreResources resources, KeyIndex index, DataLossTracker dataLoss) {
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;

@@ -99,7 +99,7 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
-  void scrubFindsCorruptValueThatNobodyReads() throws IOException {
+  void scrubFindsCorruptValueThatIsNeverRead() throws IOException {
     // The last value of the last segment, which no later commit shows to be complete.
     writeSeparateCommits(5);
     emptyCaches();

@@ -122,12 +122,13 @@ class DiskErrorTest extends StoreTestBase {
 
   @Test
   void acceptsWritesWhileCheckpointFailsAndRetriesIt() throws IOException {
-    Path obstacle = Files.createDirectories(fixture.directory.resolve("checkpoint.sst/obstacle"));
+    Path conflictingDirectory =
+        Files.createDirectories(fixture.directory.resolve("checkpoint.sst/obstacle"));
     fixture.writeKeys(0, 200, StoreTestBase::createFirstPut);
     var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
     waitUntil(() -> fixture.loop.get(fixture.store.checkpointer::getError) != null);
     fixture.writeKeys(200, 400, StoreTestBase::createFirstPut);
-    Files.delete(obstacle);
+    Files.delete(conflictingDirectory);
     fixture.loop.await(checkpoint);
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(0, 400, StoreTestBase::createFirstPut);

@@ -49,10 +49,10 @@ class FileBlobStoreTest {
   @Test
   void reportsFailedPutAndSucceedsLater() throws IOException {
     try (var blobs = openBlobs()) {
-      Path obstacle = Files.createDirectory(directory.resolve("ring.tmp"));
+      Path conflictingDirectory = Files.createDirectory(directory.resolve("ring.tmp"));
       assertThatThrownBy(() -> loop.call(() -> blobs.put("ring", new byte[1])))
           .hasCauseInstanceOf(StoreException.class);
-      Files.delete(obstacle);
+      Files.delete(conflictingDirectory);
       loop.call(() -> blobs.put("ring", new byte[] {7}));
       assertThatThrownBy(() -> blobs.put("../ring", new byte[1]))
           .hasMessageContaining("name=../ring");

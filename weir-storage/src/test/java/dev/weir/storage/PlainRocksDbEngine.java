@@ -150,7 +150,8 @@ final class PlainRocksDbEngine implements BenchmarkEngine {
       for (Write write : writes) {
         KeyState changed = changedStates.get(write.key());
         KeyState current = changed != null ? changed : loadState(write.key());
-        WriteRule.Decision decision = WriteRule.decide(current, write.delta(), Origin.CLIENT, 0);
+        WriteRule.Decision decision =
+            WriteRule.decideWrite(current, write.delta(), Origin.CLIENT, 0);
         if (decision.loggedDelta() != null) {
           changedStates.put(write.key(), decision.state());
           batch.put(encodeKey(write.key()), KeyStateCodec.WITH_VALUES.toBytes(decision.state()));

@@ -78,21 +78,22 @@ record PartitionFile(Path path, int partitionIndex, String header) {
       HashStream64 checksum = startChecksum();
       long maxLength = Math.min(Files.size(path), BackupPage.MAX_ENCODED_BYTES);
       byte[] expectedHeader = header.getBytes(UTF_8);
-      require(
+      requireValid(
           Arrays.equals(input.readNBytes(expectedHeader.length), expectedHeader),
           "its header does not match its name and the manifest");
       BackupPage page;
       do {
         int length = input.readInt();
-        require(
+        requireValid(
             length >= 0 && length <= maxLength, "it is too short for a page of length=" + length);
         byte[] bytes = new byte[length];
         input.readFully(bytes);
-        require(input.readLong() == checksum.putByteArray(bytes).getAsLong(), "checksum mismatch");
+        requireValid(
+            input.readLong() == checksum.putByteArray(bytes).getAsLong(), "checksum mismatch");
         page = decodePage(bytes);
         consumer.accept(page);
       } while (page.lastKey() != null);
-      require(input.read() < 0, "bytes follow the last page");
+      requireValid(input.read() < 0, "bytes follow the last page");
     } catch (EOFException e) {
       throw createDamageError("it is truncated");
     } catch (IOException e) {
@@ -113,7 +114,7 @@ record PartitionFile(Path path, int partitionIndex, String header) {
     }
   }
 
-  private void require(boolean condition, String defect) {
+  private void requireValid(boolean condition, String defect) {
     if (!condition) {
       throw createDamageError(defect);
     }

@@ -77,7 +77,7 @@ public final class RepairCommand {
               .put("pending", row.path("pending_partition_count").asLong())
               .put("catching_up", row.path("not_caught_up_partition_count").asLong()));
     }
-    Table.print(
+    Table.printRows(
         out,
         rows,
         "name",

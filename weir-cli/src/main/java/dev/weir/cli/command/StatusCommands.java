@@ -39,7 +39,7 @@ public final class StatusCommands {
       out.println();
       List<JsonNode> rows = new ArrayList<>();
       status.path("nodes").forEach(node -> rows.add(flattenRow((ObjectNode) node)));
-      Table.print(
+      Table.printRows(
           out, rows, "name", "state", "address", "zone", "partitions", "keys", "hints", "disk_mib");
       if (!status.path("unjoined_nodes").isEmpty()) {
         out.println();
@@ -69,7 +69,7 @@ public final class StatusCommands {
           host.createQueryClient().get("/v1/ring"),
           (out, ring) -> {
             out.println("epoch " + ring.path("epoch").asLong());
-            Table.print(
+            Table.printRows(
                 out, ring.path("partitions"), "index", "slots", "replicas", "fallbacks", "moving");
           });
     }
@@ -88,7 +88,7 @@ public final class StatusCommands {
       host.printReply(
           host.createQueryClient().get("/v1/locate", Map.of("key", key)),
           (out, reply) ->
-              Table.print(out, List.of(reply), "slot", "partition", "replicas", "fallbacks"));
+              Table.printRows(out, List.of(reply), "slot", "partition", "replicas", "fallbacks"));
     }
   }
 }

@@ -11,7 +11,7 @@ import java.util.StringJoiner;
 final class Table {
   private Table() {}
 
-  static void print(PrintWriter out, Iterable<JsonNode> objects, String... fieldNames) {
+  static void printRows(PrintWriter out, Iterable<JsonNode> objects, String... fieldNames) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of(fieldNames).stream().map(name -> name.toUpperCase(Locale.ROOT)).toList());
     for (JsonNode object : objects) {

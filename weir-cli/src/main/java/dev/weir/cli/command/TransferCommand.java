@@ -18,7 +18,7 @@ public final class TransferCommand {
           if (reply.path("transfers").isEmpty()) {
             out.println("no unfinished transfers");
           } else {
-            Table.print(
+            Table.printRows(
                 out,
                 reply.path("transfers"),
                 "id",

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
 import dev.weir.cli.api.CommandException;
-import dev.weir.cli.fault.SickHost;
+import dev.weir.cli.fault.HostFault;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.Ports;
@@ -77,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--fault",
       description = "The sick host: slow (the default), stalled, intermittent or paused.")
-  SickHost.Variant variant = SickHost.Variant.SLOW;
+  HostFault.Variant variant = HostFault.Variant.SLOW;
 
   @Option(names = "--warmup-seconds", description = "Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 15;
@@ -116,7 +116,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter progress = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
-    DemoSizing sizing = DemoSizing.detect();
+    DemoSizing sizing = DemoSizing.detectFromHost();
     BenchConfig config = createBenchConfig(requireNonNullElse(rate, sizing.writeRate()));
     var durations =
         new DemoScenario.Durations(
@@ -222,7 +222,7 @@ public final class DemoCommand implements Callable<Integer> {
   private void printText(DemoResult result) {
     PrintWriter out = spec.commandLine().getOut();
     out.println();
-    PhaseTable.print(out, result.report().phases());
+    PhaseTable.printPhases(out, result.report().phases());
     out.println();
     out.println("During the fault: " + result.describeFault());
     out.println(

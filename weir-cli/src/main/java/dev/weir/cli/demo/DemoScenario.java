@@ -9,11 +9,11 @@ import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.fault.ContinuousRepair;
+import dev.weir.cli.fault.HostFault;
 import dev.weir.cli.fault.HungTransfers;
 import dev.weir.cli.fault.HungTransfers.RaceResult;
 import dev.weir.cli.fault.RingHistory;
 import dev.weir.cli.fault.RingWatcher;
-import dev.weir.cli.fault.SickHost;
 import dev.weir.cli.fault.WriteProbe;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.LocalNode;
@@ -40,7 +40,7 @@ final class DemoScenario {
 
   private final LocalCluster cluster;
   private final BenchConfig config;
-  private final SickHost.Variant variant;
+  private final HostFault.Variant variant;
   private final Durations durations;
   private final PrintWriter out;
 
@@ -50,7 +50,7 @@ final class DemoScenario {
   /** Misses writes before the fault, and is destroyed after it. */
   private final LocalNode divergent;
 
-  private final LocalNode sick;
+  private final LocalNode faultyNode;
   private final LocalNode secondOperator;
   private final AdminClient admin;
   private final Map<String, Long> peakRssBytes = new TreeMap<>();
@@ -58,7 +58,7 @@ final class DemoScenario {
   DemoScenario(
       LocalCluster cluster,
       BenchConfig config,
-      SickHost.Variant variant,
+      HostFault.Variant variant,
       Durations durations,
       PrintWriter out) {
     this.cluster = cluster;
@@ -69,15 +69,15 @@ final class DemoScenario {
     List<LocalNode> nodes = cluster.getNodes();
     survivor = nodes.get(0);
     divergent = nodes.get(1);
-    sick = nodes.get(2);
+    faultyNode = nodes.get(2);
     secondOperator = nodes.get(3);
     admin = cluster.getAdminClient(survivor);
-    config.watchedNode = sick.name();
+    config.watchedNode = faultyNode.name();
   }
 
   DemoResult run(@Nullable Path outputDirectory) throws IOException {
     LocalNode spare = cluster.startSpareNode();
-    announce("Warming up");
+    printStep("Warming up");
     try (Store store = WeirStore.connect(survivor.getAddress().toString(), null);
         BenchRun load = BenchRun.start(config, store, "warmup", this::printProgress)) {
       warmUp();
@@ -93,11 +93,11 @@ final class DemoScenario {
           load,
           config.faultPhase,
           "TRIPLE FAULT: full repair on every node, hung transfers, and on %s %s",
-          sick.name(),
+          faultyNode.name(),
           variant.getDescription());
       NodeProcesses.resumeNode(divergent);
       ContinuousRepair repair = new ContinuousRepair(admin);
-      SickHost sickHost = new SickHost(cluster, sick, variant);
+      HostFault hostFault = new HostFault(cluster, faultyNode, variant);
       Polling.sleep(durations.fault());
       List<Long> hungIds = transfers.listHungIds(durations.fault());
       List<String> healthCodes =
@@ -116,7 +116,7 @@ final class DemoScenario {
               MAX_ABORT_DELAY);
 
       beginPhase(load, "healed", "Healing; checking every replica's copies, with writes still on");
-      sickHost.heal();
+      hostFault.heal();
       var convergence = load.checkConvergence();
       transfers.heal();
       convergence.join();
@@ -125,7 +125,7 @@ final class DemoScenario {
       RingHistory.Result rings = watcher.stop();
       List<String> exitedNodes = listExitedNodes();
       if (outputDirectory != null) {
-        load.save(outputDirectory);
+        load.saveResults(outputDirectory);
       }
       return new DemoResult(
           load.getReport(),
@@ -155,7 +155,7 @@ final class DemoScenario {
 
   /** Leaves {@link #divergent} paused, so that nothing is repaired before the fault starts. */
   private void createDivergence() {
-    announce(
+    printStep(
         "Pausing %s for %d s, so that it diverges", divergent.name(), OUTAGE_DURATION.toSeconds());
     NodeProcesses.pauseNode(divergent);
     Polling.sleep(OUTAGE_DURATION);
@@ -167,13 +167,13 @@ final class DemoScenario {
     cluster.destroyNode(divergent.name());
     Polling.sleep(LOAD_AFTER_DESTRUCTION);
     load.stop();
-    announce("Reading back every acknowledged write from the surviving disks (up to a minute)");
-    load.verify();
+    printStep("Reading back every acknowledged write from the surviving disks (up to a minute)");
+    load.verifyWrites();
     recordPeakRss();
   }
 
   private List<WriteProbe.Result> probeIsolatedNode() {
-    announce("Pausing, then killing, all nodes but %s; timing its errors", survivor.name());
+    printStep("Pausing, then killing, all nodes but %s; timing its errors", survivor.name());
     List<LocalNode> others = cluster.getNodes().stream().filter(n -> !n.equals(survivor)).toList();
     others.forEach(NodeProcesses::pauseNode);
     WriteProbe.Result paused =
@@ -198,12 +198,12 @@ final class DemoScenario {
 
   @SuppressWarnings("AnnotateFormatMethod") // Error Prone's annotations are not a dependency.
   private void beginPhase(BenchRun load, String phase, String format, Object... arguments) {
-    announce(format, arguments);
+    printStep(format, arguments);
     load.beginPhase(phase);
   }
 
   @SuppressWarnings("AnnotateFormatMethod")
-  private void announce(String format, Object... arguments) {
+  private void printStep(String format, Object... arguments) {
     out.println("== " + format.formatted(arguments));
   }
 

@@ -33,7 +33,7 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
 
   private static final Pattern CPU_RANGE = Pattern.compile("Cpus_allowed_list:\\s*(\\d+)-(\\d+)\n");
 
-  static DemoSizing detect() {
+  static DemoSizing detectFromHost() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     return forMachine(coreCount, findFirstCpu(coreCount));
   }

@@ -12,7 +12,7 @@ final class PhaseTable {
 
   private PhaseTable() {}
 
-  static void print(PrintWriter out, List<PhaseReport> phases) {
+  static void printPhases(PrintWriter out, List<PhaseReport> phases) {
     out.printf(
         ROW,
         "phase",
@@ -27,7 +27,7 @@ final class PhaseTable {
         "CPU us/write");
     for (PhaseReport phase : phases) {
       Figures writes = phase.writes();
-      PhaseReport.WatchedNode sickHost = phase.watchedNode();
+      PhaseReport.WatchedNode faultyHost = phase.watchedNode();
       Double cpuMicros = phase.server() == null ? null : phase.server().cpuMicrosPerWrite();
       out.printf(
           ROW,
@@ -38,7 +38,7 @@ final class PhaseTable {
           Figures.formatLatency(writes.p50Ms()),
           Figures.formatLatency(writes.p99Ms()),
           Figures.formatLatency(writes.p999Ms()),
-          sickHost == null ? "-" : Figures.formatLatency(sickHost.writes().p99Ms()),
+          faultyHost == null ? "-" : Figures.formatLatency(faultyHost.writes().p99Ms()),
           phase.reads().offered() == 0 ? "-" : Figures.formatLatency(phase.reads().p99Ms()),
           cpuMicros == null ? "-" : Math.round(cpuMicros));
     }

@@ -32,7 +32,7 @@ public final class LocalCluster {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
   /** The limit of waits that are a convenience, such as for full health once writes work. */
-  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration OPTIONAL_WAIT_TIMEOUT = Duration.ofSeconds(20);
 
   private final Path directory;
   private final ClusterFile file;
@@ -101,7 +101,7 @@ public final class LocalCluster {
           () -> state.nodes().stream().anyMatch(node -> testNode(node, LocalCluster::hasRing)));
       List<LocalNode> members = findRunningMembers();
       waitForNodes(members, launches, "accept writes", LocalCluster::hasRing);
-      Polling.waitUntil(SETTLE_TIMEOUT, () -> isHealthy(members.get(0)));
+      Polling.waitUntil(OPTIONAL_WAIT_TIMEOUT, () -> isHealthy(members.get(0)));
       return members;
     } catch (RuntimeException e) {
       launches.forEach(launch -> launch.process().destroyForcibly().onExit().join());
@@ -127,7 +127,8 @@ public final class LocalCluster {
     waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     // A node with an empty directory needs a running peer to learn the ring, so this may time out.
     if (getNodes().stream().anyMatch(node -> !node.name().equals(name) && node.isRunning())) {
-      Polling.waitUntil(SETTLE_TIMEOUT, () -> testNode(launch.node(), LocalCluster::hasRing));
+      Polling.waitUntil(
+          OPTIONAL_WAIT_TIMEOUT, () -> testNode(launch.node(), LocalCluster::hasRing));
     }
     return launch.node();
   }

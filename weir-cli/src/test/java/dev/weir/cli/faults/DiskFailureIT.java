@@ -85,15 +85,15 @@ class DiskFailureIT extends Scenario {
     startClusterWithLoad();
 
     load.beginCheckedPhase("one-full");
-    disks.fill("n2");
+    disks.fillDisk("n2");
     nodes.waitForHealthCode("DISK_FULL");
     load.runForSeconds(30);
-    disks.free("n2");
+    disks.freeDisk("n2");
     nodes.waitUntilHealthy();
 
     load.beginPhase("all-but-one-full");
     for (String name : nodes.listNames("n0")) {
-      disks.fill(name);
+      disks.fillDisk(name);
     }
     // A full node can still use its prewritten segments.
     waitForAssertion(
@@ -102,7 +102,7 @@ class DiskFailureIT extends Scenario {
                 .noneMatch(Outcome::isAcknowledged));
     load.runForSeconds(30);
     for (String name : nodes.listNames("n0")) {
-      disks.free(name);
+      disks.freeDisk(name);
     }
     nodes.waitUntilHealthy();
 

@@ -106,7 +106,7 @@ final class Disks {
   }
 
   /** Fills the tmpfs of a node that has one. */
-  void fill(String name) throws IOException {
+  void fillDisk(String name) throws IOException {
     byte[] block = new byte[4096];
     try (OutputStream output = Files.newOutputStream(getFillerFile(name))) {
       assertThatIOException()
@@ -119,7 +119,7 @@ final class Disks {
     }
   }
 
-  void free(String name) throws IOException {
+  void freeDisk(String name) throws IOException {
     Files.delete(getFillerFile(name));
   }
 

@@ -123,7 +123,7 @@ final class Load implements AutoCloseable {
       // Prevents a split after the load has stopped.
       isPhaseChecked = false;
     }
-    run.verify();
+    run.verifyWrites();
     Report report = run.getReport();
     SoftAssertions checks = new SoftAssertions();
     for (int promise : Parameters.CHECKS_TIMING ? List.of(1, 2, 5) : List.of(1, 2)) {

@@ -182,7 +182,7 @@ public final class ClusterAdmin {
             allDone ->
                 // None of these blocks: allOf has completed.
                 new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
-                    .evaluate(transfers.join(), quorum.join(), unjoined.join()));
+                    .evaluateStatus(transfers.join(), quorum.join(), unjoined.join()));
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {
@@ -253,7 +253,7 @@ public final class ClusterAdmin {
                 problems.add(self + " holds undelivered hints of partitions " + hintedPartitions);
               }
               return repair
-                  .verify()
+                  .verifyReplicas()
                   .thenApply(
                       result -> {
                         for (var failure : result.failures()) {

@@ -80,7 +80,7 @@ final class HealthRules {
     return new ClusterStatus(0, 0, List.of(check), List.of(row), unjoinedNodes, List.of(), 0, null);
   }
 
-  ClusterStatus evaluate(
+  ClusterStatus evaluateStatus(
       List<TransferStatus> transfers, QuorumStatus quorum, List<String> unjoinedNodes) {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     checkPartitions();

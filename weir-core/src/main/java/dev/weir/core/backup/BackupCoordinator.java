@@ -2,7 +2,6 @@ package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -59,7 +58,7 @@ public final class BackupCoordinator {
     // A version stamped in the future would outlive the tombstone that deletes it.
     if (!context.clock().isConfirmed()) {
       return CompletableFuture.failedFuture(
-          new OperationException(Coordinator.describeUnconfirmedClock(context)));
+          new OperationException(context.describeUnconfirmedClock()));
     }
     long nowMs = context.clock().getMillis();
     List<KeyEntry> stamped =

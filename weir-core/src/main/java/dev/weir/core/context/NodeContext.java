@@ -38,4 +38,9 @@ public record NodeContext(
   public NodeId selfId() {
     return self.id();
   }
+
+  public String describeUnconfirmedClock() {
+    return "node %s has reached no peer whose clock is within %d ms of its own"
+        .formatted(selfId(), ClusterClock.MAX_SKEW_MS);
+  }
 }

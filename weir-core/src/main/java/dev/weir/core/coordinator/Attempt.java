@@ -27,6 +27,6 @@ final class Attempt extends RequestWindow.Slot {
 
   @Override
   protected void onAbandoned() {
-    operation.dispatcher.abandon(this);
+    operation.dispatcher.abandonAttempt(this);
   }
 }

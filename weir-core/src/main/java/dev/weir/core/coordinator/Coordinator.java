@@ -3,7 +3,6 @@ package dev.weir.core.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.weir.core.context.ClusterClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.ring.ClusterView;
@@ -98,7 +97,7 @@ public final class Coordinator {
       WriteRequest request, long receivedNanos, ResultCallback<WriteOutcome> callback) {
     if (mustWaitForClock(writeAdmission, receivedNanos)) {
       int sizeBytes = request.value() == null ? 0 : request.value().length;
-      retrySoon(writeAdmission, sizeBytes, () -> write(request, receivedNanos, callback));
+      scheduleRetry(writeAdmission, sizeBytes, () -> write(request, receivedNanos, callback));
       return;
     }
     ResultCallback<WriteOutcome> metered =
@@ -114,7 +113,7 @@ public final class Coordinator {
       metered.onFailure(e.code, e.reason);
       return;
     }
-    dispatcher.watch(operation);
+    dispatcher.registerOperation(operation);
     operation.start(sendsSpareCopy);
   }
 
@@ -122,7 +121,7 @@ public final class Coordinator {
   public void read(
       Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
     if (mustWaitForClock(readAdmission, receivedNanos)) {
-      retrySoon(readAdmission, 0, () -> read(key, allowsStale, receivedNanos, callback));
+      scheduleRetry(readAdmission, 0, () -> read(key, allowsStale, receivedNanos, callback));
       return;
     }
     ResultCallback<ReadResult> metered =
@@ -136,7 +135,7 @@ public final class Coordinator {
       metered.onFailure(e.code, e.reason);
       return;
     }
-    dispatcher.watch(operation);
+    dispatcher.registerOperation(operation);
     operation.start();
   }
 
@@ -181,7 +180,7 @@ public final class Coordinator {
         && context.loop().getNanos() - receivedNanos < timeoutNanos / 4;
   }
 
-  private void retrySoon(Admission admission, int sizeBytes, Runnable request) {
+  private void scheduleRetry(Admission admission, int sizeBytes, Runnable request) {
     admission.acquire(sizeBytes);
     context
         .loop()
@@ -196,13 +195,8 @@ public final class Coordinator {
   /** A wrong timestamp can expire an acknowledged value at once, or let it outlive its delete. */
   private void checkClock() {
     if (!context.clock().isConfirmed()) {
-      throw new RefusedException(ErrorCode.UNAVAILABLE, describeUnconfirmedClock(context));
+      throw new RefusedException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
-  }
-
-  public static String describeUnconfirmedClock(NodeContext context) {
-    return "node %s has reached no peer whose clock is within %d ms of its own"
-        .formatted(context.selfId(), ClusterClock.MAX_SKEW_MS);
   }
 
   private <T> Operation.Start<T> admitRequest(

@@ -60,7 +60,7 @@ final class Dispatcher {
   }
 
   /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */
-  void watch(Operation<?> operation) {
+  void registerOperation(Operation<?> operation) {
     hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGES_PER_OPERATION);
     operations.addLast(operation);
     scheduleTick();
@@ -71,7 +71,8 @@ final class Dispatcher {
   }
 
   /** Sends the request of {@code attempt}. If that fails, the attempt never becomes pending. */
-  <M> void send(Attempt attempt, MessageType<M> type, M message, int sizeBytes, long nowNanos) {
+  <M> void sendAttempt(
+      Attempt attempt, MessageType<M> type, M message, int sizeBytes, long nowNanos) {
     Peer peer = attempt.peer;
     if (context.messenger().send(peer.getId(), type, message)) {
       peer.getWindow().acquire(attempt, sizeBytes, nowNanos);
@@ -79,7 +80,7 @@ final class Dispatcher {
     }
   }
 
-  void abandon(Attempt attempt) {
+  void abandonAttempt(Attempt attempt) {
     pendingAttempts.remove(attempt.requestId);
     attempt.operation.advanceIfActive(context.loop().getNanos());
   }

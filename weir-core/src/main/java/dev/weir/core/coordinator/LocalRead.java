@@ -32,8 +32,8 @@ final class LocalRead {
   }
 
   void start(int partitionIndex, long timeoutNanos) {
-    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> finish(null));
-    readStore(partitionIndex, ReadBudget.MIN_ALLOWANCE_BYTES, timeout);
+    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> finishRead(null));
+    readStore(partitionIndex, ReadBudget.MIN_UNRESERVED_LIMIT_BYTES, timeout);
   }
 
   private void readStore(int partitionIndex, long maxValueBytes, Cancellable timeout) {
@@ -51,12 +51,12 @@ final class LocalRead {
                         () -> readStore(partitionIndex, Long.MAX_VALUE, timeout));
               } else {
                 timeout.cancel();
-                finish(state);
+                finishRead(state);
               }
             });
   }
 
-  private void finish(@Nullable KeyState state) {
+  private void finishRead(@Nullable KeyState state) {
     if (isFinished) {
       return;
     }

@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
  * <p>Thread ownership: the event loop.
  */
 final class ReadBudget {
-  static final long MIN_ALLOWANCE_BYTES = 8 << 10;
+  static final long MIN_UNRESERVED_LIMIT_BYTES = 8 << 10;
   private static final long MAX_RESERVED_BYTES = 4 << 20;
 
   /** One read's bytes, waiting or granted. */
@@ -55,8 +55,8 @@ final class ReadBudget {
   }
 
   /** Lets a lone read take one round trip, whatever its value's size. */
-  static long getAllowanceBytes(int otherReadCount) {
-    return Math.max(MIN_ALLOWANCE_BYTES, Limits.MAX_VALUE_BYTES / (otherReadCount + 1));
+  static long getUnreservedLimitBytes(int otherReadCount) {
+    return Math.max(MIN_UNRESERVED_LIMIT_BYTES, Limits.MAX_VALUE_BYTES / (otherReadCount + 1));
   }
 
   /**

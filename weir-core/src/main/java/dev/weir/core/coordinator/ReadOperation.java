@@ -67,7 +67,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   void start() {
-    maxValueBytes = ReadBudget.getAllowanceBytes(admission.getActiveCount());
+    maxValueBytes = ReadBudget.getUnreservedLimitBytes(admission.getActiveCount());
     admission.acquire(0);
     advance(startNanos);
   }
@@ -115,7 +115,7 @@ final class ReadOperation extends Operation<ReadResult> {
       } else if (allowsStale) {
         succeedWith(merged, ReadSource.STALE);
       } else {
-        fail(ErrorCode.UNAVAILABLE, Coordinator.describeUnconfirmedClock(dispatcher.context));
+        fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
       }
       return;
     }
@@ -256,6 +256,6 @@ final class ReadOperation extends Operation<ReadResult> {
     Attempt attempt = addAttempt(peer);
     var read =
         new ReplicaProtocol.Read(attempt.requestId, placement.partitionIndex(), key, maxValueBytes);
-    dispatcher.send(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
+    dispatcher.sendAttempt(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
   }
 }

@@ -271,7 +271,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     var write =
         new ReplicaProtocol.Write(
             attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
-    dispatcher.send(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
+    dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
   }
 
   private static boolean isDurable(Attempt attempt) {

@@ -20,7 +20,7 @@ public final class Peer {
   private static final long RAMP_NANOS = MILLISECONDS.toNanos(1_000);
 
   /** A peer that fails again within this time is cooled for twice as long as before. */
-  private static final long RELAPSE_NANOS = MILLISECONDS.toNanos(10_000);
+  private static final long RECURRENCE_WINDOW_NANOS = MILLISECONDS.toNanos(10_000);
 
   private static final long NO_SAMPLE = Long.MAX_VALUE;
 
@@ -153,8 +153,10 @@ public final class Peer {
 
   void coolDown(CoolDownReason newReason, long nowNanos) {
     if (state != PeerState.COOLING) {
-      boolean isRelapse = coolingNanos > 0 && nowNanos - stateChangeNanos < RELAPSE_NANOS;
-      coolingNanos = isRelapse ? Math.min(2 * coolingNanos, MAX_COOLING_NANOS) : MIN_COOLING_NANOS;
+      boolean isRecurrence =
+          coolingNanos > 0 && nowNanos - stateChangeNanos < RECURRENCE_WINDOW_NANOS;
+      coolingNanos =
+          isRecurrence ? Math.min(2 * coolingNanos, MAX_COOLING_NANOS) : MIN_COOLING_NANOS;
       changeState(PeerState.COOLING, nowNanos);
     }
     reason = newReason;

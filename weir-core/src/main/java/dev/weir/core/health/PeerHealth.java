@@ -63,7 +63,7 @@ public final class PeerHealth {
   private static final long INTERVAL_MS = 100;
 
   /** Heartbeats that report a healthy disk are sent in every third interval only. */
-  private static final int QUIET_HEARTBEAT_INTERVAL_COUNT = 3;
+  private static final int HEALTHY_HEARTBEAT_INTERVAL_COUNT = 3;
 
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(200);
@@ -218,9 +218,9 @@ public final class PeerHealth {
     StoreStatus store = context.store().getStatus();
     var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
     Peer self = getPeer(context.selfId());
-    if (!isQuiet(heartbeat)
-        || !isQuiet(self.lastHeartbeat)
-        || ++skippedHeartbeatCount >= QUIET_HEARTBEAT_INTERVAL_COUNT) {
+    if (!isHealthy(heartbeat)
+        || !isHealthy(self.lastHeartbeat)
+        || ++skippedHeartbeatCount >= HEALTHY_HEARTBEAT_INTERVAL_COUNT) {
       skippedHeartbeatCount = 0;
       for (NodeId node : replicationPeers) {
         context.messenger().send(node, Heartbeat.TYPE, heartbeat);
@@ -231,7 +231,7 @@ public final class PeerHealth {
   }
 
   /** Returns whether {@code heartbeat} gives its recipient no reason for a cool-down. */
-  private static boolean isQuiet(@Nullable Heartbeat heartbeat) {
+  private static boolean isHealthy(@Nullable Heartbeat heartbeat) {
     return heartbeat != null
         && !heartbeat.hasDiskError()
         && MILLISECONDS.toNanos(heartbeat.oldestPendingSyncMs()) <= MIN_STALL_NANOS;

@@ -40,7 +40,7 @@ final class ClusterInitializer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterInitializer.class);
   private static final long DISCOVERY_TIMEOUT_MS = 60_000;
 
-  /** Without an expected count: two greeting intervals, so that every running node is seen. */
+  /** Without an expected count: two announcement intervals, so that every running node is seen. */
   private static final long SETTLE_MS = 2_000;
 
   private static final long CALL_TIMEOUT_MS = 3_000;
@@ -99,7 +99,7 @@ final class ClusterInitializer {
     private final int requestedPartitionCount;
     private final boolean dryRun;
     private final long startNanos = context.loop().getNanos();
-    private final Map<NodeId, Discovery.Acquaintances> responses = new TreeMap<>();
+    private final Map<NodeId, Discovery.KnownNodes> responses = new TreeMap<>();
 
     Attempt(int expectedNodeCount, int requestedPartitionCount, boolean dryRun) {
       this.expectedNodeCount = expectedNodeCount;
@@ -110,21 +110,21 @@ final class ClusterInitializer {
     CompletableFuture<OperationResult> discoverNodes() {
       responses.clear();
       Set<NodeId> visited = new HashSet<>(List.of(context.selfId()));
-      return crawlFrom(context.selfId(), visited).thenCompose(unused -> evaluateNodes());
+      return discoverFrom(context.selfId(), visited).thenCompose(unused -> evaluateNodes());
     }
 
-    private CompletableFuture<Void> crawlFrom(NodeId node, Set<NodeId> visited) {
-      var call = context.rpc().call(node, Discovery.LIST_ACQUAINTANCES, true, CALL_TIMEOUT_MS);
+    private CompletableFuture<Void> discoverFrom(NodeId node, Set<NodeId> visited) {
+      var call = context.rpc().call(node, Discovery.LIST_KNOWN_NODES, true, CALL_TIMEOUT_MS);
       return Futures.toOptional(context.loop(), call)
           .thenCompose(
               response -> {
                 List<CompletableFuture<Void>> branches = new ArrayList<>();
                 response.ifPresent(found -> responses.put(node, found));
                 for (var contact :
-                    response.map(Discovery.Acquaintances::listNodes).orElse(List.of())) {
+                    response.map(Discovery.KnownNodes::listNodes).orElse(List.of())) {
                   if (visited.add(contact.id())) {
                     context.network().registerAddress(contact);
-                    branches.add(crawlFrom(contact.id(), visited));
+                    branches.add(discoverFrom(contact.id(), visited));
                   }
                 }
                 return Futures.awaitAll(branches);
@@ -132,7 +132,7 @@ final class ClusterInitializer {
     }
 
     private CompletableFuture<OperationResult> evaluateNodes() {
-      for (Discovery.Acquaintances response : responses.values()) {
+      for (Discovery.KnownNodes response : responses.values()) {
         if (response.epoch() > 0) {
           return CompletableFuture.completedFuture(
               describeExistingCluster(response.self().id(), response.epoch()));
@@ -157,7 +157,7 @@ final class ClusterInitializer {
                     Math.max(expectedNodeCount, Placement.REPLICA_COUNT),
                     responses.keySet()));
       }
-      return planCluster(responses.values().stream().map(Discovery.Acquaintances::self).toList());
+      return planCluster(responses.values().stream().map(Discovery.KnownNodes::self).toList());
     }
 
     private CompletableFuture<OperationResult> planCluster(List<NodeDescriptor> nodes) {

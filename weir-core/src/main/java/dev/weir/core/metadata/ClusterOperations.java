@@ -193,11 +193,11 @@ public final class ClusterOperations implements TransferLog {
     nodes.add(context.selfId());
     return context
         .rpc()
-        .callAll(nodes, Discovery.LIST_ACQUAINTANCES, true, QUERY_TIMEOUT_MS)
+        .callAll(nodes, Discovery.LIST_KNOWN_NODES, true, QUERY_TIMEOUT_MS)
         .thenApply(
             responses -> {
               Map<NodeId, NodeDescriptor> discovered = new TreeMap<>();
-              for (Discovery.Acquaintances response : responses.values()) {
+              for (Discovery.KnownNodes response : responses.values()) {
                 response.unjoined().forEach(node -> discovered.put(node.id(), node));
                 if (response.epoch() == 0 && response.self().equals(context.self())) {
                   discovered.put(context.selfId(), context.self());

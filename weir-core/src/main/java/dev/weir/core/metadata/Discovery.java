@@ -21,23 +21,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes unjoined nodes known. An unjoined node greets its seeds, and the voters that they name,
- * once a second; every node remembers who has greeted it recently.
+ * Makes unjoined nodes known. An unjoined node announces itself to its seeds, and the voters that
+ * they name, once a second; every node remembers the recent announcements.
  */
 final class Discovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
-  private static final long GREETING_INTERVAL_MS = 1_000;
+  private static final long ANNOUNCE_INTERVAL_MS = 1_000;
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MAX_UNJOINED_COUNT = 10_000;
 
-  /** Bounds the greetings of a seed, which every node of a new cluster has contacted. */
+  /** Bounds the announcements of a seed, which every node of a new cluster has contacted. */
   private static final int MAX_CONTACT_COUNT = 16;
 
   /** {@code epoch} is 0 if the responder is unjoined too. */
-  record GreetingReply(long epoch, Standing standing, List<NodeDescriptor> voters) {}
+  record AnnounceReply(long epoch, Standing standing, List<NodeDescriptor> voters) {}
 
-  /** The responder greets its {@code contacts}, and is greeted by the {@code unjoined} nodes. */
-  record Acquaintances(
+  /**
+   * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
+   * nodes.
+   */
+  record KnownNodes(
       NodeDescriptor self,
       long epoch,
       List<NodeDescriptor> contacts,
@@ -47,18 +50,18 @@ final class Discovery {
     }
   }
 
-  private record Sighting(NodeDescriptor node, long nanos) {}
+  private record Announcement(NodeDescriptor node, long nanos) {}
 
-  private static final RpcMethod<NodeDescriptor, GreetingReply> GREET =
+  private static final RpcMethod<NodeDescriptor, AnnounceReply> ANNOUNCE =
       RpcMethod.ofJson(
-          22, "greet", TrafficClass.CONTROL, NodeDescriptor.class, GreetingReply.class);
-  static final RpcMethod<Boolean, Acquaintances> LIST_ACQUAINTANCES =
-      RpcMethod.ofJson(23, "list nodes", TrafficClass.CONTROL, Boolean.class, Acquaintances.class);
+          22, "announce node", TrafficClass.CONTROL, NodeDescriptor.class, AnnounceReply.class);
+  static final RpcMethod<Boolean, KnownNodes> LIST_KNOWN_NODES =
+      RpcMethod.ofJson(23, "list nodes", TrafficClass.CONTROL, Boolean.class, KnownNodes.class);
 
   private final NodeContext context;
   private final ViewStore views;
   private final ViewGossip gossip;
-  private final Map<NodeId, Sighting> unjoined = new TreeMap<>();
+  private final Map<NodeId, Announcement> unjoined = new TreeMap<>();
   private final Map<NodeId, NodeDescriptor> contacts = new LinkedHashMap<>();
   private List<NodeId> clusterVoters = List.of();
   private @Nullable String problem;
@@ -69,12 +72,14 @@ final class Discovery {
     this.gossip = gossip;
     context
         .rpc()
-        .register(GREET, (sender, node) -> CompletableFuture.completedFuture(answerGreeting(node)));
+        .register(
+            ANNOUNCE,
+            (sender, node) -> CompletableFuture.completedFuture(handleAnnouncement(node)));
     context
         .rpc()
         .register(
-            LIST_ACQUAINTANCES,
-            (sender, unused) -> CompletableFuture.completedFuture(listAcquaintances()));
+            LIST_KNOWN_NODES,
+            (sender, unused) -> CompletableFuture.completedFuture(listKnownNodes()));
     context.messenger().addPeerIdentifiedListener(this::onPeerIdentified);
   }
 
@@ -82,15 +87,17 @@ final class Discovery {
     context
         .loop()
         .scheduleRepeating(
-            GREETING_INTERVAL_MS, () -> List.copyOf(contacts.keySet()).forEach(this::greetNode));
+            ANNOUNCE_INTERVAL_MS, () -> List.copyOf(contacts.keySet()).forEach(this::announceTo));
   }
 
-  /** Returns, sorted by name, the running unjoined nodes that have greeted this one. */
+  /**
+   * Returns, sorted by name, the running unjoined nodes that have announced themselves to this one.
+   */
   private List<NodeDescriptor> getUnjoinedNodes() {
-    expireSightings();
+    expireAnnouncements();
     ClusterView view = views.getView();
     return unjoined.values().stream()
-        .map(Sighting::node)
+        .map(Announcement::node)
         .filter(node -> view == null || isJoinable(Standing.of(view, node)))
         .toList();
   }
@@ -109,14 +116,14 @@ final class Discovery {
     return views.getView() == null ? problem : null;
   }
 
-  private Acquaintances listAcquaintances() {
-    return new Acquaintances(
+  private KnownNodes listKnownNodes() {
+    return new KnownNodes(
         context.self(), views.getEpoch(), List.copyOf(contacts.values()), getUnjoinedNodes());
   }
 
-  private void expireSightings() {
+  private void expireAnnouncements() {
     long now = context.loop().getNanos();
-    unjoined.values().removeIf(sighting -> now - sighting.nanos() > EXPIRY_NANOS);
+    unjoined.values().removeIf(announcement -> now - announcement.nanos() > EXPIRY_NANOS);
   }
 
   private void onPeerIdentified(NodeDescriptor peer) {
@@ -124,19 +131,19 @@ final class Discovery {
       if (contacts.size() < MAX_CONTACT_COUNT) {
         contacts.put(peer.id(), peer);
       }
-      greetNode(peer.id());
+      announceTo(peer.id());
     }
   }
 
-  private GreetingReply answerGreeting(NodeDescriptor node) {
+  private AnnounceReply handleAnnouncement(NodeDescriptor node) {
     if (unjoined.size() >= MAX_UNJOINED_COUNT) {
-      expireSightings();
+      expireAnnouncements();
     } else {
-      unjoined.put(node.id(), new Sighting(node, context.loop().getNanos()));
+      unjoined.put(node.id(), new Announcement(node, context.loop().getNanos()));
     }
     ClusterView view = views.getView();
     if (view == null) {
-      return new GreetingReply(0, Standing.UNKNOWN, List.of());
+      return new AnnounceReply(0, Standing.UNKNOWN, List.of());
     }
     List<NodeDescriptor> voters =
         view.getControl().voters().stream()
@@ -144,22 +151,22 @@ final class Discovery {
             .filter(Objects::nonNull)
             .map(Member::descriptor)
             .toList();
-    return new GreetingReply(view.getEpoch(), Standing.of(view, node), voters);
+    return new AnnounceReply(view.getEpoch(), Standing.of(view, node), voters);
   }
 
-  private void greetNode(NodeId node) {
+  private void announceTo(NodeId node) {
     if (views.getView() != null) {
       contacts.clear();
       return;
     }
     Futures.handleOutcome(
         context.loop(),
-        context.rpc().call(node, GREET, context.self(), GREETING_INTERVAL_MS),
-        reply -> onGreetingReply(node, reply),
+        context.rpc().call(node, ANNOUNCE, context.self(), ANNOUNCE_INTERVAL_MS),
+        reply -> onAnnounceReply(node, reply),
         failure -> LOGGER.debug("{}", failure.getMessage()));
   }
 
-  private void onGreetingReply(NodeId responder, GreetingReply reply) {
+  private void onAnnounceReply(NodeId responder, AnnounceReply reply) {
     if (reply.epoch() == 0 || views.getView() != null) {
       return;
     }
@@ -167,7 +174,7 @@ final class Discovery {
     for (NodeDescriptor voter : reply.voters()) {
       if (!voter.id().equals(context.selfId()) && contacts.put(voter.id(), voter) == null) {
         context.network().registerAddress(voter);
-        greetNode(voter.id());
+        announceTo(voter.id());
       }
     }
     switch (reply.standing()) {

@@ -90,7 +90,7 @@ public final class Repair {
    * Checks that each owned partition holds, or has replaced, every write that its other replicas
    * hold now. It repairs nothing, and allows for writes in flight.
    */
-  public CompletableFuture<VerifyResult> verify() {
+  public CompletableFuture<VerifyResult> verifyReplicas() {
     List<Integer> partitionIndexes = context.getOwnedPartitions();
     List<VerifyResult.Failure> failures = new ArrayList<>();
     List<CompletableFuture<Void>> checks = new ArrayList<>();

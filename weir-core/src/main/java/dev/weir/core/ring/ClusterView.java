@@ -62,12 +62,7 @@ public final class ClusterView {
     }
   }
 
-  /** Returns the view at {@code newEpoch} in which {@code changed} replace their predecessors. */
-  public ClusterView withPlacements(long newEpoch, Collection<Placement> changed) {
-    return withChanges(newEpoch, roster, control, changed);
-  }
-
-  /** As {@link #withPlacements}, and replaces the roster and the control state too. */
+  /** Returns the view at {@code newEpoch}, in which {@code changed} replace their predecessors. */
   public ClusterView withChanges(
       long newEpoch, Roster newRoster, ControlState newControl, Collection<Placement> changed) {
     var next = new ClusterView(clusterId, newEpoch, newRoster, newControl, getPlacements());

@@ -155,10 +155,6 @@ public final class ViewEditor {
     }
   }
 
-  public int getChangedPlacementCount() {
-    return changed.size();
-  }
-
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
     var control = new ControlState(voters, nextTransferId, hangFault);

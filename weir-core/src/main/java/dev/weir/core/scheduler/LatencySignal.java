@@ -41,15 +41,15 @@ final class LatencySignal {
   /**
    * Starts the next interval.
    *
-   * @param wasQuiet whether background work stayed near its floor
+   * @param wasNearFloor whether background work stayed near its floor
    * @return whether the interval that ended was congested
    */
-  boolean closeInterval(boolean wasQuiet) {
+  boolean closeInterval(boolean wasNearFloor) {
     meanNanos = hasSamples() ? (double) sumNanos / sampleCount : 0;
     boolean isCongested =
         meanNanos > Math.min((double) limitNanos, baselineNanos * TOLERATED_RATIO + marginNanos);
     // A mean far below the baseline shows that the baseline dates from a fault.
-    if (hasSamples() && (wasQuiet || meanNanos < baselineNanos / 2)) {
+    if (hasSamples() && (wasNearFloor || meanNanos < baselineNanos / 2)) {
       baselineNanos += BASELINE_WEIGHT * (Math.min(meanNanos, (double) limitNanos) - baselineNanos);
     }
     sumNanos = 0;

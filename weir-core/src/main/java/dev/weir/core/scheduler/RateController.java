@@ -57,15 +57,15 @@ final class RateController {
       double minBytesPerSecond =
           Math.max(floorBytesPerSecond, clientRateMultiple * meanClientBytesPerSecond);
       if (overLimitIntervalCount == LASTING_INTERVAL_COUNT) {
-        limit.decrease(meanUsedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
+        limit.decreaseRate(meanUsedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
       } else if (!isSlow
           || (overLimitIntervalCount == 0 && limit.getBytesPerSecond() < minBytesPerSecond)) {
-        limit.increase(
+        limit.increaseRate(
             Math.max(meanUsedBytesPerSecond, minBytesPerSecond),
             URGENT_INCREASE_BYTES_PER_SECOND,
             isIdle);
       } else if (slowIntervalCount == LASTING_INTERVAL_COUNT) {
-        limit.decrease(
+        limit.decreaseRate(
             meanUsedBytesPerSecond,
             URGENT_DECREASE_FACTOR,
             Math.min(minBytesPerSecond, limit.getBytesPerSecond()));
@@ -107,14 +107,14 @@ final class RateController {
     meanClientBytesPerSecond +=
         RATE_WEIGHT * (interval.clientBytesPerSecond() - meanClientBytesPerSecond);
     boolean isIdle = !writeLatency.hasSamples();
-    boolean wasQuiet = usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
-    boolean isWriteSlow = writeLatency.closeInterval(wasQuiet);
-    boolean isLoopSlow = loopLag.closeInterval(wasQuiet);
+    boolean wasNearFloor = usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
+    boolean isWriteSlow = writeLatency.closeInterval(wasNearFloor);
+    boolean isLoopSlow = loopLag.closeInterval(wasNearFloor);
     if (isWriteSlow || isLoopSlow || interval.isDiskStalled()) {
-      routine.decrease(usedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
-      backoffCount += wasQuiet ? 0 : 1;
+      routine.decreaseRate(usedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
+      backoffCount += wasNearFloor ? 0 : 1;
     } else {
-      routine.increase(meanUsedBytesPerSecond, INCREASE_BYTES_PER_SECOND, isIdle);
+      routine.increaseRate(meanUsedBytesPerSecond, INCREASE_BYTES_PER_SECOND, isIdle);
     }
     overLimitIntervalCount =
         countInterval(

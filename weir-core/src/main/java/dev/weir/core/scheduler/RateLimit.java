@@ -23,7 +23,7 @@ final class RateLimit {
   }
 
   /** Doubles the limit too if {@code isIdle}, since there is no client to protect. */
-  void increase(double usedBytesPerSecond, double stepBytesPerSecond, boolean isIdle) {
+  void increaseRate(double usedBytesPerSecond, double stepBytesPerSecond, boolean isIdle) {
     double factor = isIdle ? 2 : 1;
     bytesPerSecond =
         Math.min(
@@ -32,7 +32,7 @@ final class RateLimit {
   }
 
   /** Scales the rate in use, because scaling a limit that was not reached would have no effect. */
-  void decrease(double usedBytesPerSecond, double factor, double minBytesPerSecond) {
+  void decreaseRate(double usedBytesPerSecond, double factor, double minBytesPerSecond) {
     bytesPerSecond =
         Math.max(minBytesPerSecond, Math.min(bytesPerSecond, usedBytesPerSecond) * factor);
   }

@@ -69,7 +69,7 @@ public final class Scheduler {
   private static final long MAINTENANCE_POLL_MS = 100;
 
   /** The maintenance floor at full backlog, as a multiple of the common floor. */
-  private static final double MAX_MAINTENANCE_BOOST = 4096;
+  private static final double MAX_MAINTENANCE_FLOOR_FACTOR = 4096;
 
   /** From this maintenance backlog on, urgent work is held to the routine limit too. */
   private static final double MAX_URGENT_BACKLOG = 0.5;
@@ -109,7 +109,7 @@ public final class Scheduler {
   private boolean isDispatchQueued;
   private boolean isTimerSet;
   private double maintenanceBacklog;
-  private double maintenanceBoost = 1;
+  private double maintenanceFloorFactor = 1;
   private long lastRefillNanos;
   private long intervalStartNanos;
   private long intervalBytes;
@@ -297,8 +297,8 @@ public final class Scheduler {
     lastRefillNanos = nowNanos;
     limits.forEach(limit -> limit.bucket.refill(limit.getBytesPerSecond(), elapsedSeconds));
     for (ClassQueue queue : queues) {
-      double boost = queue.workClass == WorkClass.MAINTENANCE ? maintenanceBoost : 1;
-      queue.floor.refill(floorBytesPerSecond * boost, elapsedSeconds);
+      double floorFactor = queue.workClass == WorkClass.MAINTENANCE ? maintenanceFloorFactor : 1;
+      queue.floor.refill(floorBytesPerSecond * floorFactor, elapsedSeconds);
     }
   }
 
@@ -335,7 +335,7 @@ public final class Scheduler {
     refillBuckets();
     StoreStatus storeStatus = store.getStatus();
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
-    maintenanceBoost = Math.pow(MAX_MAINTENANCE_BOOST, maintenanceBacklog);
+    maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
     usedBytesPerSecond = intervalBytes / elapsedSeconds;
     controller.closeInterval(

@@ -19,7 +19,8 @@ public final class WriteRule {
 
   private WriteRule() {}
 
-  public static Decision decide(KeyState current, KeyState delta, Origin origin, long watermarkMs) {
+  public static Decision decideWrite(
+      KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     return origin == Origin.REPAIR
         ? mergeDelta(current, dropCollectedVersions(current, delta, watermarkMs))
         : decideClientWrite(current, delta, watermarkMs);

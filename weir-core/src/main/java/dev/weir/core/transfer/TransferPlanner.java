@@ -159,7 +159,7 @@ public final class TransferPlanner {
     var slots = new Slots();
     editor
         .getTransferringPlacements()
-        .forEach(placement -> slots.occupy(placement.requireTransfer()));
+        .forEach(placement -> slots.reserveSlots(placement.requireTransfer()));
     for (int count = Math.min(pendingPartitions.size(), MAX_PARTITIONS_PER_ROUND);
         count > 0;
         count--) {
@@ -203,7 +203,7 @@ public final class TransferPlanner {
           && slots.hasFreeSlot(step.target())
           && (forced || slots.hasFreeSlot(step.source()))) {
         editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
-        slots.occupy(editor.getPlacement(partitionIndex).requireTransfer());
+        slots.reserveSlots(editor.getPlacement(partitionIndex).requireTransfer());
         return;
       }
     }
@@ -215,7 +215,7 @@ public final class TransferPlanner {
     private final Map<NodeId, Integer> activeCounts = new HashMap<>();
     private int clusterActiveCount;
 
-    void occupy(Transfer transfer) {
+    void reserveSlots(Transfer transfer) {
       int active = monitor.getIdleMs(transfer) < IDLE_AFTER_MS ? 1 : 0;
       clusterActiveCount += active;
       for (NodeId node : List.of(transfer.source(), transfer.target())) {

@@ -44,7 +44,7 @@ public final class HashTree {
    *
    * @param oldState the {@code newState} of the key's previous update
    */
-  public void update(Key key, KeyState oldState, KeyState newState) {
+  public void updateKey(Key key, KeyState oldState, KeyState newState) {
     if (oldState.equals(newState)) {
       return;
     }

@@ -81,7 +81,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
     List<Version> versions = new ArrayList<>(Math.min(versionCount, 8));
     for (int i = 0; i < versionCount; i++) {
       Version version = decodeVersion(vector, input);
-      require(i == 0 || versions.get(i - 1).dot().compareTo(version.dot()) < 0, "version order");
+      requireValid(
+          i == 0 || versions.get(i - 1).dot().compareTo(version.dot()) < 0, "version order");
       versions.add(version);
     }
     return new KeyState(vector, versions);
@@ -93,7 +94,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
         entry.coverage() instanceof Coverage.Prefix prefix
             ? new Dot(entry.actor(), prefix.sequence(), prefix.digests()[Wire.readVarInt(input)])
             : new Dot(entry.actor(), Wire.readVarLong(input), 0);
-    require(entry.coverage().covers(dot), "uncovered dot");
+    requireValid(entry.coverage().covers(dot), "uncovered dot");
     long timestampMs = Wire.readVarLong(input);
     long encodedExpiry = Wire.readVarLong(input);
     long expiresAtMs = encodedExpiry == 0 ? Version.NEVER_EXPIRES : encodedExpiry;
@@ -144,7 +145,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
     List<VersionVector.Entry> entries = new ArrayList<>(Math.min(entryCount, 8));
     for (int i = 0; i < entryCount; i++) {
       VersionVector.Entry entry = decodeEntry(input);
-      require(i == 0 || entries.get(i - 1).actor().compareTo(entry.actor()) < 0, "actor order");
+      requireValid(
+          i == 0 || entries.get(i - 1).actor().compareTo(entry.actor()) < 0, "actor order");
       entries.add(entry);
     }
     return new VersionVector(entries);
@@ -159,27 +161,27 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   private static Coverage decodePrefix(ByteBuf input) {
     long sequence = Wire.readVarLong(input);
-    require(sequence >= 0, "negative sequence");
+    requireValid(sequence >= 0, "negative sequence");
     long[] digests = new long[Wire.readCount(input)];
     for (int i = 0; i < digests.length; i++) {
       digests[i] = input.readLong();
-      require(i == 0 || digests[i - 1] < digests[i], "digest order");
+      requireValid(i == 0 || digests[i - 1] < digests[i], "digest order");
     }
     return new Coverage.Prefix(sequence, digests);
   }
 
   private static Coverage decodeRanges(ByteBuf input) {
     long[] bounds = new long[Wire.readCount(input)];
-    require(bounds.length % 2 == 0, "odd bound count");
+    requireValid(bounds.length % 2 == 0, "odd bound count");
     for (int i = 0; i < bounds.length; i++) {
       bounds[i] = Wire.readVarLong(input);
-      require(bounds[i] >= 0, "negative counter");
-      require(i == 0 || bounds[i] - bounds[i - 1] >= (i % 2 == 0 ? 2 : 0), "range order");
+      requireValid(bounds[i] >= 0, "negative counter");
+      requireValid(i == 0 || bounds[i] - bounds[i - 1] >= (i % 2 == 0 ? 2 : 0), "range order");
     }
     return new Coverage.Ranges(bounds);
   }
 
-  private static void require(boolean condition, String defect) {
+  private static void requireValid(boolean condition, String defect) {
     if (!condition) {
       throw new IllegalArgumentException("malformed key state: " + defect);
     }

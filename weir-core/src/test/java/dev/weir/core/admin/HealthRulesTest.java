@@ -62,7 +62,7 @@ class HealthRulesTest {
             new NodeActivity(0, 0, 0, 0, 0, 0, 0)));
   }
 
-  private ClusterStatus evaluate() {
+  private ClusterStatus evaluateStatus() {
     List<Member> members =
         NODES.stream()
             .map(
@@ -73,12 +73,13 @@ class HealthRulesTest {
         new ClusterView(
             1, 1, members, List.of(), List.of(new Placement(0, 1, NODES, List.of(), null)));
     return new HealthRules(view, reports, Set.copyOf(NODES))
-        .evaluate(transfers, new QuorumStatus(hasQuorum, false, null, List.of(), 0), List.of());
+        .evaluateStatus(
+            transfers, new QuorumStatus(hasQuorum, false, null, List.of(), 0), List.of());
   }
 
   private void assertOnlyCheck(
       HealthCode code, NodeState expectedStateOfB, String... messageParts) {
-    ClusterStatus status = evaluate();
+    ClusterStatus status = evaluateStatus();
     assertThat(status.health()).extracting(HealthCheck::code).containsExactly(code);
     assertThat(status.health().get(0).message()).contains(messageParts).contains("Next:");
     assertThat(status.nodes())
@@ -96,7 +97,7 @@ class HealthRulesTest {
     reports.remove(NODES.get(1));
     assertOnlyCheck(HealthCode.NODE_UNKNOWN, NodeState.UNKNOWN, "from b;");
     reports.remove(NODES.get(2));
-    assertThat(evaluate().health())
+    assertThat(evaluateStatus().health())
         .extracting(HealthCheck::code)
         .containsExactly(HealthCode.NODE_UNKNOWN);
   }
@@ -119,7 +120,7 @@ class HealthRulesTest {
   void twoSilentReplicasMakePartitionUnavailable() {
     stopNode(1);
     stopNode(2);
-    assertThat(evaluate().health())
+    assertThat(evaluateStatus().health())
         .extracting(HealthCheck::code)
         .containsExactly(
             HealthCode.PARTITIONS_UNAVAILABLE, HealthCode.NODE_DOWN, HealthCode.NODE_DOWN);
@@ -136,7 +137,7 @@ class HealthRulesTest {
   @Test
   void nodeIsSlowOnlyIfMostPeersCoolIt() {
     putReport("a", false, List.of("b"), HEALTHY_STORE, 0);
-    assertThat(evaluate().health()).isEmpty();
+    assertThat(evaluateStatus().health()).isEmpty();
     putReport("c", false, List.of("b"), HEALTHY_STORE, 0);
     assertOnlyCheck(HealthCode.NODE_SLOW, NodeState.SLOW, "b answers writes late");
   }

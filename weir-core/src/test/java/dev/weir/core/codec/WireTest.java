@@ -16,15 +16,15 @@ class WireTest {
   void wordAndBytewiseVarintsAgree(@ForAll long bits, @ForAll @IntRange(max = 63) int shift) {
     long value = Long.reverse(bits) >>> shift;
     ByteBuf empty = Unpooled.buffer(0);
-    ByteBuf spacious = Unpooled.buffer(32);
+    ByteBuf preallocated = Unpooled.buffer(32);
 
     Wire.writeVarLong(empty, value);
-    Wire.writeVarLong(spacious, value);
+    Wire.writeVarLong(preallocated, value);
 
-    assertThat(spacious).isEqualTo(empty);
+    assertThat(preallocated).isEqualTo(empty);
     assertThat(Wire.readVarLong(empty)).isEqualTo(value);
-    assertThat(Wire.readVarLong(spacious.writeLong(bits))).isEqualTo(value);
-    assertThat(spacious.readLong()).isEqualTo(bits);
+    assertThat(Wire.readVarLong(preallocated.writeLong(bits))).isEqualTo(value);
+    assertThat(preallocated.readLong()).isEqualTo(bits);
   }
 
   @Test

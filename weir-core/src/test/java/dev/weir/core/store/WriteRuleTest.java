@@ -17,7 +17,8 @@ class WriteRuleTest {
   void earlierSequenceIsSupersededAndNamesTheCurrentOne() {
     KeyState current = createWrite(1, 9);
 
-    WriteRule.Decision decision = WriteRule.decide(current, createWrite(1, 5), Origin.CLIENT, 0);
+    WriteRule.Decision decision =
+        WriteRule.decideWrite(current, createWrite(1, 5), Origin.CLIENT, 0);
 
     assertThat(decision.result()).isEqualTo(new ApplyResult(ApplyResult.Status.SUPERSEDED, 9));
     assertThat(decision.loggedDelta()).isNull();
@@ -26,7 +27,7 @@ class WriteRuleTest {
   @Test
   void duplicateIsDurableAndLogsNothing() {
     WriteRule.Decision decision =
-        WriteRule.decide(createWrite(1, 5), createWrite(1, 5), Origin.CLIENT, 0);
+        WriteRule.decideWrite(createWrite(1, 5), createWrite(1, 5), Origin.CLIENT, 0);
 
     assertThat(decision.result()).isEqualTo(ApplyResult.DURABLE);
     assertThat(decision.loggedDelta()).isNull();
@@ -40,12 +41,12 @@ class WriteRuleTest {
     }
     KeyState extra = createWrite(Limits.MAX_SIBLING_COUNT, 1);
 
-    KeyState overfull = WriteRule.decide(full, extra, Origin.REPAIR, 0).state();
+    KeyState overfull = WriteRule.decideWrite(full, extra, Origin.REPAIR, 0).state();
 
-    assertThat(WriteRule.decide(full, extra, Origin.CLIENT, 0).result())
+    assertThat(WriteRule.decideWrite(full, extra, Origin.CLIENT, 0).result())
         .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
     assertThat(overfull.versions()).hasSize(Limits.MAX_SIBLING_COUNT + 1);
-    assertThat(WriteRule.decide(overfull, createWrite(0, 2), Origin.CLIENT, 0).result())
+    assertThat(WriteRule.decideWrite(overfull, createWrite(0, 2), Origin.CLIENT, 0).result())
         .isEqualTo(ApplyResult.DURABLE);
   }
 
@@ -53,11 +54,13 @@ class WriteRuleTest {
   void versionBelowTheWatermarkIsNeitherAcknowledgedNorRestored() {
     KeyState write = createWrite(1, 1);
 
-    assertThat(WriteRule.decide(KeyState.EMPTY, write, Origin.CLIENT, TIMESTAMP_MS + 1).result())
+    assertThat(
+            WriteRule.decideWrite(KeyState.EMPTY, write, Origin.CLIENT, TIMESTAMP_MS + 1).result())
         .isEqualTo(ApplyResult.FAILED);
-    assertThat(WriteRule.decide(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS + 1).state())
+    assertThat(
+            WriteRule.decideWrite(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS + 1).state())
         .isEqualTo(KeyState.EMPTY);
-    assertThat(WriteRule.decide(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS).state())
+    assertThat(WriteRule.decideWrite(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS).state())
         .isEqualTo(write);
   }
 

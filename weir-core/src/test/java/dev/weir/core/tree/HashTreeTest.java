@@ -62,7 +62,8 @@ class HashTreeTest {
   void boundsTheBucketCountOfYearsOfData() {
     var tree = new HashTree();
     for (long timestampMs = NOW_MS - 5 * YEAR_MS; timestampMs < NOW_MS; timestampMs += 1_000_000) {
-      tree.update(KEY, KeyState.EMPTY, createWrite("writer", 1, timestampMs, VersionVector.EMPTY));
+      tree.updateKey(
+          KEY, KeyState.EMPTY, createWrite("writer", 1, timestampMs, VersionVector.EMPTY));
     }
 
     assertThat(tree.listBuckets(0, 0)).hasSizeBetween(256, 1024);
@@ -91,9 +92,9 @@ class HashTreeTest {
     List<BucketDigest> buckets = tree.listBuckets(0, 0);
     KeyState expired = state.mapVersions(Version::toExpired);
 
-    tree.update(KEY, state, expired);
+    tree.updateKey(KEY, state, expired);
     assertThat(tree.listBuckets(0, 0)).isEqualTo(buckets);
-    tree.update(KEY, expired, KeyState.EMPTY);
+    tree.updateKey(KEY, expired, KeyState.EMPTY);
     assertThat(tree.listBuckets(0, 0)).isEmpty();
     assertThat(tree.getRootHash()).isZero();
   }
@@ -163,7 +164,7 @@ class HashTreeTest {
       KeyState oldState = states.getOrDefault(write.key(), KeyState.EMPTY);
       KeyState newState = oldState.merge(write.delta());
       states.put(write.key(), newState);
-      tree.update(write.key(), oldState, newState);
+      tree.updateKey(write.key(), oldState, newState);
     }
     return tree;
   }

@@ -31,7 +31,7 @@ public final class Arguments {
     }
     if (value < min) {
       throw new RequestException(
-          name + " must be an integer from " + min + " to 2^63-1, but is " + quote(digits));
+          name + " must be an integer from " + min + " to 2^63-1, but is " + quoteArgument(digits));
     }
     return value;
   }
@@ -51,7 +51,7 @@ public final class Arguments {
   }
 
   /** Returns the start of {@code argument} for an error message, without control characters. */
-  public static String quote(byte[] argument) {
+  public static String quoteArgument(byte[] argument) {
     String text = new String(argument, 0, Math.min(argument.length, MAX_QUOTED_BYTES), UTF_8);
     return "'"
         + text.replaceAll("\\p{Cc}", "?")

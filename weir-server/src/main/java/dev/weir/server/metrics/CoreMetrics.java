@@ -26,7 +26,7 @@ record CoreMetrics(
     StoreStatus store,
     @Nullable ClusterView view) {
 
-  static CoreMetrics capture(Node node) {
+  static CoreMetrics captureSnapshot(Node node) {
     return new CoreMetrics(
         node.getCoordinator().getStatus(),
         node.getReplica().getStatus(),

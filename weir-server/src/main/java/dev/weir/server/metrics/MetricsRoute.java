@@ -25,7 +25,7 @@ public record MetricsRoute(
 
   @Override
   public CompletableFuture<HttpReply> handle(HttpCall call) {
-    CoreMetrics core = CoreMetrics.capture(node);
+    CoreMetrics core = CoreMetrics.captureSnapshot(node);
     NettyEventLoop.Status loopStatus = loop.getStatus();
     PeerNetwork.Status networkStatus = network.getStatus();
     RespServer.Status clientStatus = respServer.getStatus();

@@ -40,8 +40,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final OutputBuffer output;
   private long countedBytes;
   private boolean isAwaitingInput;
-  private boolean owesAcknowledgement;
-  private int owedTickCount;
+  private boolean isAcknowledgementPending;
+  private int unacknowledgedTickCount;
   private long unansweredTickCount;
   private long idleTickCount;
   private long ageTickCount;
@@ -101,8 +101,8 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void finishOutput() {
     isAwaitingInput = true;
-    owedTickCount = 0;
-    owesAcknowledgement = false;
+    unacknowledgedTickCount = 0;
+    isAcknowledgementPending = false;
     idleTickCount = 0;
     output.finishMessage();
     countPendingBytes();
@@ -119,7 +119,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         return;
       }
       if (length != ACKNOWLEDGEMENT) {
-        owesAcknowledgement = true;
+        isAcknowledgementPending = true;
         idleTickCount = 0;
       }
       if (length <= 0) {
@@ -149,10 +149,10 @@ final class PeerConnection extends ByteToMessageDecoder {
   /** Returns false if output has stayed unanswered for more than {@code timeoutMs}. */
   boolean runTick(long timeoutMs) {
     ageTickCount++;
-    owedTickCount = owesAcknowledgement ? owedTickCount + 1 : 0;
-    if (owedTickCount > 1) {
-      owedTickCount = 0;
-      owesAcknowledgement = false;
+    unacknowledgedTickCount = isAcknowledgementPending ? unacknowledgedTickCount + 1 : 0;
+    if (unacknowledgedTickCount > 1) {
+      unacknowledgedTickCount = 0;
+      isAcknowledgementPending = false;
       output.startMessage().writeInt(ACKNOWLEDGEMENT);
       output.finishMessage();
     }

@@ -131,7 +131,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnArgumentCount = 0;
     try {
       boolean hasRequest = true;
-      while (hasRequest && turnArgumentCount < MAX_ARGUMENTS_PER_TURN && hasRoom(nowNanos)) {
+      while (hasRequest && turnArgumentCount < MAX_ARGUMENTS_PER_TURN && hasCapacity(nowNanos)) {
         hasRequest = processRequest(readyNanos, nowNanos);
       }
     } catch (RespProtocolException e) {
@@ -160,7 +160,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       byte[][] arguments = waitingBarrier.arguments();
       waitingBarrier = null;
-      dispatcher.dispatchCommand(session, Command.find(arguments[0]), arguments, nowNanos);
+      dispatcher.dispatchCommand(session, Command.findByName(arguments[0]), arguments, nowNanos);
       return true;
     }
     Chunk chunk = input.peek();
@@ -195,7 +195,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** {@code readyNanos} is when the connection asked for this turn. */
   private void startCommand(Request.Command request, Chunk chunk, long readyNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
-    Command command = Command.find(arguments[0]);
+    Command command = Command.findByName(arguments[0]);
     boolean accessesData = command != null && command.accessesData();
     if (accessesData && hasWaitedTooLong(chunk, readyNanos, nowNanos)) {
       // An ordered connection's small read-ahead is shed in one turn; more turns would delay the
@@ -242,7 +242,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && replies.getRequestBytes() < factor * MAX_STALLED_REQUEST_BYTES;
   }
 
-  private boolean hasRoom(long nowNanos) {
+  private boolean hasCapacity(long nowNanos) {
     if (session.isClosing
         || replies.isOutputFull()
         || (!session.isAuthenticated && replies.hasPendingOutput())) {
@@ -264,8 +264,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void updateAutoRead() {
     int maxBytes = replies.isUnordered() ? UNORDERED_READ_AHEAD_BYTES : ORDERED_READ_AHEAD_BYTES;
-    boolean hasRoom = input.isEmpty() || (inputBytes < maxBytes && !scheduler.isInputFull());
-    channel.config().setAutoRead(hasRoom && !isInputEnded);
+    boolean hasCapacity = input.isEmpty() || (inputBytes < maxBytes && !scheduler.isInputFull());
+    channel.config().setAutoRead(hasCapacity && !isInputEnded);
   }
 
   private void resumeIfWaiting() {

@@ -92,7 +92,7 @@ final class ClusterCommands {
             .map(Member::id)
             .filter(id -> view.isBanned(id) || !isUsable.test(id))
             .collect(Collectors.toSet());
-    if (cachedSlotMap == null || !cachedSlotMap.describes(view, unusableIds)) {
+    if (cachedSlotMap == null || !cachedSlotMap.matchesView(view, unusableIds)) {
       cachedSlotMap = new SlotMap(selfId, view, unusableIds);
     }
     return cachedSlotMap;

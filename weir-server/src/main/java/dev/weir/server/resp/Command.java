@@ -53,7 +53,7 @@ enum Command {
     this.maxArgumentCount = maxArgumentCount;
   }
 
-  static @Nullable Command find(byte[] name) {
+  static @Nullable Command findByName(byte[] name) {
     for (Command command : ALL) {
       if (Arguments.matchesKeyword(name, command.wireName)) {
         return command;

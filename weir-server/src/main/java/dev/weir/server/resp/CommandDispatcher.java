@@ -32,7 +32,7 @@ record CommandDispatcher(
     ReplyWriter reply;
     try {
       if (command == null) {
-        throw new RequestException("unknown command " + Arguments.quote(arguments[0]));
+        throw new RequestException("unknown command " + Arguments.quoteArgument(arguments[0]));
       }
       command.checkArgumentCount(arguments);
       reply =

@@ -70,7 +70,8 @@ final class DataCommands {
     }
     boolean allowsStale = arguments.length > 2;
     if (allowsStale && !matchesKeyword(arguments[2], "STALE")) {
-      throw new RequestException("expected STALE, but found " + Arguments.quote(arguments[2]));
+      throw new RequestException(
+          "expected STALE, but found " + Arguments.quoteArgument(arguments[2]));
     }
     Consumer<ReplyWriter> receiver = reply -> session.replies.finishCall(call, reply);
     session.sequencer.submitOperation(
@@ -128,7 +129,7 @@ final class DataCommands {
       }
     }
     throw new RequestException(
-        "unknown option " + Arguments.quote(name) + "; expected one of " + WRITE_OPTIONS);
+        "unknown option " + Arguments.quoteArgument(name) + "; expected one of " + WRITE_OPTIONS);
   }
 
   private final class Write extends KeySequencer.Operation implements ResultCallback<WriteOutcome> {

@@ -132,7 +132,7 @@ final class KeySequencer {
     while (true) {
       if (!readyWrites.isEmpty()) {
         readyWrites.remove().start();
-      } else if (!readyReads.isEmpty() && hasRoomForRead() && readyReads.element().canStart()) {
+      } else if (!readyReads.isEmpty() && hasCapacityForRead() && readyReads.element().canStart()) {
         runningReadCount++;
         readyReads.remove().start();
       } else {
@@ -142,7 +142,7 @@ final class KeySequencer {
     isStarting = false;
   }
 
-  private boolean hasRoomForRead() {
+  private boolean hasCapacityForRead() {
     return !isOutputFull.getAsBoolean()
         && (runningReadCount < MIN_READ_WINDOW
             || (runningReadCount < MAX_READ_WINDOW

@@ -28,7 +28,7 @@ final class ReplyBudget {
   }
 
   /** Returns whether a connection that holds {@code heldBytes} may add {@code replyBytes}. */
-  boolean hasRoom(long heldBytes, long replyBytes) {
+  boolean hasCapacity(long heldBytes, long replyBytes) {
     return heldBytes + replyBytes <= guaranteedBytes
         || (heldBytes < MAX_CONNECTION_BYTES && usedBytes + replyBytes <= maxBytes);
   }

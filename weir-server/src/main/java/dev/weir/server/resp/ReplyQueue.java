@@ -69,7 +69,7 @@ final class ReplyQueue {
 
   /** Returns false, and reserves nothing, if a read result of this size must be refused. */
   boolean tryReserve(Call call, long replyBytes) {
-    if (!budget.hasRoom(reservedBytes + output.getPendingBytes(), replyBytes)) {
+    if (!budget.hasCapacity(reservedBytes + output.getPendingBytes(), replyBytes)) {
       return false;
     }
     call.reservedBytes += replyBytes;
@@ -129,7 +129,7 @@ final class ReplyQueue {
     // Such as ECHO and CLUSTER SLOTS, whose size is known only now.
     if (replyBytes > MAX_UNCHECKED_REPLY_BYTES
         && call.reservedBytes == 0
-        && !budget.hasRoom(output.getPendingBytes() - replyBytes, replyBytes)) {
+        && !budget.hasCapacity(output.getPendingBytes() - replyBytes, replyBytes)) {
       REPLIES_FULL.writeTo(buffer.writerIndex(replyIndex).capacity(replyIndex), version);
     }
     budget.addBytes(buffer.writerIndex() - startIndex);

@@ -1,7 +1,7 @@
 package dev.weir.server.resp;
 
 import static dev.weir.server.data.Arguments.matchesKeyword;
-import static dev.weir.server.data.Arguments.quote;
+import static dev.weir.server.data.Arguments.quoteArgument;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
@@ -96,12 +96,12 @@ record SessionCommands(Secret password) {
       return ReplyWriter.ofArray(
           Stream.of(arguments)
               .skip(2)
-              .map(Command::find)
+              .map(Command::findByName)
               .map(command -> command == null ? ReplyWriter.NULL : command.describe())
               .toList());
     }
     if (matchesKeyword(arguments[1], "GETKEYS") && arguments.length > 2) {
-      Command command = Command.find(arguments[2]);
+      Command command = Command.findByName(arguments[2]);
       if (command == null || !command.hasKey() || arguments.length == 3) {
         throw new RequestException("The command has no key arguments");
       }
@@ -112,7 +112,7 @@ record SessionCommands(Secret password) {
 
   static ReplyWriter selectDatabase(byte[] index) {
     if (!matchesKeyword(index, "0")) {
-      throw new RequestException("only database 0 exists, not " + quote(index));
+      throw new RequestException("only database 0 exists, not " + quoteArgument(index));
     }
     return ReplyWriter.OK;
   }
@@ -124,7 +124,7 @@ record SessionCommands(Secret password) {
   static RequestException createSubcommandError(byte[][] arguments, String syntax) {
     return new RequestException(
         "unknown subcommand or wrong number of arguments for %s; expected %s"
-            .formatted(quote(arguments[1]), syntax));
+            .formatted(quoteArgument(arguments[1]), syntax));
   }
 
   private static void setName(Session session, byte[] name) {

@@ -78,7 +78,7 @@ final class SlotMap {
     }
   }
 
-  boolean describes(ClusterView view, Set<NodeId> currentUnusableIds) {
+  boolean matchesView(ClusterView view, Set<NodeId> currentUnusableIds) {
     return epoch == view.getEpoch() && unusableIds.equals(currentUnusableIds);
   }
 

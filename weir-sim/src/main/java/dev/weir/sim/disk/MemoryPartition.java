@@ -30,7 +30,7 @@ final class MemoryPartition {
   }
 
   void setState(Key key, KeyState state) {
-    tree.update(key, getState(key), state);
+    tree.updateKey(key, getState(key), state);
     if (state.isEmpty()) {
       states.remove(key);
     } else {
@@ -40,11 +40,11 @@ final class MemoryPartition {
 
   void rebuildTree() {
     tree = new HashTree();
-    states.forEach((key, state) -> tree.update(key, KeyState.EMPTY, state));
+    states.forEach((key, state) -> tree.updateKey(key, KeyState.EMPTY, state));
   }
 
   /** The cursor is the last key returned. */
-  ScanPage scan(byte @Nullable [] cursor, int limit, BiPredicate<Key, KeyState> filter) {
+  ScanPage scanEntries(byte @Nullable [] cursor, int limit, BiPredicate<Key, KeyState> filter) {
     List<KeyEntry> entries = new ArrayList<>();
     Map<Key, KeyState> remaining = cursor == null ? states : states.tailMap(new Key(cursor), false);
     for (Map.Entry<Key, KeyState> entry : remaining.entrySet()) {

@@ -112,7 +112,7 @@ public final class MemoryStore implements Store {
     }
     MemoryPartition partition = getPartition(partitionIndex);
     WriteRule.Decision decision =
-        WriteRule.decide(partition.getState(key), delta, origin, partition.watermarkMs);
+        WriteRule.decideWrite(partition.getState(key), delta, origin, partition.watermarkMs);
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());
@@ -155,7 +155,7 @@ public final class MemoryStore implements Store {
     return readDisk(
         () ->
             getPartition(partitionIndex)
-                .scan(
+                .scanEntries(
                     cursor,
                     limit,
                     (key, state) ->
@@ -170,7 +170,7 @@ public final class MemoryStore implements Store {
     return readDisk(
         () -> {
           long firstMs = Math.max(fromMs, partition.watermarkMs);
-          return partition.scan(
+          return partition.scanEntries(
               cursor,
               limit,
               (key, state) ->

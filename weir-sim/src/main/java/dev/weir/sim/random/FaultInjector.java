@@ -75,7 +75,7 @@ final class FaultInjector {
     this.enabledFaults = faults;
     this.onChange = onChange;
     this.minDurationBits = random.nextInt(5, 13);
-    cluster.addViewListener(this::disturbTransfers);
+    cluster.addViewListener(this::injectTransferFaults);
   }
 
   /** Runs one round of faults, at the end of which all are undone. */
@@ -149,7 +149,7 @@ final class FaultInjector {
   }
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
-  private void disturbTransfers(ClusterView view) {
+  private void injectTransferFaults(ClusterView view) {
     if (isActive) {
       onChange.run();
     }
@@ -253,7 +253,7 @@ final class FaultInjector {
       }
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
       case LATE_COMMIT -> {
-        // It needs the instant of a fence, so only disturbTransfers injects it.
+        // It needs the instant of a fence, so only injectTransferFaults injects it.
         return false;
       }
       case ABORT_TRANSFER, FORCE_TRANSFER -> {

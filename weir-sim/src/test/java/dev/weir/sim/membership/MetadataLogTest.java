@@ -76,7 +76,7 @@ class MetadataLogTest {
     var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
     SimulatedHost leader = driver.waitForLeader();
     SimulatedHost lagging = driver.cluster.getHost(leader == driver.cluster.getHost(2) ? 1 : 2);
-    driver.cluster.isolate(lagging);
+    driver.cluster.isolateHost(lagging);
     for (int i = 0; i < 300; i++) {
       driver.advanceEpoch();
     }
@@ -96,9 +96,9 @@ class MetadataLogTest {
     var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
     SimulatedHost leader = driver.waitForLeader();
     List<SimulatedHost> followers = driver.getVoters().stream().filter(it -> it != leader).toList();
-    SimulatedHost forgetful = followers.get(0);
-    DiskImage image = isEmpty ? new DiskImage() : forgetful.getDisk().getImage().copy();
-    driver.cluster.isolate(followers.get(1));
+    SimulatedHost rolledBackVoter = followers.get(0);
+    DiskImage image = isEmpty ? new DiskImage() : rolledBackVoter.getDisk().getImage().copy();
+    driver.cluster.isolateHost(followers.get(1));
     long epoch =
         driver
             .cluster
@@ -106,8 +106,8 @@ class MetadataLogTest {
             .epoch();
 
     leader.crash();
-    forgetful.replaceDisk(image);
-    forgetful.start();
+    rolledBackVoter.replaceDisk(image);
+    rolledBackVoter.start();
     driver.cluster.getNetwork().heal();
     driver.cluster.runFor(Duration.ofSeconds(15));
 
@@ -115,8 +115,8 @@ class MetadataLogTest {
     leader.start();
     driver.waitForLeader();
     driver.cluster.runFor(Duration.ofSeconds(2));
-    assertThat(forgetful.getView().getEpoch()).isEqualTo(epoch);
-    assertThat(forgetful.getView().getControl().hangFault().remainingCount()).isEqualTo(99);
+    assertThat(rolledBackVoter.getView().getEpoch()).isEqualTo(epoch);
+    assertThat(rolledBackVoter.getView().getControl().hangFault().remainingCount()).isEqualTo(99);
     leader.crash();
     assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
   }

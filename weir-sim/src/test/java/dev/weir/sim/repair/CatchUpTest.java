@@ -28,7 +28,7 @@ class CatchUpTest {
   private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
   private final SimulatedHost returning = replicas.get(0);
   private final SimulatedHost holder = replicas.get(1);
-  private final SimulatedHost bystander = replicas.get(2);
+  private final SimulatedHost thirdReplica = replicas.get(2);
 
   @Test
   void newClusterServesReadsWithinOneSecondOfItsFirstView() {
@@ -189,7 +189,7 @@ class CatchUpTest {
                 .getSimulator()
                 .tryRunUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(20)))
         .isFalse();
-    assertThat(cluster.waitForResponse(cluster.submitRead(bystander, KEY, false)).isSuccess())
+    assertThat(cluster.waitForResponse(cluster.submitRead(thirdReplica, KEY, false)).isSuccess())
         .isFalse();
     holder.start();
     cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(15));

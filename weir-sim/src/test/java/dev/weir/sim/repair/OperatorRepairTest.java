@@ -102,7 +102,7 @@ class OperatorRepairTest {
   }
 
   private VerifyResult verifyHost(SimulatedHost host) {
-    return fixture.cluster.callNode(host, node -> node.getRepair().verify());
+    return fixture.cluster.callNode(host, node -> node.getRepair().verifyReplicas());
   }
 
   private void runRepair(SimulatedHost host, boolean isFull) {

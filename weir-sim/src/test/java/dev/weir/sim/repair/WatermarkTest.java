@@ -123,7 +123,7 @@ class WatermarkTest {
     DiskImage oldImage = returning.getDisk().getImage().copy();
     deleteAndCollectKey();
     SimulatedHost emptied = replicas.get(2);
-    cluster.isolate(survivor);
+    cluster.isolateHost(survivor);
     returning.replaceDisk(oldImage);
     emptied.replaceDisk(new DiskImage());
     returning.start();

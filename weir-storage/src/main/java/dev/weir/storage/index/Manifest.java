@@ -54,7 +54,7 @@ public record Manifest(
   }
 
   /** Returns the last checkpoint's manifest, or that of an empty store. */
-  public static Manifest load(IndexDatabase database) throws IOException {
+  public static Manifest loadFromDatabase(IndexDatabase database) throws IOException {
     byte[] value = database.readValue(Rows.MANIFEST_KEY);
     if (value == null) {
       return INITIAL;

@@ -91,7 +91,7 @@ public final class PartitionSummary {
   /** Accounts for a key's change of state, and returns whether it gained a version. */
   public boolean updateKey(Key key, KeyState oldState, KeyState newState) {
     isDirty = true;
-    tree.update(key, oldState, newState);
+    tree.updateKey(key, oldState, newState);
     dueCounts.updateKey(oldState, newState);
     keyCount += (newState.isEmpty() ? 0 : 1) - (oldState.isEmpty() ? 0 : 1);
     for (int i = 0; i < oldState.versions().size(); i++) {

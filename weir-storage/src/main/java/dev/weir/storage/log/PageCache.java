@@ -41,10 +41,6 @@ public final class PageCache {
     return pageBytes;
   }
 
-  public long getAllocatedBytes() {
-    return (long) pagesByAddress.size() * pageBytes;
-  }
-
   /** Returns a page for {@code address}, pinned once. Exceeds the capacity if all are pinned. */
   Page allocatePage(long address) {
     Page page = pagesByAddress.size() >= maxPageCount ? unpinnedPages.poll() : null;

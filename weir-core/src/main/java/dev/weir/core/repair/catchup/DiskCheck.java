@@ -1,7 +1,7 @@
 package dev.weir.core.repair.catchup;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.catchup.PositionRegistry.Recollection;
+import dev.weir.core.repair.catchup.PositionRegistry.RecordedPosition;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
@@ -24,7 +24,7 @@ final class DiskCheck {
 
   private final RepairContext context;
   private final LogPosition recoveredPosition;
-  private final Map<NodeId, Recollection> recollections = new HashMap<>();
+  private final Map<NodeId, RecordedPosition> recordedPositions = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private boolean isRolledBack;
 
@@ -40,7 +40,7 @@ final class DiskCheck {
   /** Reports to the peers that have not answered this process yet. */
   void reportToNewPeers() {
     context.getPeers().stream()
-        .filter(peer -> !recollections.containsKey(peer))
+        .filter(peer -> !recordedPositions.containsKey(peer))
         .forEach(this::reportPosition);
   }
 
@@ -54,8 +54,8 @@ final class DiskCheck {
     List<NodeId> peers = context.getPeers();
     long witnessCount =
         peers.stream()
-            .map(recollections::get)
-            .filter(recollection -> recollection != null && recollection.position() != null)
+            .map(recordedPositions::get)
+            .filter(recorded -> recorded != null && recorded.position() != null)
             .count();
     return !isRolledBack && witnessCount >= Math.max(MIN_WITNESS_COUNT, peers.size() / 2 + 1);
   }
@@ -64,7 +64,7 @@ final class DiskCheck {
   boolean isFirstStart(List<NodeId> witnesses) {
     return recoveredPosition.equals(LogPosition.EMPTY)
         && !isRolledBack
-        && recollections.keySet().containsAll(witnesses);
+        && recordedPositions.keySet().containsAll(witnesses);
   }
 
   private void reportToAllPeers() {
@@ -82,13 +82,13 @@ final class DiskCheck {
             .node()
             .rpc()
             .call(peer, PositionRegistry.REPORT, position, REPORT_TIMEOUT_MS)
-            .whenComplete((recollection, failure) -> pendingPeers.remove(peer))
-            .thenAccept(recollection -> recordRecollection(peer, recollection)));
+            .whenComplete((recorded, failure) -> pendingPeers.remove(peer))
+            .thenAccept(recorded -> handleRecordedPosition(peer, recorded)));
   }
 
-  private void recordRecollection(NodeId peer, Recollection recollection) {
-    recollections.put(peer, recollection);
-    LogPosition remembered = recollection.position();
+  private void handleRecordedPosition(NodeId peer, RecordedPosition recorded) {
+    recordedPositions.put(peer, recorded);
+    LogPosition remembered = recorded.position();
     isRolledBack |= remembered != null && remembered.compareTo(recoveredPosition) > 0;
   }
 }

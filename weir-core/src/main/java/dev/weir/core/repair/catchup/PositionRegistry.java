@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PositionRegistry {
   /** {@code position} is the last one reported by an earlier process, or null if none did. */
-  record Recollection(@Nullable LogPosition position) {}
+  record RecordedPosition(@Nullable LogPosition position) {}
 
   /** Reports the caller's durable position. */
-  static final RpcMethod<LogPosition, Recollection> REPORT =
+  static final RpcMethod<LogPosition, RecordedPosition> REPORT =
       RpcMethod.ofJson(
-          60, "repair.position", TrafficClass.CONTROL, LogPosition.class, Recollection.class);
+          60, "repair.position", TrafficClass.CONTROL, LogPosition.class, RecordedPosition.class);
 
   /** {@code previous} belongs to an earlier incarnation than {@code latest}. */
   record History(LogPosition latest, @Nullable LogPosition previous) {}
@@ -55,7 +55,7 @@ final class PositionRegistry {
             REPORT,
             (sender, position) ->
                 CompletableFuture.completedFuture(
-                    new Recollection(recordReport(sender, position))));
+                    new RecordedPosition(recordReport(sender, position))));
     context
         .loop()
         .scheduleRepeating(

@@ -9,7 +9,7 @@ package dev.weir.core.repair.watermark;
  */
 record HintHorizon(long timeMs, long minViewEpoch, long maxViewEpoch) {
   /** Returns the claim for the union of both sets of nodes. */
-  HintHorizon combine(HintHorizon other) {
+  HintHorizon merge(HintHorizon other) {
     return new HintHorizon(
         Math.min(timeMs, other.timeMs),
         Math.min(minViewEpoch, other.minViewEpoch),

@@ -146,7 +146,7 @@ final class HorizonAggregator {
       if (report == null || report.membershipHash() != membershipHash || report.subtree() == null) {
         return null;
       }
-      combined = combined.combine(report.subtree());
+      combined = combined.merge(report.subtree());
     }
     return combined;
   }

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A fault of one node, from construction until {@link #heal}. */
-public final class SickHost {
+public final class HostFault {
   /** More than 20 times the sync latency of an SSD. */
   private static final long SLOW_SYNC_DELAY_MS = 50;
 
@@ -39,7 +39,7 @@ public final class SickHost {
   /** Owned by {@link #toggler}. */
   private boolean stalled;
 
-  public SickHost(LocalCluster cluster, LocalNode node, Variant variant) {
+  public HostFault(LocalCluster cluster, LocalNode node, Variant variant) {
     this.node = node;
     this.client = cluster.getAdminClient(node);
     switch (variant) {

@@ -6,7 +6,7 @@ import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Outcomes and latencies of a set of requests; mergeable. Not thread-safe. */
-final class Tally {
+final class RequestStats {
   /** Microseconds from the scheduled time to the reply, for accepted requests only. */
   private final Histogram latencyMicros;
 
@@ -18,11 +18,11 @@ final class Tally {
   /** From the actual send to a reply of any kind. */
   private long slowestReplyMicros;
 
-  Tally() {
+  RequestStats() {
     this(2);
   }
 
-  Tally(int significantDigits) {
+  RequestStats(int significantDigits) {
     latencyMicros = new Histogram(significantDigits);
   }
 
@@ -44,7 +44,7 @@ final class Tally {
     latencyMicros.recordValue(Math.max(0, replyNanos - scheduledNanos) / 1000);
   }
 
-  void add(Tally other) {
+  void add(RequestStats other) {
     latencyMicros.add(other.latencyMicros);
     other.errorCounts.forEach((code, count) -> errorCounts.merge(code, count, Long::sum));
     okCount += other.okCount;

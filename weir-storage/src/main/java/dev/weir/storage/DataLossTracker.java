@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Records and reports lost data. Event loop only. */
-final class DataLoss {
-  private static final Logger LOG = LoggerFactory.getLogger(DataLoss.class);
+final class DataLossTracker {
+  private static final Logger LOG = LoggerFactory.getLogger(DataLossTracker.class);
 
   /** Checkpoints carry a loss for this long, while the listeners make their own state durable. */
   private static final long REPORT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -27,7 +27,7 @@ final class DataLoss {
   private long corruptionCount;
   private long lastLossNanos;
 
-  DataLoss(KeyIndex index) {
+  DataLossTracker(KeyIndex index) {
     this.index = index;
   }
 
