@@ -1,26 +1,21 @@
 package dev.weir.sim.random;
 
+import static dev.weir.sim.random.RandomChoices.pickRandom;
+
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
-import dev.weir.core.ring.Voter;
-import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -31,9 +26,6 @@ import java.util.SplittableRandom;
 final class FaultInjector {
   private static final int MAX_HOST_COUNT = 8;
 
-  /** Peers learn a position within 1 s, and save it within 5 s more. */
-  private static final Duration POSITION_SAVE_DELAY = Duration.ofMillis(6_100);
-
   private static final Duration VOTER_REPLACEMENT_DELAY = Duration.ofSeconds(15);
 
   private final SimulatedCluster cluster;
@@ -41,22 +33,16 @@ final class FaultInjector {
   private final NetworkFaults networkFaults;
   private final SplittableRandom random;
   private final Counters counters;
-  private final DataLossLog dataLosses;
   private final Operator operator;
   private final List<Fault> enabledFaults;
-  private final int minDurationBits;
+  private final UndoSchedule undos;
 
   /** Runs when a fault ends and when the view changes. */
   private final Runnable onChange;
 
-  private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
   private final Set<Transfer> seenTransferSteps = new HashSet<>();
-  private final Map<NodeId, DiskImage> backups = new HashMap<>();
-  private final Map<NodeId, DiskImage> witnessedBackups = new HashMap<>();
-  private final Set<NodeId> destroyedNodes = new HashSet<>();
+  private final HostFaults hostFaults;
   private boolean isActive;
-  private boolean hasDestroyedData;
-  private boolean hasRemovedNode;
   private boolean hasSkewedClock;
 
   FaultInjector(
@@ -70,89 +56,47 @@ final class FaultInjector {
     this.networkFaults = new NetworkFaults(cluster);
     this.random = simulator.getRandom().split();
     this.counters = counters;
-    this.dataLosses = dataLosses;
     this.operator = new Operator(cluster, counters);
     this.enabledFaults = faults;
     this.onChange = onChange;
-    this.minDurationBits = random.nextInt(5, 13);
+    this.undos = new UndoSchedule(simulator, random, this::reportChange);
+    this.hostFaults =
+        new HostFaults(cluster, random, undos, networkFaults, operator, counters, dataLosses);
     cluster.addViewListener(this::injectTransferFaults);
   }
 
   /** Runs one round of faults, at the end of which all are undone. */
   void runRound(Duration duration, long meanIntervalMs) {
-    if (enabledFaults.contains(Fault.ROLLED_BACK_DISK) && witnessedBackups.isEmpty()) {
-      takeWitnessedBackups();
-    }
+    hostFaults.startRound(enabledFaults.contains(Fault.ROLLED_BACK_DISK));
     isActive = true;
-    hasDestroyedData = false;
-    hasRemovedNode = false;
     hasSkewedClock = false;
     long endNanos = simulator.getNanos() + duration.toNanos();
     while (simulator.getNanos() < endNanos) {
       cluster.runFor(Duration.ofNanos(random.nextLong(2 * meanIntervalMs * 1_000_000)));
-      SimulatedHost host = pickRandom(cluster.getHosts());
-      if (!backups.containsKey(host.getId()) || random.nextInt(4) == 0) {
-        backups.put(host.getId(), host.getDisk().getImage().copy());
-      }
-      injectFault(pickRandom(enabledFaults), pickRandom(cluster.getHosts()));
+      hostFaults.refreshBackup(pickRandom(random, cluster.getHosts()));
+      injectFault(pickRandom(random, enabledFaults), pickRandom(random, cluster.getHosts()));
     }
     isActive = false;
     simulator.trace(() -> "heal all");
-    while (!pendingUndos.isEmpty()) {
-      runUndo(pendingUndos.iterator().next());
-    }
+    undos.runPendingUndos();
     cluster.getNetwork().heal();
-    simulator.schedule(VOTER_REPLACEMENT_DELAY.toNanos(), this::restartDestroyedVoters);
+    simulator.schedule(
+        VOTER_REPLACEMENT_DELAY.toNanos(),
+        () -> {
+          if (!isActive) {
+            hostFaults.restartDestroyedVoters();
+          }
+        });
     operator.finishOperations();
   }
 
-  /**
-   * With 3 voters, one that restarted waits for both others. If one of those is destroyed, the
-   * operator has to start an empty node under its name.
-   */
-  private void restartDestroyedVoters() {
-    for (Voter voter : cluster.getView().getControl().voters()) {
-      SimulatedHost host = cluster.getHost(voter.node());
-      if (!isActive && destroyedNodes.contains(voter.node()) && !host.isRunning()) {
-        simulator.trace(() -> "start " + host + " with an empty disk");
-        counters.increment("restarted destroyed voter");
-        host.replaceDisk(new DiskImage());
-        host.start();
-      }
-    }
-  }
-
-  /**
-   * Keeps the backups of the disks that then advance, and waits until the peers have saved that.
-   */
-  private void takeWitnessedBackups() {
-    Map<SimulatedHost, DiskImage> images = new LinkedHashMap<>();
-    cluster.getHosts().forEach(host -> images.put(host, host.getDisk().getImage().copy()));
-    cluster.runFor(Duration.ofMillis(500));
-    images.forEach(
-        (host, image) -> {
-          if (!host.getDisk().getImage().getPosition().equals(image.getPosition())) {
-            witnessedBackups.put(host.getId(), image);
-          }
-        });
-    cluster.runFor(POSITION_SAVE_DELAY);
-  }
-
-  /** Stops the nodes that are no longer members, as an operator does after a removal. */
   void stopRemovedNodes() {
-    for (SimulatedHost host : cluster.getHosts()) {
-      if (cluster.getView().isBanned(host.getId())) {
-        destroyedNodes.add(host.getId());
-        host.crash();
-      }
-    }
+    hostFaults.stopRemovedNodes();
   }
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
   private void injectTransferFaults(ClusterView view) {
-    if (isActive) {
-      onChange.run();
-    }
+    reportChange();
     for (Placement placement : view.getPlacements()) {
       Transfer transfer = placement.transfer();
       if (transfer == null || !seenTransferSteps.add(transfer)) {
@@ -166,8 +110,10 @@ final class FaultInjector {
           && random.nextInt(4) == 0) {
         abortBeforeCommit(transfer);
       } else if (isActive && random.nextInt(2) == 0) {
-        NodeId node = random.nextInt(3) == 0 ? transfer.target() : pickRandom(placement.replicas());
-        Fault fault = random.nextInt(4) > 0 ? pickRandom(enabledFaults) : Fault.ABORT_TRANSFER;
+        NodeId node =
+            random.nextInt(3) == 0 ? transfer.target() : pickRandom(random, placement.replicas());
+        Fault fault =
+            random.nextInt(4) > 0 ? pickRandom(random, enabledFaults) : Fault.ABORT_TRANSFER;
         simulator.schedule(
             random.nextLong(1L << random.nextInt(16, 27)),
             () -> {
@@ -181,10 +127,16 @@ final class FaultInjector {
     }
   }
 
+  private void reportChange() {
+    if (isActive) {
+      onChange.run();
+    }
+  }
+
   private void injectFault(Fault fault, SimulatedHost host) {
     if (isActive
         && enabledFaults.contains(fault)
-        && !destroyedNodes.contains(host.getId())
+        && !hostFaults.isDestroyed(host)
         && applyFault(fault, host)) {
       simulator.trace(() -> "fault " + fault + " " + host);
       counters.increment("fault " + fault);
@@ -194,30 +146,33 @@ final class FaultInjector {
   /** Returns false if the fault is not possible now. */
   private boolean applyFault(Fault fault, SimulatedHost host) {
     switch (fault) {
-      case CRASH -> stopTemporarily(host, host::crash);
-      case POWER_LOSS -> stopTemporarily(host, host::cutPower);
+      case CRASH -> hostFaults.stopTemporarily(host, host::crash);
+      case POWER_LOSS -> hostFaults.stopTemporarily(host, host::cutPower);
       case CLUSTER_POWER_LOSS ->
-          cluster.getHosts().forEach(each -> stopTemporarily(each, each::cutPower));
+          cluster.getHosts().forEach(each -> hostFaults.stopTemporarily(each, each::cutPower));
       case PAUSE -> {
         if (!host.isResponsive()) {
           return false;
         }
         SimulatedLoop loop = host.getLoop();
         loop.pause();
-        scheduleUndo("resume " + host, loop::resume);
+        undos.scheduleUndo("resume " + host, loop::resume);
       }
-      case ISOLATION -> scheduleUndo("end " + fault, networkFaults.isolateNode(host.getId()));
-      case TWO_WAY_PARTITION -> scheduleUndo("end " + fault, networkFaults.splitCluster(true));
-      case ONE_WAY_PARTITION -> scheduleUndo("end " + fault, networkFaults.splitCluster(false));
-      case PARTIAL_PARTITION -> scheduleUndo("end " + fault, networkFaults.blockRandomLinks());
-      case STALE_VIEW -> scheduleUndo("end " + fault, networkFaults.blockViews(host.getId()));
+      case ISOLATION -> undos.scheduleUndo("end " + fault, networkFaults.isolateNode(host.getId()));
+      case TWO_WAY_PARTITION ->
+          undos.scheduleUndo("end " + fault, networkFaults.splitCluster(true));
+      case ONE_WAY_PARTITION ->
+          undos.scheduleUndo("end " + fault, networkFaults.splitCluster(false));
+      case PARTIAL_PARTITION ->
+          undos.scheduleUndo("end " + fault, networkFaults.blockRandomLinks());
+      case STALE_VIEW -> undos.scheduleUndo("end " + fault, networkFaults.blockViews(host.getId()));
       case MESSAGE_TYPE_LOSS ->
-          scheduleUndo("end " + fault, networkFaults.dropRandomMessageTypes());
-      case BLOCKED_REPAIR -> scheduleUndo("end " + fault, networkFaults.blockRepair());
-      case UNRELIABLE_NETWORK -> scheduleUndo("end " + fault, networkFaults.degradeLinks());
+          undos.scheduleUndo("end " + fault, networkFaults.dropRandomMessageTypes());
+      case BLOCKED_REPAIR -> undos.scheduleUndo("end " + fault, networkFaults.blockRepair());
+      case UNRELIABLE_NETWORK -> undos.scheduleUndo("end " + fault, networkFaults.degradeLinks());
       case SLOW_DISK -> {
         host.getDisk().setSyncLatency(Duration.ofMillis(random.nextLong(5, 200)));
-        scheduleUndo(
+        undos.scheduleUndo(
             "restore disk latency " + host,
             () -> host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY));
       }
@@ -246,7 +201,7 @@ final class FaultInjector {
         operator.addNode(cluster.addHost().getId());
       }
       case REMOVE_NODE -> {
-        if (!tryReserveRemoval(host)) {
+        if (!hostFaults.tryReserveRemoval(host)) {
           return false;
         }
         operator.removeNode(host.getId(), false);
@@ -266,7 +221,7 @@ final class FaultInjector {
         if (transfers.isEmpty()) {
           return false;
         }
-        operator.endTransfer(pickRandom(transfers).id(), fault == Fault.FORCE_TRANSFER);
+        operator.endTransfer(pickRandom(random, transfers).id(), fault == Fault.FORCE_TRANSFER);
       }
       case EMPTY_DISK,
           ROLLED_BACK_DISK,
@@ -274,11 +229,7 @@ final class FaultInjector {
           RESTORED_UNIQUE_WRITES,
           CORRUPT_KEY,
           FORCE_REMOVE_NODE -> {
-        if (hasDestroyedData || !destroyData(fault, host)) {
-          return false;
-        }
-        hasDestroyedData = true;
-        dataLosses.recordLoss(host, simulator.getNanos());
+        return hostFaults.tryDestroyData(fault, host);
       }
     }
     return true;
@@ -291,99 +242,9 @@ final class FaultInjector {
     simulator.scheduleMillis(100, () -> operator.endTransfer(transfer.id(), false));
   }
 
-  private boolean destroyData(Fault fault, SimulatedHost host) {
-    if (fault == Fault.CORRUPT_KEY) {
-      return corruptRandomKey(host);
-    }
-    if (fault == Fault.RESTORED_UNIQUE_WRITES) {
-      restoreUniqueWrites(host);
-      return true;
-    }
-    if (fault == Fault.FORCE_REMOVE_NODE) {
-      if (!tryReserveRemoval(host)) {
-        return false;
-      }
-      if (random.nextBoolean()) {
-        destroyedNodes.add(host.getId());
-        host.cutPower();
-      } else {
-        scheduleUndo("end isolation", networkFaults.isolateNode(host.getId()));
-      }
-      operator.removeNode(host.getId(), true);
-      return true;
-    }
-    DiskImage image =
-        switch (fault) {
-          case ROLLED_BACK_DISK -> witnessedBackups.remove(host.getId());
-          case RECENTLY_ROLLED_BACK_DISK -> backups.remove(host.getId());
-          default -> new DiskImage();
-        };
-    if (image != null) {
-      dataLosses.hasUndetectableLoss = fault == Fault.RECENTLY_ROLLED_BACK_DISK;
-      stopTemporarily(host, () -> host.replaceDisk(image));
-    }
-    return image != null;
-  }
-
-  private void restoreUniqueWrites(SimulatedHost host) {
-    Runnable endIsolation = networkFaults.isolateNode(host.getId());
-    Runnable emptyDisk =
-        () -> {
-          DiskImage backup = host.getDisk().getImage().copy();
-          restartOnImage(host, new DiskImage());
-          endIsolation.run();
-          scheduleUndo(
-              "restore backup " + host,
-              random.nextLong(4_000, 12_000),
-              () -> {
-                dataLosses.hasUndetectableLoss = true;
-                restartOnImage(host, backup);
-              });
-        };
-    scheduleUndo("empty disk " + host, random.nextLong(500, 3_000), emptyDisk);
-  }
-
-  private void restartOnImage(SimulatedHost host, DiskImage image) {
-    dataLosses.recordLoss(host, simulator.getNanos());
-    host.replaceDisk(image);
-    startUnlessDestroyed(host);
-  }
-
-  private boolean corruptRandomKey(SimulatedHost host) {
-    if (!host.isResponsive() || host.getStore().getPartitionsWithData().isEmpty()) {
-      return false;
-    }
-    int partitionIndex = pickRandom(host.getStore().getPartitionsWithData());
-    Key key = pickRandom(List.copyOf(host.getStore().getStates(partitionIndex).keySet()));
-    host.getStore().corruptKey(partitionIndex, key);
-    return true;
-  }
-
-  private boolean tryReserveRemoval(SimulatedHost host) {
-    ClusterView view = cluster.getView();
-    if (hasRemovedNode
-        || view.getMember(host.getId()) == null
-        || view.getMembers().size() <= Placement.REPLICA_COUNT) {
-      return false;
-    }
-    hasRemovedNode = true;
-    return true;
-  }
-
-  private void stopTemporarily(SimulatedHost host, Runnable stop) {
-    stop.run();
-    scheduleUndo("start " + host, () -> startUnlessDestroyed(host));
-  }
-
-  private void startUnlessDestroyed(SimulatedHost host) {
-    if (!destroyedNodes.contains(host.getId())) {
-      host.start();
-    }
-  }
-
   private void setDiskCondition(SimulatedHost host, SimulatedDisk.Condition condition) {
     host.getDisk().setCondition(condition);
-    scheduleUndo(
+    undos.scheduleUndo(
         "restore disk " + host, () -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
   }
 
@@ -391,34 +252,6 @@ final class FaultInjector {
     long skewMs = random.nextLong(-maxSkewMs, maxSkewMs);
     simulator.trace(() -> "clock of " + host + " is off by " + skewMs + " ms");
     host.setClockSkewMs(skewMs);
-    scheduleUndo("restore clock " + host, () -> host.setClockSkewMs(0));
-  }
-
-  /** Durations are log-uniform, from one that ends within a request to one that lasts the round. */
-  private void scheduleUndo(String description, Runnable action) {
-    scheduleUndo(description, random.nextLong(1L << random.nextInt(minDurationBits, 16)), action);
-  }
-
-  private void scheduleUndo(String description, long delayMs, Runnable action) {
-    Runnable undo =
-        () -> {
-          simulator.trace(() -> description);
-          action.run();
-        };
-    pendingUndos.add(undo);
-    simulator.scheduleMillis(delayMs, () -> runUndo(undo));
-  }
-
-  private void runUndo(Runnable undo) {
-    if (pendingUndos.remove(undo)) {
-      undo.run();
-      if (isActive) {
-        onChange.run();
-      }
-    }
-  }
-
-  private <T> T pickRandom(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    undos.scheduleUndo("restore clock " + host, () -> host.setClockSkewMs(0));
   }
 }

@@ -112,7 +112,7 @@ final class Operator {
     if (hosts.isEmpty()) {
       return;
     }
-    SimulatedHost host = hosts.get(random.nextInt(hosts.size()));
+    SimulatedHost host = RandomChoices.pickRandom(random, hosts);
     cluster
         .submitCall(host, node -> command.apply(node).thenApply(String::valueOf))
         .whenComplete(

@@ -96,7 +96,7 @@ public final class RandomSimulation {
                 fault ->
                     random.nextDouble() < (fault == Fault.CLUSTER_POWER_LOSS ? share / 3 : share))
             .toList();
-    List<Fault> emphasized = EMPHASES.get(random.nextInt(EMPHASES.size()));
+    List<Fault> emphasized = RandomChoices.pickRandom(random, EMPHASES);
     return Stream.of(faults, emphasized, emphasized).flatMap(List::stream).toList();
   }
 }

@@ -237,7 +237,7 @@ final class Workload {
     if (hosts.isEmpty()) {
       return;
     }
-    SimulatedHost host = hosts.get(random.nextInt(hosts.size()));
+    SimulatedHost host = RandomChoices.pickRandom(random, hosts);
     SimulatedLoop loop = host.getLoop();
     long pauseCount = loop.getPauseCount();
     var callback =
