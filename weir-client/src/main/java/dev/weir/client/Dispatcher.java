@@ -6,14 +6,11 @@ import dev.weir.protocol.Slots;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +23,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; everything else runs on the event loop.
  */
 final class Dispatcher {
-  /** Bounds the time between socket reads while callers keep the queue full. */
-  private static final int MAX_DRAIN_COUNT = 1024;
-
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
-
-  /** Past this share of the timeout in {@link #submitted}, the loop is slower than its callers. */
-  private static final int MAX_LAG_DIVISOR = 8;
 
   final SingleThreadEventLoop eventLoop;
   final ClientConfig config;
@@ -40,23 +31,10 @@ final class Dispatcher {
   private final Admission admission;
   private final Runnable refreshRequester;
 
-  /** Bounded by {@link Admission}. */
-  private final Queue<Operation<?>> submitted =
-      new MpscUnboundedAtomicArrayQueue<>(MAX_DRAIN_COUNT);
-
-  private final AtomicBoolean drainQueued = new AtomicBoolean();
-  private final Runnable drainTask = this::drainSubmitted;
-  private final Runnable endDrainTask = this::endDrain;
+  private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final Router router = new Router(address -> new Node(address, this));
-
-  private final RefusedException lagRefusal =
-      new RefusedException(
-          ErrorCode.OVERLOADED, "the client's event loop is short of CPU, or a callback blocks it");
-
-  /** Callers then refuse on their own threads, since even a refusal would wait for the loop. */
-  private volatile boolean isLagging;
 
   Dispatcher(
       SingleThreadEventLoop eventLoop,
@@ -69,6 +47,7 @@ final class Dispatcher {
     this.counters = counters;
     this.admission = admission;
     this.refreshRequester = refreshRequester;
+    this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
 
   void startTimer() {
@@ -77,14 +56,7 @@ final class Dispatcher {
   }
 
   <T> CompletableFuture<T> submit(Operation<T> operation) {
-    RefusedException refusal =
-        isLagging ? lagRefusal : admission.reserve(operation.command.getSizeBytes());
-    if (refusal != null) {
-      return CompletableFuture.failedFuture(refusal);
-    }
-    submitted.add(operation);
-    queueDrain();
-    return operation.future;
+    return submissions.submit(operation);
   }
 
   /**
@@ -112,37 +84,6 @@ final class Dispatcher {
             },
             eventLoop)
         .thenCompose(Function.identity());
-  }
-
-  private void queueDrain() {
-    if (!drainQueued.getAndSet(true)) {
-      eventLoop.execute(drainTask);
-    }
-  }
-
-  /**
-   * Runs at most once per event loop pass. Netty runs queued tasks for up to 1 s before it polls
-   * the sockets, so a drain that callers could queue again at once would starve replies and ticks.
-   */
-  private void drainSubmitted() {
-    eventLoop.executeAfterEventLoopIteration(endDrainTask);
-    long nowNanos = System.nanoTime();
-    Operation<?> operation;
-    for (int count = 0;
-        count < MAX_DRAIN_COUNT && (operation = submitted.poll()) != null;
-        count++) {
-      startOperation(operation, nowNanos);
-    }
-    Operation<?> oldest = submitted.peek();
-    isLagging =
-        oldest != null && nowNanos - oldest.startNanos > config.timeoutNanos() / MAX_LAG_DIVISOR;
-  }
-
-  private void endDrain() {
-    drainQueued.set(false);
-    if (!submitted.isEmpty()) {
-      queueDrain();
-    }
   }
 
   private void startOperation(Operation<?> operation, long nowNanos) {

@@ -1,0 +1,96 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import io.netty.channel.SingleThreadEventLoop;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjLongConsumer;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+
+/**
+ * Admits operations on the callers' threads, and hands them to one event loop.
+ *
+ * <p>Thread ownership: {@link #submit} is thread-safe; everything else runs on the event loop.
+ */
+final class SubmissionQueue {
+  /** Bounds the time between socket reads while callers keep the queue full. */
+  private static final int MAX_DRAIN_COUNT = 1024;
+
+  /** Past this share of the timeout in {@link #submitted}, the loop is slower than its callers. */
+  private static final int MAX_LAG_DIVISOR = 8;
+
+  private final SingleThreadEventLoop eventLoop;
+  private final Admission admission;
+  private final ClientConfig config;
+  private final ObjLongConsumer<Operation<?>> consumer;
+
+  /** Bounded by {@link Admission}. */
+  private final Queue<Operation<?>> submitted =
+      new MpscUnboundedAtomicArrayQueue<>(MAX_DRAIN_COUNT);
+
+  private final AtomicBoolean drainQueued = new AtomicBoolean();
+  private final Runnable drainTask = this::drainSubmitted;
+  private final Runnable endDrainTask = this::endDrain;
+
+  private final RefusedException lagRefusal =
+      new RefusedException(
+          ErrorCode.OVERLOADED, "the client's event loop is short of CPU, or a callback blocks it");
+
+  /** Callers then refuse on their own threads, since even a refusal would wait for the loop. */
+  private volatile boolean isLagging;
+
+  /** {@code consumer} gets each admitted operation, with the time of its drain in nanoseconds. */
+  SubmissionQueue(
+      SingleThreadEventLoop eventLoop,
+      Admission admission,
+      ClientConfig config,
+      ObjLongConsumer<Operation<?>> consumer) {
+    this.eventLoop = eventLoop;
+    this.admission = admission;
+    this.config = config;
+    this.consumer = consumer;
+  }
+
+  <T> CompletableFuture<T> submit(Operation<T> operation) {
+    RefusedException refusal =
+        isLagging ? lagRefusal : admission.reserve(operation.command.getSizeBytes());
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    submitted.add(operation);
+    queueDrain();
+    return operation.future;
+  }
+
+  private void queueDrain() {
+    if (!drainQueued.getAndSet(true)) {
+      eventLoop.execute(drainTask);
+    }
+  }
+
+  /**
+   * Runs at most once per event loop pass. Netty runs queued tasks for up to 1 s before it polls
+   * the sockets, so a drain that callers could queue again at once would starve replies and ticks.
+   */
+  private void drainSubmitted() {
+    eventLoop.executeAfterEventLoopIteration(endDrainTask);
+    long nowNanos = System.nanoTime();
+    Operation<?> operation;
+    for (int count = 0;
+        count < MAX_DRAIN_COUNT && (operation = submitted.poll()) != null;
+        count++) {
+      consumer.accept(operation, nowNanos);
+    }
+    Operation<?> oldest = submitted.peek();
+    isLagging =
+        oldest != null && nowNanos - oldest.startNanos > config.timeoutNanos() / MAX_LAG_DIVISOR;
+  }
+
+  private void endDrain() {
+    drainQueued.set(false);
+    if (!submitted.isEmpty()) {
+      queueDrain();
+    }
+  }
+}
