@@ -15,19 +15,8 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactionOptionsUniversal;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -43,14 +32,7 @@ import org.rocksdb.Status;
 public final class IndexDatabase implements AutoCloseable {
   private static final Pattern MISSING_TABLE = Pattern.compile("/([0-9]+\\.sst): ");
 
-  private static final int SYNC_BYTES = 1 << 20;
   private static final int ROW_BUFFER_BYTES = 4096;
-  private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
-  private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
-  private static final long RATE_REFILL_MICROS = 5_000;
-
-  /** Deleted rows cost disk, Bloom filter memory and scan time until a full compaction. */
-  private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 50;
 
   /** The database failed a checksum. Unlike other I/O errors, a retry cannot help. */
   public static final class CorruptIndexException extends IOException {
@@ -93,10 +75,7 @@ public final class IndexDatabase implements AutoCloseable {
   }
 
   private final Path directory;
-  private final LRUCache blockCache;
-  private final BloomFilter filter;
-  private final RateLimiter compactionLimiter;
-  private final Options options;
+  private final IndexOptions options;
 
   /** The write lock guards closing, after which a native call would crash the process. */
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
@@ -110,60 +89,10 @@ public final class IndexDatabase implements AutoCloseable {
   private boolean hasIngestionFailed;
 
   public IndexDatabase(Path directory, long blockCacheBytes) throws IOException {
-    loadNativeLibrary();
     DurableFiles.createDirectories(directory);
     this.directory = directory;
-    blockCache = new LRUCache(blockCacheBytes, 2);
-    filter = new BloomFilter(10);
-    // Until the first adjustment, a pending compaction leaves the CPUs to the log's replay.
-    compactionLimiter = new RateLimiter(BASE_COMPACTION_BYTES_PER_SECOND / 16, RATE_REFILL_MICROS);
-    options =
-        new Options()
-            .setCreateIfMissing(true)
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT)
-            .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
-            .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
-            .setNumLevels(20)
-            .setMaxBackgroundJobs(3)
-            .setMaxFileOpeningThreads(2)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setWriteBufferSize(1 << 20)
-            .setAllowFAllocate(false)
-            .setBytesPerSync(SYNC_BYTES)
-            .setRateLimiter(compactionLimiter)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setKeepLogFileNum(2)
-            .setStatsDumpPeriodSec(0)
-            .setStatsPersistPeriodSec(0)
-            .setAvoidUnnecessaryBlockingIO(true)
-            .setTableFormatConfig(
-                new BlockBasedTableConfig()
-                    .setBlockCache(blockCache)
-                    .setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch));
-    try (var universal = new CompactionOptionsUniversal()) {
-      options.setCompactionOptionsUniversal(
-          universal
-              .setSizeRatio(30)
-              .setMinMergeWidth(4)
-              .setMaxSizeAmplificationPercent(MAX_SIZE_AMPLIFICATION_PERCENT));
-    }
+    options = new IndexOptions(blockCacheBytes);
     reopen();
-  }
-
-  /** The library's own loader leaves a 17 MB temporary file behind after every kill. */
-  private static synchronized void loadNativeLibrary() throws IOException {
-    Path temporaryDirectory = Files.createTempDirectory("weir-rocksdb");
-    try {
-      NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
-      RocksDB.loadLibrary();
-    } finally {
-      for (Path file : DurableFiles.listFiles(temporaryDirectory)) {
-        Files.delete(file);
-      }
-      Files.delete(temporaryDirectory);
-    }
   }
 
   /** Tries again if the last attempt to reopen the database failed. Checkpoint thread only. */
@@ -195,7 +124,7 @@ public final class IndexDatabase implements AutoCloseable {
    */
   private RocksDB openDatabase() throws RocksDBException, IOException {
     try {
-      return RocksDB.open(options, directory.toString());
+      return RocksDB.open(options.getNativeOptions(), directory.toString());
     } catch (RocksDBException e) {
       Matcher table = MISSING_TABLE.matcher(String.valueOf(e.getMessage()));
       if (!Files.exists(getIngestionLink())
@@ -205,7 +134,7 @@ public final class IndexDatabase implements AutoCloseable {
       }
       Files.createLink(directory.resolve(table.group(1)), getIngestionLink());
       DurableFiles.syncDirectory(directory);
-      return RocksDB.open(options, directory.toString());
+      return RocksDB.open(options.getNativeOptions(), directory.toString());
     }
   }
 
@@ -297,7 +226,9 @@ public final class IndexDatabase implements AutoCloseable {
     // A crash can leave this name as a hard link to a file that the database uses.
     Files.deleteIfExists(file);
     try (var environment = new EnvOptions();
-        var writer = new SstFileWriter(environment.setBytesPerSync(SYNC_BYTES), options)) {
+        var writer =
+            new SstFileWriter(
+                environment.setBytesPerSync(IndexOptions.SYNC_BYTES), options.getNativeOptions())) {
       writer.open(file.toString());
       source.writeRows(writer);
       beforeSync.run();
@@ -323,16 +254,13 @@ public final class IndexDatabase implements AutoCloseable {
     hasIngestionFailed = false;
   }
 
-  /** Doubles the compaction rate for each uncompacted checkpoint, and measures the index. */
+  /** Adapts the compaction rate to the backlog, and measures the index. */
   public DiskUsage adjustCompactionRate() throws IOException {
     long liveBytes =
         runOperation(
             db -> {
-              long backlog =
-                  Long.parseLong(db.getProperty("rocksdb.num-files-at-level0"))
-                      - COMPACTION_TRIGGER_FILE_COUNT;
-              compactionLimiter.setBytesPerSecond(
-                  BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
+              options.adjustCompactionRate(
+                  Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")));
               return db.getLongProperty("rocksdb.live-sst-files-size");
             });
     // File.length is 0 for a file that a compaction has just deleted.
@@ -348,9 +276,6 @@ public final class IndexDatabase implements AutoCloseable {
       isClosed = true;
       closeDatabase();
       options.close();
-      compactionLimiter.close();
-      filter.close();
-      blockCache.close();
     } finally {
       lock.writeLock().unlock();
     }

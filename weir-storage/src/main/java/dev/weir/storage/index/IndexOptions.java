@@ -1,0 +1,108 @@
+package dev.weir.storage.index;
+
+import dev.weir.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+
+/** The RocksDB configuration of the index. Owns its native objects; close it after the database. */
+final class IndexOptions implements AutoCloseable {
+  static final int SYNC_BYTES = 1 << 20;
+
+  private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
+  private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
+  private static final long RATE_REFILL_MICROS = 5_000;
+
+  /** Deleted rows cost disk, Bloom filter memory and scan time until a full compaction. */
+  private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 50;
+
+  private final LRUCache blockCache;
+  private final BloomFilter filter;
+  private final RateLimiter compactionLimiter;
+  private final Options options;
+
+  IndexOptions(long blockCacheBytes) throws IOException {
+    loadNativeLibrary();
+    blockCache = new LRUCache(blockCacheBytes, 2);
+    filter = new BloomFilter(10);
+    // Until the first adjustment, a pending compaction leaves the CPUs to the log's replay.
+    compactionLimiter = new RateLimiter(BASE_COMPACTION_BYTES_PER_SECOND / 16, RATE_REFILL_MICROS);
+    options =
+        new Options()
+            .setCreateIfMissing(true)
+            .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setLevel0FileNumCompactionTrigger(COMPACTION_TRIGGER_FILE_COUNT)
+            .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+            .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+            .setNumLevels(20)
+            .setMaxBackgroundJobs(3)
+            .setMaxFileOpeningThreads(2)
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setWriteBufferSize(1 << 20)
+            .setAllowFAllocate(false)
+            .setBytesPerSync(SYNC_BYTES)
+            .setRateLimiter(compactionLimiter)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setTableFormatConfig(
+                new BlockBasedTableConfig()
+                    .setBlockCache(blockCache)
+                    .setFilterPolicy(filter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch));
+    try (var universal = new CompactionOptionsUniversal()) {
+      options.setCompactionOptionsUniversal(
+          universal
+              .setSizeRatio(30)
+              .setMinMergeWidth(4)
+              .setMaxSizeAmplificationPercent(MAX_SIZE_AMPLIFICATION_PERCENT));
+    }
+  }
+
+  /** The library's own loader leaves a 17 MB temporary file behind after every kill. */
+  private static synchronized void loadNativeLibrary() throws IOException {
+    Path temporaryDirectory = Files.createTempDirectory("weir-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(temporaryDirectory.toString());
+      RocksDB.loadLibrary();
+    } finally {
+      for (Path file : DurableFiles.listFiles(temporaryDirectory)) {
+        Files.delete(file);
+      }
+      Files.delete(temporaryDirectory);
+    }
+  }
+
+  Options getNativeOptions() {
+    return options;
+  }
+
+  /** Doubles the compaction rate for each uncompacted checkpoint. */
+  void adjustCompactionRate(long level0FileCount) {
+    long backlog = level0FileCount - COMPACTION_TRIGGER_FILE_COUNT;
+    compactionLimiter.setBytesPerSecond(
+        BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    compactionLimiter.close();
+    filter.close();
+    blockCache.close();
+  }
+}
