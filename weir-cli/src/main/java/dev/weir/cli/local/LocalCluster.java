@@ -14,12 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * number of instances and commands can control the same directory.
  */
 public final class LocalCluster {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
-
   /** The limit of waits that are a convenience, such as for full health once writes work. */
   private static final Duration OPTIONAL_WAIT_TIMEOUT = Duration.ofSeconds(20);
 
@@ -38,7 +33,7 @@ public final class LocalCluster {
   private final ClusterFile file;
   private final NodeLauncher launcher;
   private final Duration timeout;
-  private final @Nullable String operatorPassword;
+  private final NodePoller poller;
 
   /**
    * @param timeout the limit of each wait for nodes
@@ -50,7 +45,7 @@ public final class LocalCluster {
     this.file = new ClusterFile(this.directory);
     this.launcher = new NodeLauncher(this.directory, detached);
     this.timeout = timeout;
-    this.operatorPassword = operatorPassword;
+    this.poller = new NodePoller(launcher, timeout, operatorPassword);
   }
 
   /** The options of the last start; empty for a new directory. */
@@ -72,7 +67,7 @@ public final class LocalCluster {
   }
 
   public AdminClient getAdminClient(LocalNode node) {
-    return new AdminClient(node.getAddress(), timeout, operatorPassword);
+    return poller.getAdminClient(node);
   }
 
   /**
@@ -92,16 +87,17 @@ public final class LocalCluster {
     List<Launch> launches = new ArrayList<>();
     try {
       State state = file.callWithLock(() -> launchStoppedNodes(options, launches));
-      waitForNodes(state.nodes(), launches, "answer", status -> true);
+      poller.waitForNodes(state.nodes(), launches, "answer", status -> true);
       if (!state.initialized()) {
         formRing(state);
       }
       Polling.waitUntil(
           timeout,
-          () -> state.nodes().stream().anyMatch(node -> testNode(node, LocalCluster::hasRing)));
+          () ->
+              state.nodes().stream().anyMatch(node -> poller.testNode(node, NodePoller::hasRing)));
       List<LocalNode> members = findRunningMembers();
-      waitForNodes(members, launches, "accept writes", LocalCluster::hasRing);
-      Polling.waitUntil(OPTIONAL_WAIT_TIMEOUT, () -> isHealthy(members.get(0)));
+      poller.waitForNodes(members, launches, "accept writes", NodePoller::hasRing);
+      Polling.waitUntil(OPTIONAL_WAIT_TIMEOUT, () -> poller.isHealthy(members.get(0)));
       return members;
     } catch (RuntimeException e) {
       launches.forEach(launch -> launch.process().destroyForcibly().onExit().join());
@@ -124,11 +120,11 @@ public final class LocalCluster {
               }
               return launchNode(index, state);
             });
-    waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
+    poller.waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     // A node with an empty directory needs a running peer to learn the ring, so this may time out.
     if (getNodes().stream().anyMatch(node -> !node.name().equals(name) && node.isRunning())) {
       Polling.waitUntil(
-          OPTIONAL_WAIT_TIMEOUT, () -> testNode(launch.node(), LocalCluster::hasRing));
+          OPTIONAL_WAIT_TIMEOUT, () -> poller.testNode(launch.node(), NodePoller::hasRing));
     }
     return launch.node();
   }
@@ -144,7 +140,7 @@ public final class LocalCluster {
               State state = file.read();
               return launchNode(state.nodes().size(), state);
             });
-    waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
+    poller.waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     return launch.node();
   }
 
@@ -186,29 +182,12 @@ public final class LocalCluster {
     }
   }
 
-  /** Returns the running members of the newest ring that a node reports, newest ring first. */
   private List<LocalNode> findRunningMembers() {
-    Map<LocalNode, Long> epochs = new LinkedHashMap<>();
-    for (LocalNode node : getNodes()) {
-      if (node.isRunning()) {
-        queryNode(node, "/v1/node").ifPresent(report -> epochs.put(node, getEpoch(report)));
-      }
-    }
-    List<LocalNode> nodes = new ArrayList<>(epochs.keySet());
-    nodes.sort(Comparator.comparing((LocalNode node) -> epochs.get(node)).reversed());
-    List<String> memberNames = new ArrayList<>();
-    if (!nodes.isEmpty()) {
-      for (JsonNode row : getAdminClient(nodes.get(0)).get("/v1/status").path("nodes")) {
-        if (!Set.of("lost", "unjoined").contains(row.path("state").asText())) {
-          memberNames.add(row.path("name").asText());
-        }
-      }
-    }
-    nodes.removeIf(node -> !memberNames.contains(node.name()));
-    if (nodes.isEmpty()) {
+    List<LocalNode> members = poller.findRunningMembers(getNodes());
+    if (members.isEmpty()) {
       throw new CommandException("no running node in " + directory + " is a member of a ring");
     }
-    return nodes;
+    return members;
   }
 
   private State launchStoppedNodes(ClusterOptions options, List<Launch> launches) {
@@ -270,7 +249,7 @@ public final class LocalCluster {
   private void formRing(State state) {
     LocalNode first = state.nodes().get(0);
     // An earlier start may have been interrupted between forming the ring and recording that.
-    if (state.nodes().stream().noneMatch(node -> testNode(node, LocalCluster::hasRing))) {
+    if (state.nodes().stream().noneMatch(node -> poller.testNode(node, NodePoller::hasRing))) {
       getAdminClient(first)
           .post(
               "/v1/cluster/init",
@@ -284,64 +263,6 @@ public final class LocalCluster {
           file.write(new State(current.nodes(), current.options(), true));
           return current;
         });
-  }
-
-  /** Waits until each node's own status passes {@code condition}; fails if a launch exits. */
-  private void waitForNodes(
-      List<LocalNode> nodes, List<Launch> launches, String action, Predicate<JsonNode> condition) {
-    List<LocalNode> pending = new ArrayList<>(nodes);
-    boolean done =
-        Polling.waitUntil(
-            timeout,
-            () -> {
-              launches.forEach(this::checkAlive);
-              while (!pending.isEmpty() && testNode(pending.get(0), condition)) {
-                pending.remove(0);
-              }
-              return pending.isEmpty();
-            });
-    if (!done) {
-      String name = pending.get(0).name();
-      throw new CommandException(
-          "%s did not %s within %d s; the end of %s:%n%s"
-              .formatted(
-                  name, action, timeout.toSeconds(), getLogFile(name), launcher.readLogTail(name)));
-    }
-  }
-
-  private void checkAlive(Launch launch) {
-    if (!launch.process().isAlive()) {
-      String name = launch.node().name();
-      throw new CommandException(
-          "%s exited with status %d; the end of %s:%n%s"
-              .formatted(
-                  name,
-                  launch.process().exitValue(),
-                  getLogFile(name),
-                  launcher.readLogTail(name)));
-    }
-  }
-
-  private Optional<JsonNode> queryNode(LocalNode node, String path) {
-    return getAdminClient(node).withTimeout(POLL_TIMEOUT).getIfAvailable(path);
-  }
-
-  private boolean testNode(LocalNode node, Predicate<JsonNode> condition) {
-    return queryNode(node, "/v1/node").filter(condition).isPresent();
-  }
-
-  private static long getEpoch(JsonNode status) {
-    return status.path("epoch").asLong();
-  }
-
-  private static boolean hasRing(JsonNode status) {
-    return getEpoch(status) > 0;
-  }
-
-  private boolean isHealthy(LocalNode node) {
-    return queryNode(node, "/v1/status")
-        .filter(status -> status.path("health").isEmpty())
-        .isPresent();
   }
 
   private int getNodeIndex(List<LocalNode> nodes, String name) {
