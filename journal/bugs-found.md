@@ -51,3 +51,5 @@
 - Review: a backup held a value that was deleted before it began, if the first replica had missed the delete and the tombstone was collected before the second answered. Fix: a copy that is not complete up to the other's watermark adds nothing below it (`CollectionLagTest.backupOmitsValueWhoseTombstoneIsCollectedBetweenTwoReplies`).
 - Review: a node with an unconfirmed clock stamped restored versions with it (`BackupTest.coordinatorWithUnconfirmedClockRefusesRestore`).
 - Library review, reproduced with `tools/disk-delay`: one failed sync of RocksDB's `MANIFEST` left an index that could not be opened. Fix: the deleted table is linked again (`IndexDatabaseTest`).
+- Promise check, 37 of 628 restarted writers: a replica that lacked a tombstone stored a lower sequence that the others refused, and then renewed the tombstone's vector entry in the merge. That entry outlived the collection, and hid a later `OK` write of the restarted writer; beside another sibling it spread and removed it from all replicas. Fix: the higher sequence keeps its own time, in either order (`CollectionLagTest.refusedSequenceOnOneReplicaDoesNotReplaceRestartedSequence`).
+- Review of that fix: a retried delete that reached one replica first had the same effect. Fix: a writer's entry is collected with its last version (`CollectionLagTest.retriedDeleteOnOneReplicaDoesNotReplaceRestartedSequence`).

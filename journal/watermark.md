@@ -98,12 +98,22 @@ a tombstone that covers a restarted sequence which the others accept. Each row f
 | A sync | It first raises the watermark to the source's. |
 | A replica's write | After `SUPERSEDED`, the replica checks whether its watermark has passed the cause. If so it collects the key and applies the write again. An accepted write costs nothing more. |
 | The coordinator's write | One refusal no longer ends the write while a quorum can still form within the longest hedge delay. |
-| Any other merge | A lower sequence does not renew the time of a vector entry. The renewed entry outlived its tombstone, spread, and replaced the acknowledged write on all replicas. |
+| Any other merge | A lower sequence does not renew the time of a vector entry, whichever arrives first. The renewed entry outlived its tombstone, spread, and replaced the acknowledged write on all replicas. |
+| Collection | A writer's entry goes with its last version, whose time all replicas agree on. |
 
 Collecting inside `WriteRule` was rejected by reasoning: an uncached write is logged before its lookup, so the collection would
 follow it in the log. Collecting only below the least of three watermarks needs another round, and still leaves the stores unequal.
 
-What remains: while two replicas lag, they refuse a write that the third stores, and it appears later.
+**Wrong guess: that a lower sequence which arrives first may renew the entry.** The [promise check](promise-check.md) lost
+acknowledged writes that way. Entry times are not compared by repair, so any renewal on one replica alone is unsafe.
+
+What remains (the last two are reasoned, not reproduced):
+
+- While two replicas lag, they refuse a write that the third stores, and it appears later.
+- A write whose context replaced a writer's last version is retried, and the replicas get different attempts. Their entry times then
+  differ by the retry delay. If a watermark falls in that gap and the writer restarts lower before the next one, its write can be replaced.
+- Clock skew stamps a value after its own delete, a watermark falls between the two, and a disk that holds only the value is restored
+  before the next one. The value then returns. The renewal used to prevent that, on the replicas that had seen the value.
 
 ## Cost accepted
 

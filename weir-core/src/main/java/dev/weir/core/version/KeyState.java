@@ -81,9 +81,19 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     KeyState retained = retainVersions(version -> version.getCollectionTimeMs() >= watermarkMs);
     List<VersionVector.Entry> entries =
         vector.entries.stream()
-            .filter(entry -> entry.updatedAtMs() >= watermarkMs || retained.hasActor(entry.actor()))
+            .filter(
+                entry -> retained.hasActor(entry.actor()) || outlivesVersions(entry, watermarkMs))
             .toList();
     return new KeyState(new VersionVector(entries), retained.versions);
+  }
+
+  /**
+   * A writer's entry is collected with its last version. Replicas agree on that version's time, but
+   * not on the entry's, which a retry may have raised on one of them.
+   */
+  private boolean outlivesVersions(VersionVector.Entry entry, long watermarkMs) {
+    return entry.updatedAtMs() >= watermarkMs
+        && !(entry.actor().isWriter() && hasActor(entry.actor()));
   }
 
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */

@@ -13,19 +13,20 @@ public final class VersionVector {
   /**
    * One actor's dots.
    *
-   * @param updatedAtMs the timestamp of the latest write that created or replaced one of them. Once
-   *     the watermark passes it, no replica holds a replaced one. Equality ignores it.
+   * @param updatedAtMs the timestamp of the latest write that created or replaced one of them; for
+   *     a writer, one with its highest sequence. Once the watermark passes it, no replica holds a
+   *     replaced one. Equality ignores it.
    */
   record Entry(Actor actor, Coverage coverage, long updatedAtMs) {
     /**
-     * A lower sequence does not renew this entry. It may have restarted on a replica that collected
-     * the entry, and a renewed one would spread and replace it there.
+     * A lower sequence does not renew an entry, whichever arrives first. An entry that one replica
+     * alone renewed would outlive the others' copies, spread, and replace a restarted sequence.
      */
     Entry merge(Entry other) {
       if (coverage instanceof Coverage.Prefix prefix
           && other.coverage instanceof Coverage.Prefix otherPrefix
-          && otherPrefix.sequence() < prefix.sequence()) {
-        return this;
+          && otherPrefix.sequence() != prefix.sequence()) {
+        return otherPrefix.sequence() < prefix.sequence() ? this : other;
       }
       return new Entry(
           actor, coverage.merge(other.coverage), Math.max(updatedAtMs, other.updatedAtMs));
@@ -127,7 +128,6 @@ public final class VersionVector {
     return entry.coverage() instanceof Coverage.Prefix prefix
         && otherEntry.coverage() instanceof Coverage.Prefix otherPrefix
         && prefix.sequence() < otherPrefix.sequence()
-        && entry.updatedAtMs() <= otherEntry.updatedAtMs()
         && entry.actor().equals(otherEntry.actor());
   }
 

@@ -108,6 +108,33 @@ class CollectionLagTest {
     assertThat(cluster.readValues(lagging, KEY)).containsExactlyInAnyOrder("other:1", "writer:1");
   }
 
+  /** A replica that lacks a tombstone stores a lower sequence that the others refuse. */
+  @Test
+  void refusedSequenceOnOneReplicaDoesNotReplaceRestartedSequence() {
+    long deleteMs = fixture.getNowMs();
+    checkRestartAfterUnequalEntryTimes(deleteMs, createWrite("writer", 7, deleteMs + 60_000));
+  }
+
+  @Test
+  void retriedDeleteOnOneReplicaDoesNotReplaceRestartedSequence() {
+    long deleteMs = fixture.getNowMs();
+    checkRestartAfterUnequalEntryTimes(deleteMs, createTombstone(deleteMs + 60_000));
+  }
+
+  /** The third replica gets {@code laterWrite} before the tombstone; the others never get it. */
+  private void checkRestartAfterUnequalEntryTimes(long deleteMs, KeyState laterWrite) {
+    KeyState deleted = createTombstone(deleteMs).merge(createWrite("other", 1, deleteMs));
+    fixture.storeState(KEY, laterWrite, fixture.third);
+    fixture.storeState(KEY, deleted, fixture.first, fixture.second, fixture.third);
+    fixture.waitUntilWatermarkPasses(KEY, deleteMs);
+
+    assertThat(writeSequence(fixture.first, 1).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.runSeconds(15);
+    for (SimulatedHost host : cluster.getHosts()) {
+      assertThat(fixture.getValues(host, KEY)).containsExactlyInAnyOrder("other:1", "writer:1");
+    }
+  }
+
   @Test
   void backupOmitsValueWhoseTombstoneIsCollectedBetweenTwoReplies() {
     SimulatedHost stale = fixture.first;
