@@ -21,6 +21,9 @@ abstract class Sweep {
   private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
   private static final long RETRY_INTERVAL_NANOS = 100_000_000;
 
+  /** Each failed retry delays the others, which would compete with the repair that they await. */
+  private static final long RETRY_BACKOFF_NANOS = 500_000;
+
   final CompletableFuture<SweepResult> result = new CompletableFuture<>();
   final History history;
   final Store store;
@@ -39,6 +42,7 @@ abstract class Sweep {
 
   private LongArrayFIFOQueue nextRetries = new LongArrayFIFOQueue();
   private long lastRetryRoundNanos;
+  private long nextRetryNanos;
   private long lastPollNanos;
   private double probeBudget;
   private int inFlightCount;
@@ -59,6 +63,7 @@ abstract class Sweep {
     maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
     lastPollNanos = System.nanoTime();
     lastRetryRoundNanos = lastPollNanos;
+    nextRetryNanos = lastPollNanos;
   }
 
   /** How many copies of the vehicle's keys the current pass reads. */
@@ -123,7 +128,7 @@ abstract class Sweep {
           sendProbe(writeIndex * MAX_COPY_COUNT + copyIndex, false);
         }
       }
-      if (!currentRetries.isEmpty()) {
+      if (!currentRetries.isEmpty() && lastPollNanos >= nextRetryNanos) {
         sendProbe(currentRetries.dequeueLong(), true);
       } else if (!scanning) {
         return;
@@ -169,6 +174,9 @@ abstract class Sweep {
     if (!settled) {
       unconfirmedCount++;
       nextRetries.enqueue(probe);
+      if (retry) {
+        nextRetryNanos = Math.max(nextRetryNanos, System.nanoTime()) + RETRY_BACKOFF_NANOS;
+      }
       if (examples.size() < SweepResult.MAX_EXAMPLE_COUNT) {
         String copy = describeCopy(read, (int) (probe % MAX_COPY_COUNT));
         examples.put(probe, "%s %s %s".formatted(copy, new String(read.key(), US_ASCII), problem));
