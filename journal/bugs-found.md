@@ -53,3 +53,4 @@
 - Library review, reproduced with `tools/disk-delay`: one failed sync of RocksDB's `MANIFEST` left an index that could not be opened. Fix: the deleted table is linked again (`IndexDatabaseTest`).
 - Promise check, 37 of 628 restarted writers: a replica that lacked a tombstone stored a lower sequence that the others refused, and then renewed the tombstone's vector entry in the merge. That entry outlived the collection, and hid a later `OK` write of the restarted writer; beside another sibling it spread and removed it from all replicas. Fix: the higher sequence keeps its own time, in either order (`CollectionLagTest.refusedSequenceOnOneReplicaDoesNotReplaceRestartedSequence`).
 - Review of that fix: a retried delete that reached one replica first had the same effect. Fix: a writer's entry is collected with its last version (`CollectionLagTest.retriedDeleteOnOneReplicaDoesNotReplaceRestartedSequence`).
+- Review of that fix: a value that clock skew stamped after its own delete could outlive the tombstone. Fix: collection trails the watermark by 4 s (`KeyStateTest.deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater`).

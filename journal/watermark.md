@@ -107,13 +107,17 @@ follow it in the log. Collecting only below the least of three watermarks needs 
 **Wrong guess: that a lower sequence which arrives first may renew the entry.** The [promise check](promise-check.md) lost
 acknowledged writes that way. Entry times are not compared by repair, so any renewal on one replica alone is unsafe.
 
-What remains (the last two are reasoned, not reproduced):
+Without the renewal, a value that clock skew stamped after its own delete could return: a watermark between the two times collects the
+tombstone, and still admits the value. Collection now trails the watermark by 4 s, the largest difference between two nodes' clocks.
+
+What remains (the second is reasoned, not reproduced):
 
 - While two replicas lag, they refuse a write that the third stores, and it appears later.
 - A write whose context replaced a writer's last version is retried, and the replicas get different attempts. Their entry times then
   differ by the retry delay. If a watermark falls in that gap and the writer restarts lower before the next one, its write can be replaced.
-- Clock skew stamps a value after its own delete, a watermark falls between the two, and a disk that holds only the value is restored
-  before the next one. The value then returns. The renewal used to prevent that, on the replicas that had seen the value.
+  Closing it would need replicas to refuse a lower sequence for longer than they let the entry replace it, and so a merge that depends
+  on the watermark. It was not built. The data model instead requires a writer's sequences to rise: an old context or a restore
+  replaces a lower one too, and no rule can prevent that.
 
 ## Cost accepted
 

@@ -109,7 +109,7 @@ class ExpiryModelTest {
   }
 
   private void verifyAcknowledgedWrites() {
-    acknowledged.values().removeIf(version -> version.getCollectionTimeMs() < nowMs - ROUND_MS);
+    acknowledged.values().removeIf(version -> version.getEndTimeMs() < nowMs - ROUND_MS);
     List<Key> keys = List.copyOf(acknowledged.keySet());
     List<KeyState> states = fixture.loop.call(() -> fixture.store.readStates(0, keys));
 

@@ -92,7 +92,11 @@ class ReclamationTest extends StoreTestBase {
     fixture.writeCheckpoint();
     fixture.apply(getKey(1), delete);
     fixture.loop.call(
-        () -> fixture.store.collectKeys(0, List.of(getKey(0), getKey(1), getKey(2)), START_MS + 1));
+        () ->
+            fixture.store.collectKeys(
+                0,
+                List.of(getKey(0), getKey(1), getKey(2)),
+                START_MS + 1 + KeyState.COLLECTION_DELAY_MS));
     fixture.writeKeys(0, 2, number -> restarted);
     fixture.restartAfterPowerLoss();
 
@@ -162,7 +166,10 @@ class ReclamationTest extends StoreTestBase {
     fixture.loop.await(fixture.startApply(0, KEY, createPut("extra", 1), Origin.REPAIR));
     fixture.apply(
         KEY, Writes.createDelete(createDot("extra", 2), START_MS + 2, VersionVector.EMPTY));
-    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), START_MS + 3));
+    fixture.loop.call(
+        () ->
+            fixture.store.collectKeys(
+                0, List.of(KEY), START_MS + 3 + KeyState.COLLECTION_DELAY_MS));
     fixture.restartAfterPowerLoss();
 
     assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
@@ -183,7 +190,7 @@ class ReclamationTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY).versions().get(0).kind()).isEqualTo(Version.Kind.EXPIRED);
     assertThat(fixture.read(0, getKey(1)).versions().get(0).kind()).isEqualTo(Version.Kind.VALUE);
-    fixture.setWatermarkMs(expiresAtMs);
+    fixture.setWatermarkMs(expiresAtMs + KeyState.COLLECTION_DELAY_MS);
     fixture.runMaintenance();
     assertThat(fixture.getStatus().keyCount()).isEqualTo(600);
     fixture.setWatermarkMs(expiresAtMs + MINUTE_MS);
@@ -196,7 +203,8 @@ class ReclamationTest extends StoreTestBase {
 
   /** Writes 4,000 keys, of which the first {@code dueCount} are due at the returned time. */
   private long writeTombstonesAmongLiveKeys(int dueCount) throws IOException {
-    long dueTimeMs = Rows.getBucketEndMs(Rows.getBucket(START_MS + MINUTE_MS));
+    long dueTimeMs =
+        Rows.getBucketEndMs(Rows.getBucket(START_MS + MINUTE_MS + KeyState.COLLECTION_DELAY_MS));
     fixture.writeKeys(0, 4000, number -> createPutAt(0, START_MS + DAY_MS));
     fixture.writeKeys(
         0,

@@ -68,7 +68,8 @@ class ReplayTest extends StoreTestBase {
     KeyState restarted = Writes.createPut("writer", 25);
     fixture.apply(KEY, sibling);
     fixture.loop.await(fixture.startApply(0, KEY, superseded, Origin.REPAIR));
-    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1));
+    fixture.loop.call(
+        () -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1 + KeyState.COLLECTION_DELAY_MS));
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
     fixture.restartAfterPowerLoss();
 
@@ -87,7 +88,8 @@ class ReplayTest extends StoreTestBase {
     fixture.startApply(0, getKey(1), createFirstPut(1), Origin.CLIENT);
     fixture.read(0, KEY);
     fixture.apply(KEY, delete);
-    fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1));
+    fixture.loop.call(
+        () -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1 + KeyState.COLLECTION_DELAY_MS));
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
     fixture.writeCheckpoint();
     release.complete(null);

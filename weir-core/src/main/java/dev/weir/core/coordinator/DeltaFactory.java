@@ -62,7 +62,7 @@ final class DeltaFactory {
    */
   private KeyState createState(Version version, VersionVector replaced) {
     return KeyState.ofWrite(version, replaced)
-        .collect(version.timestampMs() - maxContextEntryAgeMs);
+        .collect(version.timestampMs() - maxContextEntryAgeMs + KeyState.COLLECTION_DELAY_MS);
   }
 
   static String describeSuperseded(Dot dot, long currentSequence) {

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 public record KeyState(VersionVector vector, List<Version> versions) {
   public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
 
+  /**
+   * Two nodes' clocks can differ by this much, so a write can be stamped later than the one that
+   * replaces it. The replacement is remembered until the watermark has passed both.
+   */
+  public static final long COLLECTION_DELAY_MS = 4_000;
+
   /** One list class for the usual sizes keeps the calls on the write path monomorphic. */
   public KeyState {
     versions = List.copyOf(versions);
@@ -70,7 +76,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Drops the tombstones, expired versions and vector entries that {@code watermarkMs} has passed.
+   * Drops the tombstones, expired versions and vector entries that {@code watermarkMs} has passed
+   * by {@link #COLLECTION_DELAY_MS}.
    *
    * @return this object if there are none
    */
@@ -78,11 +85,11 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (getCollectionTimeMs() >= watermarkMs) {
       return this;
     }
-    KeyState retained = retainVersions(version -> version.getCollectionTimeMs() >= watermarkMs);
+    long cutoffMs = watermarkMs - COLLECTION_DELAY_MS;
+    KeyState retained = retainVersions(version -> version.getEndTimeMs() >= cutoffMs);
     List<VersionVector.Entry> entries =
         vector.entries.stream()
-            .filter(
-                entry -> retained.hasActor(entry.actor()) || outlivesVersions(entry, watermarkMs))
+            .filter(entry -> retained.hasActor(entry.actor()) || outlivesVersions(entry, cutoffMs))
             .toList();
     return new KeyState(new VersionVector(entries), retained.versions);
   }
@@ -91,17 +98,23 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * A writer's entry is collected with its last version. Replicas agree on that version's time, but
    * not on the entry's, which a retry may have raised on one of them.
    */
-  private boolean outlivesVersions(VersionVector.Entry entry, long watermarkMs) {
-    return entry.updatedAtMs() >= watermarkMs
+  private boolean outlivesVersions(VersionVector.Entry entry, long cutoffMs) {
+    return entry.updatedAtMs() >= cutoffMs
         && !(entry.actor().isWriter() && hasActor(entry.actor()));
   }
 
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */
   public long getCollectionTimeMs() {
+    return Math.min(getEarliestEndTimeMs(), Long.MAX_VALUE - COLLECTION_DELAY_MS)
+        + COLLECTION_DELAY_MS;
+  }
+
+  /** Covers the versions, and the vector entries of actors without one. */
+  private long getEarliestEndTimeMs() {
     long earliestMs = Long.MAX_VALUE;
     for (int i = 0; i < versions.size(); i++) {
       Version version = versions.get(i);
-      earliestMs = Math.min(earliestMs, version.getCollectionTimeMs());
+      earliestMs = Math.min(earliestMs, version.getEndTimeMs());
     }
     for (int i = 0; i < vector.entries.size(); i++) {
       VersionVector.Entry entry = vector.entries.get(i);
@@ -128,7 +141,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /** Returns the earliest time of any version or vector entry, or {@link Long#MAX_VALUE}. */
   public long getOldestTimeMs() {
-    long oldestMs = getCollectionTimeMs();
+    long oldestMs = getEarliestEndTimeMs();
     for (Version version : versions) {
       oldestMs = Math.min(oldestMs, version.timestampMs());
     }

@@ -68,8 +68,8 @@ public record Version(
     return kind == Kind.VALUE && expiresAtMs > nowMs;
   }
 
-  /** Returns the watermark above which this version is dropped, or {@link Long#MAX_VALUE}. */
-  public long getCollectionTimeMs() {
+  /** Returns the time of the delete or the expiry, or {@link Long#MAX_VALUE}. */
+  public long getEndTimeMs() {
     return kind == Kind.TOMBSTONE ? timestampMs : Math.max(timestampMs, expiresAtMs);
   }
 

@@ -1,8 +1,10 @@
 package dev.weir.core.version;
 
+import static dev.weir.core.version.KeyState.COLLECTION_DELAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -90,7 +92,10 @@ class KeyStateTest {
     KeyState state = KeyState.EMPTY;
     for (long timestampMs = 100; timestampMs < 1_100; timestampMs++) {
       Dot dot = new DotGenerator(random).generateDot(KEY);
-      state = state.merge(createWrite(dot, state, "v", timestampMs)).collect(timestampMs - 10);
+      state =
+          state
+              .merge(createWrite(dot, state, "v", timestampMs))
+              .collect(timestampMs - 10 + COLLECTION_DELAY_MS);
     }
 
     assertThat(getValues(state)).containsExactly("v");
@@ -102,8 +107,19 @@ class KeyStateTest {
     KeyState replaced = createWriterWrite("truck", 1, "old", 100);
     KeyState state = replaced.merge(createContextWrite(replaced, "new", 5_000));
 
-    assertThat(getValues(state.collect(5_000).merge(replaced))).containsExactly("new");
-    assertThat(state.collect(5_001).vector().getActorCount()).isEqualTo(1);
+    assertThat(getValues(state.collect(5_000 + COLLECTION_DELAY_MS).merge(replaced)))
+        .containsExactly("new");
+    assertThat(state.collect(5_001 + COLLECTION_DELAY_MS).vector().getActorCount()).isEqualTo(1);
+  }
+
+  @Test
+  void deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater() {
+    long valueMs = 100 + 2 * ClusterClock.MAX_SKEW_MS;
+    KeyState value = createWriterWrite("truck", 1, "deleted", valueMs);
+    Dot deleteDot = createWriterWrite("truck", 2, "", 100).versions().get(0).dot();
+    KeyState tombstone = KeyState.ofWrite(Version.ofTombstone(deleteDot, 100), VersionVector.EMPTY);
+
+    assertThat(tombstone.collect(valueMs).merge(value).countLiveVersions(valueMs)).isZero();
   }
 
   @Test
@@ -114,10 +130,10 @@ class KeyStateTest {
     KeyState tombstone = KeyState.ofWrite(Version.ofTombstone(dot, 100), VersionVector.EMPTY);
     KeyState permanent = createWriterWrite("truck", 1, "a", 100);
 
-    assertThat(expiring.collect(900)).isSameAs(expiring);
-    assertThat(expiring.collect(901).isEmpty()).isTrue();
-    assertThat(tombstone.collect(100)).isSameAs(tombstone);
-    assertThat(tombstone.collect(101).isEmpty()).isTrue();
+    assertThat(expiring.collect(900 + COLLECTION_DELAY_MS)).isSameAs(expiring);
+    assertThat(expiring.collect(901 + COLLECTION_DELAY_MS).isEmpty()).isTrue();
+    assertThat(tombstone.collect(100 + COLLECTION_DELAY_MS)).isSameAs(tombstone);
+    assertThat(tombstone.collect(101 + COLLECTION_DELAY_MS).isEmpty()).isTrue();
     assertThat(permanent.collect(Long.MAX_VALUE)).isSameAs(permanent);
   }
 

@@ -86,7 +86,7 @@ class CollectionLagTest {
     fixture.first.getStore().pauseCollection();
     fixture.second.getStore().pauseCollection();
     fixture.deleteKey(fixture.first, KEY, 101);
-    fixture.waitUntilWatermarkPasses(KEY, fixture.getNowMs());
+    fixture.waitUntilWatermarkPasses(KEY, fixture.getNowMs() + KeyState.COLLECTION_DELAY_MS);
 
     assertThat(writeSequence(fixture.first, 1).getResult()).isEqualTo(WriteOutcome.OK);
     fixture.runSeconds(0.1);
@@ -126,7 +126,7 @@ class CollectionLagTest {
     KeyState deleted = createTombstone(deleteMs).merge(createWrite("other", 1, deleteMs));
     fixture.storeState(KEY, laterWrite, fixture.third);
     fixture.storeState(KEY, deleted, fixture.first, fixture.second, fixture.third);
-    fixture.waitUntilWatermarkPasses(KEY, deleteMs);
+    fixture.waitUntilWatermarkPasses(KEY, deleteMs + KeyState.COLLECTION_DELAY_MS);
 
     assertThat(writeSequence(fixture.first, 1).getResult()).isEqualTo(WriteOutcome.OK);
     fixture.runSeconds(15);

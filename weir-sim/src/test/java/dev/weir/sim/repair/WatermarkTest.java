@@ -457,6 +457,6 @@ class WatermarkTest {
   }
 
   private void waitUntilWatermarkPasses(long timeMs) {
-    fixture.waitUntilWatermarkPasses(KEY, timeMs);
+    fixture.waitUntilWatermarkPasses(KEY, timeMs + KeyState.COLLECTION_DELAY_MS);
   }
 }
