@@ -10,7 +10,8 @@ from pathlib import Path
 from . import common
 from .common import Measurement, Phase, Trial, log_progress, run_command
 
-TRIAL_WARMUP_SECONDS = 30
+# New keys fill a test disk at about 0.7 GB/s, so their warm-up ends before the JIT compiler does.
+TRIAL_WARMUP_SECONDS = {"latest": 75, "history": 30}
 TIMELINE_WARMUP_SECONDS = 40
 # These phases of the demo test other promises, and have no counterpart in the Cassandra run.
 OMITTED_PHASES = ("warmup", "destroyed")
@@ -83,7 +84,7 @@ class Weir:
             *("--workload", workload, "--concurrency", concurrency, "--read-rate", 0),
             *("--vehicles", common.KEY_COUNT, "--value-size", common.VALUE_BYTES),
             *("--duplicate-share", 0, "--reorder-share", 0, "--shared-share", 0),
-            *("--phase", f"warmup:{TRIAL_WARMUP_SECONDS},healthy:{self.options.trial_seconds}"),
+            *("--phase", f"warmup:{TRIAL_WARMUP_SECONDS[workload]},healthy:{self.options.trial_seconds}"),
         )
         self.close()
         phases = json.loads((run_directory / "summary.json").read_text())["phases"]
