@@ -49,9 +49,66 @@ From the third run on, two thirds of the clients avoid paused nodes.
 
 One more run, at `7861181` with the spare copy on by default, passed promises 1, 2, 3, 5 and 6 over 42,450 acknowledged writes.
 
+## The second check: several machines
+
+This one also started from the documents. Weir's source was read only after a violation, to find its cause.
+
+### What the first checker missed
+
+| Weakness | Now |
+|---|---|
+| A convergence pass that succeeded after 60 s still passed, and client reads went on until the cluster was healthy | Each copy has its own time, and reads stop when the faults end |
+| Promise 5 was timed only on an isolated node | Also on every open-loop write |
+| Values of 10 bytes, at a few hundred writes a second | 1 KB, compared in every byte, at up to 20,000 a second |
+| A run with no successful read or no ring passed | It is inconclusive, which fails |
+| No key was written after its tombstone's collection | Two clients do only that |
+
+`--doctor` makes 17 edits to a real record. All were reported, each by the expected check.
+
+### Runs
+
+All have `tombstone.grace_ms=20000`. "Before" is 9b81666, and "after" adds the fix below. The machines are 7 virtual machines of 2 cores and a
+client of 8, linked by tunnels that use their cores. The local runs shared 14 busy cores. "Copies" is when the last one had been read, which is an upper
+bound on convergence.
+
+| Build | Where | Faults | Open-loop writes acknowledged | Restarted writers | Copies | Result |
+|---|---|---|---|---|---|---|
+| Before | 5 local nodes | All 8, seed 1 | 380,379 | 628 | Never | **37 keys wrong, 10 for good** |
+| After | 5 local nodes | All 8, seed 1 | 176,251 | 361 | 9 s | Pass |
+| After | 4 local nodes | All 8 twice, seed 2 | 297,977 | 659 | 14 s | Pass |
+| Before | 4 local nodes | Triple for 21 s, 1,000 writes/s | 67,290 | 120 | 9 s | Pass; p99 41 ms, baseline 29 |
+| Before | Machines | Triple, 20,000 writes/s | 4,318,248 | 216 | **63 s** | **p99 56 ms**, baseline 39; all accepted |
+| After | Machines | Triple, 10,000 writes/s | 1,545,851 | 239 | 25 s | Pass; p99 45 ms, baseline 41 |
+| Before | Machines, TLS | 8 minutes: 9 power losses, pauses, partitions | 3,729,950 | 598 | 44 s for the open-loop keys | **8 keys wrong, 1 for good** |
+| After | Machines, TLS | 230 s: 5 power losses, pauses, partitions | 1,623,983 | 206 | 23 s | Pass |
+| After | Machines | Power loss on all at 20,000 writes/s; one destroyed and removed by force | 2,916,246 | 120 | **96 s** | Nothing lost; **promise 3 missed** |
+
+The partitions were two-way, one-way, on single links, or let a node accept connections but not open any. The backup and the three `DATA_LOSS`
+cases passed in all 6 runs that had them: the local ones and those with TLS. No write waited over 2 s on a node that answered `PING`.
+
+### Findings
+
+**Acknowledged writes were lost.** Every wrong key had a writer that restarted at a lower sequence just after its tombstone was collected. The write
+got `OK`, one read showed it, and later reads did not. A replica that lacked the tombstone had stored an earlier, refused attempt, and that renewed the
+tombstone's vector entry on this replica alone. [The watermark](watermark.md#replicas-collect-at-different-moments) has the fix and what remains. The random
+simulation had not found it.
+
+**Promise 4 was missed at 20,000 writes/s on 6 machines.** The baseline of 39 ms is not "well under 50 ms", as the guarantee requires, and it includes the
+tunnels and the Python client. The miss was not diagnosed.
+
+**The 63 s of that run show neither a miss nor a pass of promise 3.** The client's 8 cores were saturated by reading 2.7 million copies, and no copy was wrong when it was last read.
+The late ones that were printed were on the joining node, whose transfers ran meanwhile.
+
+**Promise 3 was missed after the forced removal.** Six servers were frozen within 3 s, five of them within 51 ms, and lost their unsynced data; the seventh was
+destroyed. The six restarted under the full load, and refused 273,660 writes as `OVERLOADED` during the run. Of the lost node's 109 replicas, 100 had not moved after 43 s,
+and all had after 90 s. The backlog was about 280,000 keys, far below the 2.5 million that the guarantee named as its limit. That figure is for catch-up; transfers have a
+lower rate, and the JVMs were cold. The guarantee now says so. The record does not show whether the surviving replicas alone converged in time.
+
+At 43 s, `weir status` also reported 12 transfers as `TRANSFER_STALLED`, for 5 to 16 s, and advised an abort or a force. All finished with no command. Not diagnosed.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
 - For a moment after `cluster init` returns, writes can be `HINTED` (352 of the first 1,000). Since fixed: see [monitoring.md](monitoring.md).
 - In a 3-node cluster, `node remove --force` is refused until a fourth node has been added.
-- Not checked here: network partitions, power loss, TLS and passwords.
+- [The checker's README](../tools/promise-check/README.md#not-checked) lists what it does not cover.

@@ -135,7 +135,9 @@ def print_summary(record):
 def print_verdicts(record):
     """Returns whether every check passed."""
     print_summary(record)
-    receivers = {title: start_process(lambda check=check: list(check(record))) for title, check in list_checks(record).items()}
+    receivers = {
+        title: start_process(lambda check=check: list(check(record))) for title, check in list_checks(record).items()
+    }
     results = {title: receive() for title, receive in receivers.items()}
     for title, violations in results.items():
         kind_counts = dict(Counter(violation.kind for violation in violations))
@@ -156,7 +158,9 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--scenario", choices=SCENARIOS, default="faults", help="who injects which faults")
-    add("--hosts", type=parse_hosts, metavar="NAME=HOST:PORT,...", help="an empty test cluster, in place of a local one")
+    add(
+        "--hosts", type=parse_hosts, metavar="NAME=HOST:PORT,...", help="an empty test cluster, in place of a local one"
+    )
     add("--spare", metavar="NAME", help="triple-fault: the node of --hosts that has not joined yet")
     add("--stall-disk", action="store_true", help="triple-fault: the sick disk is stalled, not 50 ms slower")
     add("--fault-seconds", type=int, default=60, help="the fault period of external and triple-fault")
@@ -173,7 +177,12 @@ def parse_options():
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of every local node")
     add("--record", type=Path, help="save the record here, even if the run passes")
     add("--recheck", type=Path, metavar="RECORD", help="only check a record that you saved")
-    add("--doctor", type=Path, metavar="RECORD", help="only show that each check reports an edit to a record that you saved")
+    add(
+        "--doctor",
+        type=Path,
+        metavar="RECORD",
+        help="only show that each check reports an edit to a record that you saved",
+    )
     add("--self-test", action="store_true", help="only run the checker's unit tests")
     options = parser.parse_args()
     if options.hosts and options.scenario == "faults":

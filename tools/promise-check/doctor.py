@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from functools import partial
 
 from fleet import ABSENT, INVALID, OUTCOMES
 from generator import start_process
@@ -55,7 +56,9 @@ def lose_restarted_sequence(record):
 def show_restarted_sequence_early(record):
     write = next(write for write in record.writes if write.generation)
     siblings = [(write.value, write.writer, write.sequence)]
-    record.reads.append(replace(record.final.reads[0], key=write.key, start=write.start, end=write.start, siblings=siblings))
+    record.reads.append(
+        replace(record.final.reads[0], key=write.key, start=write.start, end=write.start, siblings=siblings)
+    )
 
 
 def edit_fault_window(record, interval, delay_seconds=0, outcome="OK"):
@@ -117,7 +120,7 @@ def list_undetected_edits(record):
     for check, kind, edit in EDITS:
         if check in list_checks(record).values():
             # Each child process edits its own copy of the record.
-            receivers = [start_process(lambda: list_details(check, kind, each)) for each in (lambda _: None, edit)]
+            receivers = [start_process(partial(list_details, check, kind, each)) for each in (lambda _: None, edit)]
             before, after = (receive() for receive in receivers)
             print(f"{'detected' if after - before else 'UNDETECTED'}: {kind} by {check.__name__}", flush=True)
             undetected += [] if after - before else [edit]

@@ -16,7 +16,9 @@ ROLLBACK_SECONDS = 7
 def race_abort_with_force(cluster, aborting_name, forcing_name):
     with ThreadPoolExecutor(4) as executor:
         commands = [
-            executor.submit(cluster.run_operator_command, name, "transfer", action, transfer["id"], expect_success=False)
+            executor.submit(
+                cluster.run_operator_command, name, "transfer", action, transfer["id"], expect_success=False
+            )
             for transfer in cluster.list_hung_transfers(aborting_name)[:2]
             for name, action in ((aborting_name, "abort"), (forcing_name, "force"))
         ]

@@ -104,7 +104,10 @@ def list_late_writes(log):
     for sequence, (start, end) in enumerate(zip(log.scheduled_times, log.end_times)):
         if end - start > ERROR_DEADLINE_SECONDS:
             node, deadline = log.nodes[sequence], start + ERROR_DEADLINE_SECONDS
-            yield sequence, any(node == other and first < deadline and last > start for other, first, last in log.stalls)
+            yield (
+                sequence,
+                any(node == other and first < deadline and last > start for other, first, last in log.stalls),
+            )
 
 
 def check_deadlines(log):

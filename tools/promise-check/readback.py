@@ -41,7 +41,9 @@ def read_copies(cluster, keys, is_local, parse_reply, is_final, deadline):
         for key in pending_keys:
             addresses = slot_table[compute_slot(key)][: None if is_local else 1]
             earlier = results[key]
-            results[key] = {each: earlier[each] for each in addresses if each in earlier and is_final(key, earlier[each])}
+            results[key] = {
+                each: earlier[each] for each in addresses if each in earlier and is_final(key, earlier[each])
+            }
             for address in addresses:
                 if address not in results[key]:
                     keys_by_address[address].append(key)
@@ -69,7 +71,12 @@ def read_fleet(cluster, log, required, is_local, deadline):
         return sequence == INVALID or sequence >= (required[key_ids[key]] if is_local else ABSENT)
 
     results = read_copies(
-        cluster, key_ids, is_local, lambda _, __, reply: (time.monotonic(), log.parse_sequence(reply)), is_final, deadline
+        cluster,
+        key_ids,
+        is_local,
+        lambda _, __, reply: (time.monotonic(), log.parse_sequence(reply)),
+        is_final,
+        deadline,
     )
     return {key_ids[key]: [(address, *result) for address, result in copies.items()] for key, copies in results.items()}
 

@@ -95,7 +95,13 @@ def run_backup(cluster, directory, delay_seconds):
     time.sleep(delay_seconds)
     start = time.monotonic()
     for _ in range(20):
-        options = ["--dir", directory, "--slots", BACKUP_SLOTS, *(["--resume"] if any(directory.glob("*/*.json")) else [])]
+        options = [
+            "--dir",
+            directory,
+            "--slots",
+            BACKUP_SLOTS,
+            *(["--resume"] if any(directory.glob("*/*.json")) else []),
+        ]
         result = cluster.run_operator_command(random.choice(cluster.members), "backup", *options, expect_success=False)
         print(f"{time.monotonic():.0f} backup exited with {result.returncode}: {result.stderr[-200:]!r}", flush=True)
         if result.returncode == 0:

@@ -213,9 +213,12 @@ class RestartingClient(Client):
             # Until a quorum read shows that the high sequence is forgotten, it may have replaced this write.
             write.outcome = f"UNCONFIRMED {outcome}"
             _, read = self.send_read(key)
-            if outcome == "OK" and read and any(value == write.value for value, _, _ in read.siblings):
-                write.outcome, write.end = outcome, time.monotonic()
-                break
+            if outcome == "OK" and read:
+                if any(value == write.value for value, _, _ in read.siblings):
+                    write.outcome, write.end = outcome, time.monotonic()
+                    break
+                # Only counted: after storage.lookup_timeout_ms, a superseded write may be acknowledged.
+                write.outcome = "HIDDEN OK"
         for step in range(1, 9):
             yield True
             if self.random.random() < 0.2:
