@@ -101,7 +101,7 @@ The late ones that were printed were on the joining node, whose transfers ran me
 
 **Promise 3 was missed after the forced removal.** Six servers were frozen within 3 s, five of them within 51 ms, and lost their unsynced data; the seventh was
 destroyed. The six restarted under the full load, and refused 273,660 writes as `OVERLOADED` during the run. Of the lost node's 109 replicas, 100 had not moved after 43 s,
-and all had after 90 s. The backlog was about 280,000 keys, far below the 2.5 million that the guarantee named as its limit. That figure is for catch-up; transfers have a
+and all had after 90 s. The backlog was about 280,000 keys, far below the 2 million that the guarantee names as its limit. That figure is for catch-up; transfers have a
 lower rate, and the JVMs were cold. The guarantee now says so. The record does not show whether the surviving replicas alone converged in time.
 
 At 43 s, `weir status` also reported 12 transfers as `TRANSFER_STALLED`, for 5 to 16 s, and advised an abort or a force. All finished with no command. Not diagnosed.
