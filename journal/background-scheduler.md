@@ -89,3 +89,25 @@ a node repaired only 700 to 2,000 keys a second. All six JVMs were compiling the
 
 The launcher has only `InlineSmallCode=1000`, which was not measured here by itself. Fewer compiler threads on a shared host, and
 `FreqInlineSize` for the repair packages alone, were not tried.
+
+## The three modes on real processes
+
+Measured with `benchmarks/ablation` at `22fa0c8`, during 20 s triple faults, while a second cluster shared the disk.
+[docs/protections.md](../docs/protections.md) has every run.
+
+| Mode | p99 ms at 20,000 writes/s: slow; intermittent (2 runs) | Trees, slow disk | p99 ms at 60,000 writes/s, stalled (1 run) | Trees |
+|---|---|---|---|---|
+| `adaptive` | 23.2, 21.9; 16.8, 17.2 | 2,759, 2,841 | 23.6 | 457 |
+| `fixed` | 23.2, 255; 17.4, 20.1 | 5,228, 4,280 | 21.2 | 512 |
+| `unthrottled` | 31.0, 27.8; 23.9, 21.2 | 5,518, 6,238 | 37.9 | 4,839 |
+
+The model predicted a p99 over ten times higher without throttling. It was about 1.3 times higher at the fleet's rate, and at most
+1.6 times at three times that rate. The indexes of this test fit in memory, while the model's rebuilds saturate a disk.
+
+The adaptive rate did not beat the fixed one under load: at a similar p99, the fixed rate rebuilt up to 1.9 times as many trees.
+Its 255 ms coincided with 459 ms on the other, adaptive, cluster, so it says nothing about the mode. Adaptive stays the default
+for reasons that this test does not measure: 32 MiB/s suits only some disks, and caps an idle node's repair too.
+
+Separate connections for background traffic showed no gain on loopback: with `benchmarks/shared-connection.patch`, the p99 was
+20 to 48 ms in five faults, like that of the other configurations. They stay for links with limited bandwidth, where a client write would queue
+behind up to 4 MiB of repair data. That case is only reasoned about.

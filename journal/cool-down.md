@@ -22,3 +22,21 @@ median latency, at least 8 ms.
 
 Reads go to the two replicas whose oldest unanswered request is youngest, so they leave a stalled
 node within a few milliseconds, long before it is cooled.
+
+## What it is worth on real processes
+
+Measured with `benchmarks/ablation` at `22fa0c8`; [docs/protections.md](../docs/protections.md) has every run. All five peers
+cooled the sick host within 500 ms in 41 of 45 faults: a slow disk after about 400 ms, a stalled or paused host after about 300 ms.
+
+The guess was that the triple fault fails without the cool-down. It mostly does not. At 60,000 writes/s, the p99 without it was
+21 to 31 ms in four of five faults, about the same as with it, because a quorum does not wait for the third replica. The fifth gave
+210 ms, while the default cluster on the same disk gave 62 ms. Without the per-peer windows alone, it was 26 to 49 ms.
+
+With both off, 93 to 100% of the writes were accepted beside a second cluster at the same rate, and reads beside a stalled disk
+had a p99 of 264 and 395 ms, against 21 to 42 ms with either on. That suggests that each covers for the other. It is weak
+evidence: those two clusters ran at the same time, and beside a lighter neighbour both configurations kept promise 4.
+
+Both stay. A full window is the only bound on the requests that wait for a stalled peer if the cool-down does not apply, as when a
+third of the peers are already cooled. The cool-down keeps handoff, reads and optional writes off the sick host.
+
+Running two clusters on one disk doubled the number of runs, and was a mistake for the comparison: each failure hit both.
