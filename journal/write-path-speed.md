@@ -53,6 +53,43 @@ A restarted 2-core node spent 20 s of CPU in the optimizing compiler during its 
 | Compiler threads at nice 19 | Cold p99 31.6 ms against 30.3 | Not run | No |
 | No uncommon traps, so that a fault deoptimizes nothing | Not run | 27.6 to 34.6 | No |
 
+### Latency when a fault begins and ends
+
+Measured at `03accfc` on JDK 25, with `InlineSmallCode=1000` in every row. Each figure is one run, and options alternate on the same 8-core VMs.
+
+- **Partition:** six unpinned nodes take 2,000 writes/s and are split in half for 15 s. The second figure covers the 10 s after healing.
+- **Catch-up:** four 2-core nodes take 13,332 new keys/s, and one is down for 25 s. The figure covers the 25 s after its start.
+- **Saturated:** three 2-core nodes, 12 s after 42 s of warm-up. CPU steal time varied between these runs.
+
+| Added option | Partition p99 ms, during/after | Compiler CPU per node during it | Catch-up p99 ms | Saturated µs per write |
+|---|---|---|---|---|
+| None | 56/32, 75/47, 39/51, 28/28, 29/33, 41/42 | 3.8 to 5.3 s | 32, 30, 36 | 32.1, 34.3, 36.7, 30.4, 33.4 |
+| `FreqInlineSize=100` | 21/30, 23/40, 23/20, 29/30 | 1.9 to 2.1 s | 23, 32 | 37.0, 42.4, 43.0 |
+| Compiler threads at nice 19 | 18/27, 35/21, 31/43, 31/58 | 3.2 to 4.6 s | 31 | 42.4, 34.5 |
+| Both | 16/17, 30/33, and 51/39 with high steal time | 1.9 to 2.2 s | | |
+| `FreqInlineSize=100`, `CICompilerCount=2` | 45/23 | 2.4 s | | |
+| `FreqInlineSize=150` | | | | 33.5, 38.6 |
+| `MaxInlineLevel=5` | | | | 40.0 |
+| `FreqInlineSize=100`, C2 thresholds times 10 | | | | 51.4 |
+
+Of the options with several runs, only `FreqInlineSize=100` stayed under 50 ms in every phase; its worst second was 66 ms. It lowered
+saturated throughput by 7, 18 and 20% against the adjacent runs. At the catch-up test's fixed rate it cost no CPU: 127 and 134 µs per write, against 132 to 142.
+
+With a convergence check of 20,000 reads/s after healing, only C1 alone met the limit (one run each):
+
+| Added option | Machine | Partition p99 ms, during/after | Compiler CPU per node, during/after |
+|---|---|---|---|
+| None | a | 38/120 | 4.1/3.6 s |
+| `CICompilerCount=2` | a | 21/78 | 4.1/3.7 s |
+| `FreqInlineSize=100` | a | 17/80 | 2.0/2.4 s |
+| No C2 for the background packages (`MaxNodeLimit=100`) | a | 30/104 | 3.7/3.2 s |
+| `dontinline` at 11 class or method patterns of the write path | b | 51/139 | 3.7/3.8 s |
+| `FreqInlineSize=150` | b | 40/211 | 3.4/3.5 s |
+| C1 alone | b | 19/40 | 0.2/0.2 s |
+
+Wrong guess: the newly hot repair code dominates. Excluding it from C2 saved only a tenth of the compiler's CPU time, so most is probably
+the deoptimized write path. No compilation log was read, and the triple fault was not run.
+
 ## Garbage collector
 
 Wrong guess: `MaxGCPauseMillis=10` gives short pauses. On 2 cores a young pause cost 5 to 11 ms at any size, so G1 shrank
