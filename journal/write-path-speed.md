@@ -90,6 +90,10 @@ With a convergence check of 20,000 reads/s after healing, only C1 alone met the 
 Wrong guess: the newly hot repair code dominates. Excluding it from C2 saved only a tenth of the compiler's CPU time, so most is probably
 the deoptimized write path. No compilation log was read, and the triple fault was not run.
 
+The default stays without `FreqInlineSize=100`. These rigs gave a node 1.3 cores. With 18 cores for six nodes, the partition scenario
+passed on the default, and at the fleet's rate the triple fault has a p99 far below 50 ms. It is a close decision: a fleet that runs at a
+tenth of its peak would lose little by the option. Compare both in the triple fault on 2-core machines before changing it.
+
 ## Garbage collector
 
 Wrong guess: `MaxGCPauseMillis=10` gives short pauses. On 2 cores a young pause cost 5 to 11 ms at any size, so G1 shrank
@@ -98,7 +102,7 @@ and a tenuring threshold of 1: at the fleet's rate it pauses about every 5 s.
 
 One run with a different collector on each of 6 VMs gave young pauses of 13-28 ms for G1, 5-12 ms for Parallel and 24-47 ms
 for Serial, with the default tenuring threshold. The VMs differed in speed by up to 2x, so that run says nothing about CPU, and
-nothing about ZGC. G1 stays because Parallel has no concurrent old collection. G1 against ZGC is still to be measured properly.
+nothing about ZGC. G1 stays because Parallel has no concurrent old collection. [garbage-collector.md](garbage-collector.md) compares G1 with ZGC.
 
 ## Batching interval
 
