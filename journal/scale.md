@@ -28,7 +28,7 @@ connection found the cause in one step.
 | Shard the generators by first replica | It would help the benchmark and no other client. |
 | A smaller additive increase in the scheduler | Repair ran in bursts of up to 26 MB/s and raised the median from 14.6 to 17.2 ms. This is the next thing to try for the 20 ms target. |
 
-## Open: convergence without the spare copy
+## Convergence without the spare copy
 
 With `hint.spare_copy=false`, the sick node of a mixed run missed the 60 s limit. A second run had two sick nodes, one in a part
 of the ring with the setting on. That one converged in 37 s; the other was still fetching after 44 s, at about 16 MB/s, and still
@@ -111,3 +111,107 @@ A power loss here kills the processes and drops unsynced writes from the data di
 | 400 | 49 | 150 | 7.3 | 573 |
 
 Four times the load took a tenth more CPU, so wake-ups dominate at these rates, as they do when idle.
+
+## Figures of the first series
+
+These precede the work on status, convergence, overload and CPU per write. There were 12 generators, and each stopped when its own
+convergence check ended. The mixed runs had `hint.spare_copy=false`.
+
+| Servers, workload | Phase | Writes accepted | p50 ms | p99 ms | p99.9 ms | CPU µs/write | Converged within |
+|---|---|---|---|---|---|---|---|
+| 12, latest (one of 2 generators) | healthy | 100% | 12.9 | 28.7 | 45.6 | | |
+| | fault, 60 s | 100% | 19.6 | **61.4** | 94.2 | | 13.0 s |
+| 120, latest | healthy | 100% | 14.6 | 33.8 | 52.5 | 122 | |
+| | fault, 120 s | 100% of 48 million | 17.2 | 42.5 | 61.4 | 181 | 13.6 s |
+| 120, mixed | healthy | 100% | 14.4 | 36.9 | 56.1 | 140 | |
+| | fault, 120 s | 100% of 48 million | 17.3 | 39.4 | 56.8 | 210 | **not in 60 s** |
+| 120, mixed, 2 sick nodes | healthy | 100% | 14.6 | 34.8 | 52.0 | 134 | |
+| | fault, 120 s | 100% of 48 million | 17.8 | 43.3 | 62.7 | 211 | 37 s and **not in 80 s** |
+
+- No run lost a write or returned a wrong answer. The first mixed run read 48 million keys back.
+- Promise 4 (p99 under 50 ms) holds on 120 servers, and **not on 12**. With the latest workload on 120, the sick node's keys had a
+  p99 of 57.9 ms and the worst partition 81.9 ms. No run meets the goal of a 20 ms p99, even without faults.
+- **Promise 3 fails in both mixed runs with `hint.spare_copy=false`, which is not the default.** The sick node had missed about 600,000 new keys.
+  Of 8.2 million sampled copies, 4,965 were behind after 60 s in the first run, and 3,679 after 80 s in the second.
+- In the second run, 32 neighbouring nodes had `hint.spare_copy=true`, and the sick node among them converged in 37 s: it received
+  about 26 MB/s of hints, while the other pulled about 16 MB/s. That run had no read-back.
+- The history workload alone was not run.
+
+| Offered writes/s | Accepted | p50 ms | p99 ms | CPU µs/write |
+|---|---|---|---|---|
+| 400,000 | 100% | 14.2 | 30.9 | 111 |
+| 600,000 | 100% | 15.1 | 35.3 | 87 |
+| 800,000 | 100% | 15.8 | 41.0 | 66 |
+| 1,000,000 | 100% | 17.2 | 55.0 | 64 |
+| 1,200,000 | 99.994% | 19.3 | 68.1 | 58 |
+
+Twelve nodes restarted at once: 99.998% of the writes accepted, a p99 of 58 ms, and 99.87% of the reads answered, over a longer window
+than in the second series. The 1,000 processes ran without load, 8 or 9 on each 2-core machine:
+
+| Measure | Result |
+|---|---|
+| `cluster init`, 16,384 partitions | 27 s, with the 5 voters still unconfirmed |
+| A ring change, from the request | 966 nodes within 3 s. The other 34, on 4 machines, were seen within 10.6 s; their pollers may have started late. |
+| Memory | About 120 MB of RSS per node |
+| CPU, a minute after the start | 64% and 83% of two sampled machines, tunnels included, plus steal. The cause was not profiled. |
+| `weir status` | **Unusable.** One call timed out after 10 s. Another reported running nodes as down, and 99% of the partitions as unavailable. |
+
+## The second series
+
+The builds were `c00ea48` and `b37ed55`. The generators of the restart run and the second history run also had the change of `63859e8`.
+The zone cut, the replaced machine, 12 added nodes and the mixed workload on 120 servers were not repeated.
+
+### The convergence check slowed what it measured
+
+I added `--convergence-node` to read every copy on the sick node, and the first history run failed promise 3 with it. The node had missed
+1.1 million keys, gained about 15,000 a second beyond the load, and had 0.2 to 0.3 of its 2 cores idle. Its key count was still catching up when
+the load ended. The checker repeated each failed read at once, with up to half of its rate, and never got far beyond its sample.
+
+With a backoff on failing retries, 40% of the read rate and the sample alone, another sick node gained about 22,000 keys a second and
+converged in 40 to 46 s. Its key count returned to the rate of the load at the same time, which supports the sample. The three changes were measured only
+together, on different machines, and the server did not change. That node was short of CPU too: 0.85 cores in Weir, about 0.6 in the tunnels.
+Its profile is flat: 58% in the event loop, 11% in value reads, 8% in checkpoints. So the margin for new keys is about a third.
+
+Reading all 2 million copies of one node within 60 s is too much for these machines. On 12 servers the full check of 700,000 copies took 63 s.
+
+### A stall of the network during the second history run
+
+I destroyed the 110 machines of the 1,000-node run while this run was in its fault phase. Both used the same tunnel network.
+
+| Interval | Round trip p99 (max) ms | Cool-downs | TCP retransmissions per 5 s | Write p99 of each second, ms |
+|---|---|---|---|---|
+| The first 45 s of the fault | 9 to 12 (39) | 25 | 300 to 1,400 | 29 to 49 |
+| The 5 s with the removal | 98 (331) | 927 | 10,000 | up to 659 |
+| The next 35 s | 16 to 26 (190) | 70 | 1,900 to 6,800 | 40 to 152 |
+| The last 35 s | 11 to 15 (47) | 3 | 700 to 1,300 | 33 to 50 |
+
+Every write was accepted. I did not separate how much of the slow recovery was the network's, and how much the hints and repair that the
+cool-downs caused. The run counts as a miss. Late in it the p99 alternates by about 8 ms with a period of 2 s, which is how often the fault script
+starts a repair; that cause was not confirmed.
+
+### Attempts to lower the p99
+
+No default changed. The table of intervals is in the docs.
+
+| Attempt, on 12 servers | Result |
+|---|---|
+| No client batch delay, after each of the 6 interval runs | p50 9.3 to 17.4 ms against 11.0 to 15.8; p99 32 to 42 ms against 28 to 50. No consistent difference. |
+| Scan, checkpoint, compaction and C2 threads at nice 19, in alternate 5 s of a fault | Mean p99 of a second: 49 ms against 52. Within the noise. |
+| The scheduler's additive increase at 1 MiB, 256 KiB and 64 KiB, for 10 s each in turn | 43, 39 and 47 ms. Invalid: my 30 s cycle equals the checkpoint interval. The whole 150 s fault had a p99 of 45.3 ms, and its convergence check was inconclusive (42 to more than 65 s). |
+
+During the fault a server's profile has 54% in the event loop, 15% in index scans, 11% in the log and 10% in C2.
+With the default intervals a server uses 0.4 cores, and the tunnels 0.65. A network with a shorter tail was not available.
+
+### Density for 1,000 nodes
+
+120 small nodes, 100 writes/s each unless noted:
+
+| Processes per 8 cores | Healthy p99 ms | Fault p99 ms | CPU µs/write, healthy |
+|---|---|---|---|
+| 15, just started, overwrites, at 100, 200 and 400 writes/s | 49, 48, 71 | | 2,777; 1,445; 764 |
+| 15 | 33 | 63 | 2,532 |
+| 10 (chosen) | 28 | 35 | 2,683 |
+
+A small node used a quarter of a core at any of these rates. The 1,000-node run shared the hosts with the 120-server cluster, 1,200 cores in all.
+Its median machine matched the 120-node run, at 4.6 ms in the coordinator against 3.9, but the two worst took 16 and 31 ms, with 2.8 and 3.5 of 8 cores stolen.
+It was not repeated on other machines.
