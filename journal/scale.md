@@ -169,7 +169,7 @@ the load ended. The checker repeated each failed read at once, with up to half o
 
 With a backoff on failing retries, 40% of the read rate and the sample alone, another sick node gained about 22,000 keys a second and
 converged in 40 to 46 s. Its key count returned to the rate of the load at the same time, which supports the sample. The three changes were measured only
-together, on different machines, and the server did not change. That node was short of CPU too: 0.85 cores in Weir, about 0.6 in the tunnels.
+together, on different machines, and the server did not change. That node was short of CPU too: 0.85 cores in Weir, about 0.75 in the tunnels and the kernel.
 Its profile is flat: 58% in the event loop, 11% in value reads, 8% in checkpoints. So the margin for new keys is about a third.
 
 Reading all 2 million copies of one node within 60 s is too much for these machines. On 12 servers the full check of 700,000 copies took 63 s.
