@@ -54,3 +54,4 @@
 - Promise check, 37 of 628 restarted writers: a replica that lacked a tombstone stored a lower sequence that the others refused, and then renewed the tombstone's vector entry in the merge. That entry outlived the collection, and hid a later `OK` write of the restarted writer; beside another sibling it spread and removed it from all replicas. Fix: the higher sequence keeps its own time, in either order (`CollectionLagTest.refusedSequenceOnOneReplicaDoesNotReplaceRestartedSequence`).
 - Review of that fix: a retried delete that reached one replica first had the same effect. Fix: a writer's entry is collected with its last version (`CollectionLagTest.retriedDeleteOnOneReplicaDoesNotReplaceRestartedSequence`).
 - Review of that fix: a value that clock skew stamped after its own delete could outlive the tombstone. Fix: collection trails the watermark by 4 s (`KeyStateTest.deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater`).
+- Review of that fix: a value and a tombstone of one writer and sequence share a vector entry. Collecting the tombstone dropped the entry although a recent context had replaced the value, so a replica that missed that write kept the value for good. Fix: an entry with a replaced dot at its highest sequence keeps its own time (`CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence`).

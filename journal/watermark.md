@@ -99,7 +99,7 @@ a tombstone that covers a restarted sequence which the others accept. Each row f
 | A replica's write | After `SUPERSEDED`, the replica checks whether its watermark has passed the cause. If so it collects the key and applies the write again. An accepted write costs nothing more. |
 | The coordinator's write | One refusal no longer ends the write while a quorum can still form within the longest hedge delay. |
 | Any other merge | A lower sequence does not renew the time of a vector entry, whichever arrives first. The renewed entry outlived its tombstone, spread, and replaced the acknowledged write on all replicas. |
-| Collection | A writer's entry goes with its last version, whose time all replicas agree on. |
+| Collection | A writer's entry goes with its last version, whose time all replicas agree on. The exception is an entry with a replaced dot at its highest sequence, which repair must still carry. |
 
 Collecting inside `WriteRule` was rejected by reasoning: an uncached write is logged before its lookup, so the collection would
 follow it in the log. Collecting only below the least of three watermarks needs another round, and still leaves the stores unequal.

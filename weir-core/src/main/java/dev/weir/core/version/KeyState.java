@@ -96,11 +96,17 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /**
    * A writer's entry is collected with its last version. Replicas agree on that version's time, but
-   * not on the entry's, which a retry may have raised on one of them.
+   * not on the entry's, which a retry may have raised on one of them. The exception is an entry
+   * with a replaced dot at its highest sequence: its time is that of the replacing write.
    */
   private boolean outlivesVersions(VersionVector.Entry entry, long cutoffMs) {
     return entry.updatedAtMs() >= cutoffMs
-        && !(entry.actor().isWriter() && hasActor(entry.actor()));
+        && !(entry.coverage() instanceof Coverage.Prefix prefix
+            && prefix.digests().length == countVersions(entry.actor()));
+  }
+
+  private long countVersions(Actor actor) {
+    return versions.stream().filter(version -> version.dot().actor().equals(actor)).count();
   }
 
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */

@@ -9,9 +9,13 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
@@ -132,6 +136,30 @@ class CollectionLagTest {
     fixture.runSeconds(15);
     for (SimulatedHost host : cluster.getHosts()) {
       assertThat(fixture.getValues(host, KEY)).containsExactlyInAnyOrder("other:1", "writer:1");
+    }
+  }
+
+  /** The value and the tombstone have one writer and sequence, so they share a vector entry. */
+  @Test
+  void contextOutlivesCollectedTombstoneOfTheSameSequence() {
+    long deleteMs = fixture.getNowMs();
+    KeyState value = createWrite("writer", 101, deleteMs);
+    Dot deleteDot =
+        DotGenerator.createWriterDot("writer".getBytes(UTF_8), 101, null, VersionVector.EMPTY);
+    KeyState tombstone =
+        KeyState.ofWrite(Version.ofTombstone(deleteDot, deleteMs), VersionVector.EMPTY);
+    fixture.first.getStore().pauseCollection();
+    fixture.second.getStore().pauseCollection();
+    fixture.storeState(KEY, value.merge(tombstone), fixture.first, fixture.second, fixture.third);
+    fixture.waitUntilWatermarkPasses(KEY, deleteMs + KeyState.COLLECTION_DELAY_MS);
+
+    long nowMs = fixture.getNowMs();
+    byte[] token = ContextToken.encode(1, Key.of(KEY), value);
+    VersionVector context = ContextToken.decode(1, Key.of(KEY), token, nowMs);
+    fixture.storeState(KEY, createWrite("other", 1, nowMs, context), fixture.first, fixture.second);
+    fixture.waitUntilWatermarkPasses(KEY, nowMs + KeyState.COLLECTION_DELAY_MS);
+    for (SimulatedHost host : cluster.getHosts()) {
+      assertThat(fixture.getValues(host, KEY)).containsExactly("other:1");
     }
   }
 
