@@ -31,6 +31,8 @@ item. 60 seeds gave identical trace hashes in three JVMs, on JDK 17 and 25.
 | Before the seal, with restored unique writes and delayed collection | 3,000 | 3 | Replicas differed |
 | The first seal, with those faults | 12,000 | 3 | A refused write's context, an earlier timestamp, a catch-up deadlock |
 | `53ebe3f` (4,700 seeds) and `86336bb`, with those fixed | 38,700 | 0 | |
+| `1b52ec6`, from seed 8,000,000 | 105,000 | 3 | A vector entry collected with a tombstone of the same sequence, below |
+| `2e78a68`, from seed 8,200,000 | 105,000 | 0 | |
 
 `bugs-found.md` describes each fix. Most late bugs were in the collection of tombstones, and appeared only because three
 quarters of the seeds shorten `tombstone.grace_ms` from 10 minutes to 5 s.
@@ -78,5 +80,10 @@ Each was compiled over the product alone, and run from seed 0 until 5 seeds had 
 - **Fixed: a restored disk left replicas differing in one extra version** (2 of 30,000 seeds). `watermark.md` has the design.
   The first fix passed 16,000 seeds, which showed little at that rate. A fault that restores a backup with unique writes, one grace
   period after it was taken, then found three more bugs in 12,000 seeds. Raise a rare bug's rate before trusting its fix.
+- **Fixed: a replaced value returned** (seeds 8,016,578, 8,076,012 and 8,095,220 at `1b52ec6`). Two left it on one replica for good,
+  and one showed it in a quorum read. Traces of the key on each replica gave one cause. A put and a delete shared a writer and a
+  sequence, and a later context replaced the put alone. Collecting the tombstone dropped the vector entry that recorded this, before
+  the third replica had it. `5b2f1b5` had introduced that rule and passed 1,200 seeds. A review found the same bug during this run;
+  the three seeds pass with its fix, `2e78a68`, and `CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence` covers it.
 - **Open, reasoned only: the removal of a hint is not logged.** A replay can put a removed hint back over a later hint with a lower
   sequence of the same writer. That needs a checkpoint interval above the grace period; the defaults are 30 s and 10 minutes.
