@@ -101,6 +101,43 @@ only the sweep's phase, so the passes of the rolling restart and the flipped bit
 A missed latency limit used to skip the hint, `repair verify` and ownership checks, so the throughput check now runs last.
 Those three checks have therefore not run at the end of the random faults or the failing handoff.
 
+Counting each scenario's latest run, 31 of 36 then passed, and five failed with 142, 215, 61, 59 and 59 ms. That count included second runs.
+The slowest reply took 1,983 ms, and the triple fault had a p99 of at most 36 ms.
+
+### One run of every scenario at `4c50056`
+
+No scenario was repeated. 26 of 36 passed; [the manual](../docs/fault-tests.md#results) lists the failures. That equals the first
+run's count, so the 31 above overstated the state: the 1 Mbit/s, slow-disk and flipped-bit scenarios had passed their second run and failed again.
+The run predates `2e78a68`, which changes one condition in the collection of tombstones.
+
+One failure was not about latency. `writeThroughRolledBackOrEmptyNodeIsKeptAsSibling` got `UNAVAILABLE` after 501 ms from a node that
+had an empty directory and had listened for about a second. The node had the ring, so an unconfirmed clock is the likely cause, but the test
+does not keep the error text. The machine had 10% steal time over the scenario. The answer is explicit and documented. It is open, and the test is unchanged.
+
+Four of the five earlier failures also ran once on 18 cores at `2ef174a`, beside other load:
+
+| Scenario | Result | Worst checked p99, ms |
+|---|---|---|
+| Failing handoff | Failed, in the 1.8 s of the two kills and the bulk write | 51.2 |
+| All nodes restart and rebuild 64 trees | Passed | 28 |
+| No metadata quorum | Passed | 24 |
+| Cluster split in half | Passed | 16 |
+
+### Independent review of the changes after failures
+
+A model that wrote none of the four changes read their diffs and the logs of the run at `4c50056`. The old variants were not run again.
+No change weakens the durability, deadline or 60 s convergence checks. Two ease the latency check.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| 60 s warm-up, not 10 s | A correction, with less coverage | The old baseline was invalid: with no fault, the worst second of 10 to 15 s had a p99 of 50 ms or more in 17 of 35 clusters (median 42 ms), against 0 of 35 at 60 to 65 s (median 5 ms). The limit, rate and faults are the same, and there are more keys to check. A fault on a new cluster is no longer tested, and nothing replaced that. |
+| Sweep over 35 s | As strict for convergence, **eased** for latency | Every copy must still be confirmed by 60 s; an unfinished sweep does not pass. 50,000 reads/s were the checker's load, 25 times the scenario's, so removing them is right. But the phase after healing lasts as long as the sweep, so it grew from several seconds to 30 s, which dilutes the peak at healing. 5 of 25 passing scenarios had a second of 50 to 98 ms in it. Reads and shared writes also pause for longer. |
+| One sweep in the warm-up | **Eased** | It moves real server latency out of a checked phase, and followed two results of 54 ms. The worst second of 30 to 35 s had a p99 of 50 ms or more in 14 of 35 clusters, against 2 of 35 at 20 to 25 s. The checker causes that load, which is a fair reason, but a user's first burst of local reads would do the same. Both scenarios failed again with it. Its own verdict is discarded. |
+| The slow disk's backlog after the warm-up | As strict as the first version | The node misses 100,000 keys and at least 15 s of load, as it did with the 10 s warm-up, and the baseline is now a healthy cluster. The version in between had 65 s of load as a side effect. |
+| `63859e8`: back off failing retries | A correction, as strict | A copy counts only when a read confirms it before the limit, so later retries cannot turn a late copy into a pass. They can turn `FAIL` into `INCONCLUSIVE`, which the tests reject too. The node that catches up gets fewer reads, so times from before and after are not comparable, and "last seen behind" is a weaker lower bound. |
+
+A separate checked phase for the first 10 s after healing would undo the dilution. It was not built.
+
 ### JVM options against the compile bursts
 
 A fault takes branches that no node has taken before, so all of them deoptimize the write path at the same moment.
