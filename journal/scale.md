@@ -215,3 +215,49 @@ With the default intervals a server uses 0.4 cores, and the tunnels 0.65. A netw
 A small node used a quarter of a core at any of these rates. The 1,000-node run shared the hosts with the 120-server cluster, 1,200 cores in all.
 Its median machine matched the 120-node run, at 4.6 ms in the coordinator against 3.9, but the two worst took 16 and 31 ms, with 2.8 and 3.5 of 8 cores stolen.
 It was not repeated on other machines.
+
+## The third series
+
+No history run on 120 servers had met promises 3 and 4 together, so I planned two identical runs in advance, and no third. They used `240b02d`,
+new machines, empty data directories and the same sick node. No machine joined or left the network during them. The check was
+`--convergence-share 0.0625 --convergence-node NAME --convergence-rate 360000`.
+
+| Measure | History 3 | History 4 |
+|---|---|---|
+| Writes accepted in the healthy, fault and healed phases | 100% | 100% |
+| Write p99 ms: healthy, fault, healed | 38.1, 42.0, **57.1** | 32.1, 40.2, **69.6** |
+| Worst second's p99 ms: healthy, fault, healed | 64, 60, 81 | 48, 57, 119 |
+| CPU µs/write: healthy, fault, healed | 143, 216, 190 | 133, 211, 212 |
+| Slowest reply | 618 ms | 864 ms |
+| Keys read back, with none lost | 101,896,063 | 101,896,556 |
+| Promise 3 | **Inconclusive** | **Inconclusive** |
+| Generators that finished their check, and the last of them | 18 of 20, at 55.1 s | 18 of 20, at 48.7 s |
+| A copy was last seen behind at | 48.6 s | 47.3 s |
+| Copies confirmed by 65 s, of about 16.3 million | 15,000,250 | 14,955,730 |
+
+### The check could not finish at the rate that I chose
+
+I took the rate of history 2, instead of history 1's 900,000, to limit the load on the sick node, and computed 16.3 million ÷ 360,000 = 45 s. That was wrong.
+Each generator gets a twentieth of the rate, but with `--shard-by-slot` two of them own over 90% of the sick node's keys. Each of those had about 1.55 million
+copies to read, which takes 86 s at 18,000 a second, so no server could have passed. They confirmed 0.9 million each. I saw this when the second run had
+started, and left it as planned.
+
+A pass needs a rate of at least 520,000, plus the retries. Whether the sick node then converges in time was not measured: it had only 0.13 to 0.3 cores idle
+during the catch-up of history 3.
+
+### Key counts
+
+The sick node's `weir_store_keys` is separate evidence, because nearly every history write is a new key. The deficit is its count before the fault, times the
+median growth of the other nodes, minus its count. It is an estimate, good to a few thousand keys, so it cannot show that every copy arrived.
+
+| Seconds after the faults end | 0 | 10 | 20 | 30 | 40 | 45 | 50 | 55 | 60 |
+|---|---|---|---|---|---|---|---|---|---|
+| Deficit in thousands of keys, history 3 | 1,123 | 922 | 623 | 363 | 128 | 34 | 5 | 1 | 1 |
+| The same, history 4 | 1,120 | 919 | 681 | 451 | 179 | 34 | -2 | -3 | -3 |
+
+The node gained about 24,000 keys a second beyond the load, mostly from hints. So the margin is about 10 s, and a fault of 2.5 minutes would probably use it up.
+
+In history 4, `weir_hints` stayed near 48,000 from 50 to 60 s. Those keys were on two nodes, one after the other, and the one that I inspected had accepted no hinted write.
+They were probably partitions that had just moved to the spare; I did not confirm that.
+
+During the read-back, after the measured phases, the cluster counted about 22 cool-downs a second in both runs. Every read-back still found its key.
