@@ -106,6 +106,79 @@ lower rate, and the JVMs were cold. The guarantee now says so. The record does n
 
 At 43 s, `weir status` also reported 12 transfers as `TRANSFER_STALLED`, for 5 to 16 s, and advised an abort or a force. All finished with no command. Not diagnosed.
 
+## The third check: the final code
+
+The runs used 2e78a68, or 4c50056, which lacks only the fix under [Review](#review-of-the-two-collection-fixes). The machines were as above, and
+the local runs had one virtual machine of 8 cores to themselves. No run was repeated on the same build.
+
+| Build | Where | Faults | Open-loop writes acknowledged | Restarted writers | Copies | Result |
+|---|---|---|---|---|---|---|
+| 4c50056 | 5 local nodes | All 8, seed 1 | 163,744 | 346 | 11 s | **1 false `SUPERSEDED`** |
+| 4c50056 | 5 local nodes | All 8, seed 11 | 157,225 | 275 | 9 s | **2 false `SUPERSEDED`** |
+| 2e78a68 | 5 local nodes | All 8, seed 1 | 156,650 | 353 | 10 s | Pass |
+| 2e78a68 | 5 local nodes | All 8, seed 12 | 139,579 | 279 | 9 s | Pass |
+| 2e78a68 | 5 local nodes | Triple, 1,000 writes/s | 105,722 | 120 | 10 s | Pass; p99 15 ms, baseline 9 |
+| 4c50056 | Machines | Triple, 20,000 writes/s | 4,319,413 | 225 | **74 s** | **p99 73 ms**, baseline 33; all accepted |
+| 2e78a68 | Machines, TLS | 8 minutes: 9 power losses, pauses, partitions | 3,379,649 | 542 | **63 s** | **1 false `SUPERSEDED`** |
+| 2e78a68 | Machines | Power loss on all at 20,000 writes/s; one destroyed and removed by force | 3,462,451 | 149 | **101 s** | **Promise 3 missed**; 342,332 writes `OVERLOADED` |
+
+No quorum read lacked an acknowledged write, or had a stale or invented value. Promises 5 and 6 and `DATA_LOSS` passed in every run, and the backup in all 5 that had one.
+
+**A restarted writer was refused after Weir had accepted it.** In 4 cases, a quorum read showed the lower sequence, and the writer's next one got `SUPERSEDED`.
+Three came while a disk was rolled back and another node was paused; those writes appeared in later reads. The fourth came 1 s after the restart, in the run with partitions.
+The likely cause, from the code: a replica with an older watermark still has the tombstone and refuses, and the coordinator reports that when the other two cannot form a quorum.
+It was not fixed. It needs a sequence that falls, which the data model forbids, and the write is not acknowledged. 2e78a68 does not touch it, so the two local passes on that build do not show a fix.
+
+**Promise 4 was missed again at 20,000 writes/s.** The sick node's clients moved to other nodes. Two coordinators then took 270,000 and 292,000 writes, with a p99 of
+69 and 113 ms; three took about 210,000, with 41 to 43 ms. The p99 was over 50 ms in 23 of the 31 intervals of 2 s, so this is not only the start of the fault.
+No CPU profile was taken.
+
+**The 63 s and 74 s show neither a miss nor a pass of promise 3.** The checker reads a wrong copy again only after its whole first pass, which took about 60 s for 2.4 million copies.
+In the 8-minute run, the 22,545 late keys had all been written in the last 20 s of the faults, which ended with a partition, and were right when read again.
+In the triple fault the late copies were on the joining node (110,566), the sick node (21,352), and a node whose first pass was still running (9,175).
+
+**One "lost write" in the triple fault was the checker's.** The write was in flight when the reading process forked, so that process took any copy as final, and read
+a node that was giving up the partition. All three replicas of the final ring held the value. Writes that begin after the faults and are in flight at the fork are now left to the final quorum read; the runs on 2e78a68 had that change.
+
+### Why the forced removal is slow
+
+The backlog is not the cause. Each survivor held about 245,000 keys, and so had to receive about 41,000, or 42 MB. The transfers waited for the background scheduler.
+Times are from `node remove --force`, about 5 s after the servers came back.
+
+| Time | Replicas to move | Transfers open | Idle for 5 s or more | Transfer bytes on s0 and s4 | On the other four | Loop lag on s0 and s4 |
+|---|---|---|---|---|---|---|
+| 10 s | 109 | 34 | 7 | 3 and 2 MB | 2 to 7 MB | 5 and 3 ms |
+| 28 s | 109 | 46 | 11 | 10 and 9 MB | 10 to 70 MB | 16 and 6 ms |
+| 46 s | 108 | 57 | 22 | 17 and 15 MB | 31 to 135 MB | 40 and 26 ms |
+| 55 s | 95 | 67 | 30 | 20 and 18 MB | 79 to 172 MB | 16 and 13 ms |
+| 64 s | 77 | 56 | 21 | 37 and 21 MB | 111 to 212 MB | 7 and 12 ms |
+| 73 s | 63 | 45 | 0 | 157 and 96 MB | 150 to 269 MB | 6 and 6 ms |
+| 91 s | 0 | 0 | 0 | 278 and 228 MB | 165 to 306 MB | 4 and 3 ms |
+
+The bytes are what the scheduler charged, as source and as target.
+
+- For 60 s, s0 and s4 moved 0.35 MB/s, which is no more than the floor. Their loop lag or write latency was often over the 20 ms limit. The other nodes were as slow for the first 15 to 40 s.
+- The nodes then used 0.8 to 1.1 cores, against 0.6 before the fault. They had cold JVMs, the load of 7 nodes, and the checker's reads of 1.7 million copies. These three were not separated.
+- Once the lag fell, s0 and s4 moved about 10 MB/s, and the remaining 77 replicas took 27 s.
+- An idle transfer gives up its slot, so up to 67 were open and shared the floor. That explains `TRANSFER_STALLED`, on up to 32 at once, and its advice to abort or force does not help. Seven reached the 30 s timeout and were planned again.
+- The survivors had 8 divergent time buckets at 61 s and none at 67 s. Current writes can cause those too, so this does not show that they met the 60 s.
+
+Not built: running the transfers that replace a banned node as recovery work, or with a higher floor. They restore a missing third copy, but yield like a planned move.
+Recovery work also falls to the floor above 20 ms, so the first alone might not be enough.
+
+### Review of the two collection fixes
+
+The review covered 5b2f1b5 and bb7bcbf. The merge of a writer's entry is now the maximum of (sequence, time), so it is still commutative, associative and idempotent.
+
+It found one bug, reproduced in the simulator and fixed in 2e78a68: a replica kept a replaced value for good. [Bugs found](bugs-found.md) has it as its last entry on collection.
+600 simulator seeds pass with the fix.
+
+One limit was reasoned, not reproduced. A lower sequence that is stamped more than 4 s after the writer's delete can return, if a hint keeps it until the tombstone
+is collected. The data model already allows that for an old write that is sent again.
+
+To see whether the shifted test boundaries still test anything, 11 rules of collection, repair and replay were each disabled or reverted. Ten then failed at least one test.
+Reverting the merge of 5b2f1b5 failed none, because that commit's other rule hides it in `CollectionLagTest`. `KeyStateTest.lowerSequenceDoesNotRenewVectorEntryInEitherOrder` now fails on it.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.

@@ -51,7 +51,9 @@ def read_replicas(cluster, generators, workload):
     logs = [generator.copy_log() for generator in generators]
     receivers = start_fleet_reads(cluster, logs, lambda log: log.find_required_sequences(healed_time), True, deadline)
     time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
-    reads = start_process(lambda: read_shared_keys(cluster, workload.writes, True, deadline))()
+    # The child process never learns the outcome of a write that is in flight, and would not read its key again.
+    writes = [write for write in workload.writes if write.start < healed_time or write.end < math.inf]
+    reads = start_process(lambda: read_shared_keys(cluster, writes, True, deadline))()
     return Readback(healed_time, [receive() for receive in receivers], reads)
 
 

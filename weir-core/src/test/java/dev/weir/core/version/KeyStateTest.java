@@ -113,6 +113,17 @@ class KeyStateTest {
   }
 
   @Test
+  void lowerSequenceDoesNotRenewVectorEntryInEitherOrder() {
+    KeyState higher = createWriterWrite("truck", 9, "higher", 100);
+    KeyState replacement = createContextWrite(higher, "replacement", 100);
+    KeyState lower = createWriterWrite("truck", 5, "lower", 60_000);
+
+    for (KeyState merged : List.of(lower.merge(replacement), replacement.merge(lower))) {
+      assertThat(merged.collect(101 + COLLECTION_DELAY_MS).vector().getActorCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater() {
     long valueMs = 100 + 2 * ClusterClock.MAX_SKEW_MS;
     KeyState value = createWriterWrite("truck", 1, "deleted", valueMs);
