@@ -17,3 +17,16 @@ options shown; the fault lasts 60 s.
 
 On 12 nodes at 3,333 overwrites/s each, `c573d5e` took 94 to 97 µs of CPU per write, with a p99 of 12.8 to 13.6 ms.
 write-path-speed.md has that run, and the saturated figures of `f4b77b4` and `a3d87ab`. `a3d87ab` precedes the baseline by a few fixes.
+
+## Earlier peaks
+
+Three runs at `a3d87ab`, with 4,096 in flight and 30 s of warm-up: 201,452, 220,466 and 218,072 overwrites/s at 36.5, 32.2 and 31.2 µs, and
+78,862, 174,214 and 175,062 new keys/s at 64.3, 48.4 and 50.3 µs. A still earlier build reached 5.0 and 6.5 times Cassandra's rate at a p99 of 50 ms,
+in separate runs on a busy machine. One more demo, on a host that withheld 390 s of CPU time, had a fault p99 of 93 ms.
+
+## Against `4c50056`
+
+docs/performance.md has the alternating runs. CPU per overwrite fell by 15%, with ranges that do not overlap. The 7% gain in rate is within the
+baseline's spread, and the new-key rate varies twofold in both commits. The demo's latency is unchanged. The baseline refused 805 to 1,109 writes
+per demo outside the healthy and fault phases, and `4c50056` none. **Convergence got slower:** the check ended after 21 to 24 s against 13 to 16, and last saw a copy
+behind at 15 to 18 s against 12 to 15. The newer check confirms about 30% more copies, and repair no longer reads ahead; neither was isolated.
