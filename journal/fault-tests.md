@@ -111,7 +111,7 @@ run's count, so the 31 above overstated the state: the 1 Mbit/s, slow-disk and f
 The run predates `2e78a68`, which changes one condition in the collection of tombstones.
 
 One failure was not about latency. `writeThroughRolledBackOrEmptyNodeIsKeptAsSibling` got `UNAVAILABLE` after 501 ms from a node that
-had an empty directory and had listened for about a second. The node had the ring, so an unconfirmed clock is the likely cause, but the test
+had an empty directory and had listened for about a second. The node had the ring, and a write waits 375 ms for a confirmed clock, so that is the likely cause, but the test
 does not keep the error text. The machine had 10% steal time over the scenario. The answer is explicit and documented. It is open, and the test is unchanged.
 
 Four of the five earlier failures also ran once on 18 cores at `2ef174a`, beside other load:
@@ -182,3 +182,7 @@ is outside the live heap, and the next runs found its source.
 Neither is a leak. The first run passed every check, with a write p99 of 4 to 23 ms in each 30 s and 5.3 million copies
 confirmed in 46 s. The RSS tolerance was 15% plus 32 MiB, which is 167 MiB with a pre-touched heap. It is now 32 MiB.
 A 24-minute run on a later build also passed, with 915 to 920 MiB and a p99 of at most 40 ms.
+
+The run at `4c50056` failed the latency limit in 2 of 60 phases: 78 ms with 37% steal time, and 51 ms with 12%. It read back 1.8 million keys and
+confirmed 5.4 million copies in 35 s. The maxima of the middle and last thirds, computed from its samples, were 868 and 877 MiB of RSS, 124 and 124
+file handles, 158 and 155 MiB of disk, and 60,372 and 59,191 keys.
