@@ -186,3 +186,8 @@ A 24-minute run on a later build also passed, with 915 to 920 MiB and a p99 of a
 The run at `4c50056` failed the latency limit in 2 of 60 phases: 78 ms with 37% steal time, and 51 ms with 12%. It read back 1.8 million keys and
 confirmed 5.4 million copies in 35 s. The maxima of the middle and last thirds, computed from its samples, were 868 and 877 MiB of RSS, 124 and 124
 file handles, 158 and 155 MiB of disk, and 60,372 and 59,191 keys.
+
+## The two easings are undone
+
+The sweep in the warm-up is removed, and the first 6 s after healing are a phase of their own, as long as the peak that was first seen there.
+The sweep is still spread over 35 s. The whole set has not run in this form.

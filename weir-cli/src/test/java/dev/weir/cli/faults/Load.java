@@ -25,7 +25,8 @@ final class Load implements AutoCloseable {
   /** Leaves the rest of the 60 s limit for the repeated reads of copies that were behind. */
   private static final double SWEEP_SECONDS = 35;
 
-  private static final double WARMUP_SWEEP_RATE = 20_000;
+  /** A longer phase would hide the latency peak that follows the end of a fault. */
+  private static final Duration HEALING_PHASE_DURATION = Duration.ofSeconds(6);
 
   private final WeirStore store;
   private final int vehicleCount;
@@ -34,6 +35,7 @@ final class Load implements AutoCloseable {
   private final List<String> checkedPhases = new ArrayList<>();
   private String phaseName = BASELINE_PHASE;
   private boolean isPhaseChecked;
+  private Duration phaseDuration = MAX_PHASE_DURATION;
   private int phaseCount;
   private long phaseStartNanos;
   private long acceptedCount;
@@ -44,12 +46,7 @@ final class Load implements AutoCloseable {
     vehicleCount = config.vehicleCount;
     store = Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connect(seeds, null));
     run = BenchRun.start(config, store, "warmup", this::handleProgress);
-    if (Parameters.CHECKS_TIMING) {
-      // Compiles the check's own path, in this JVM and in the nodes, before latency is checked.
-      Polling.sleep(Parameters.WARMUP_DURATION.dividedBy(2));
-      run.checkConvergence(WARMUP_SWEEP_RATE).join();
-    }
-    run.waitUntilElapsed((double) Parameters.WARMUP_DURATION.toSeconds());
+    Polling.sleep(Parameters.WARMUP_DURATION);
     run.beginPhase(BASELINE_PHASE);
     Polling.sleep(Duration.ofSeconds(Parameters.CHECKS_TIMING ? 5 : 1));
   }
@@ -81,13 +78,14 @@ final class Load implements AutoCloseable {
   private synchronized void handleProgress(Progress progress) {
     log.accept(progress.format());
     acceptedCount += progress.writes().accepted();
-    if (isPhaseChecked && System.nanoTime() - phaseStartNanos >= MAX_PHASE_DURATION.toNanos()) {
+    if (isPhaseChecked && System.nanoTime() - phaseStartNanos >= phaseDuration.toNanos()) {
       splitPhase();
     }
   }
 
   private synchronized void splitPhase() {
     phaseStartNanos = System.nanoTime();
+    phaseDuration = MAX_PHASE_DURATION;
     String uniqueName = ++phaseCount + "-" + phaseName;
     run.beginPhase(uniqueName);
     if (isPhaseChecked) {
@@ -112,6 +110,7 @@ final class Load implements AutoCloseable {
   /** Call this as soon as the faults have ended. The load continues. */
   synchronized CompletableFuture<Verdict> startConvergenceCheck() {
     splitPhase();
+    phaseDuration = HEALING_PHASE_DURATION;
     // Half of the writes create a history key.
     long keyCount = acceptedCount / 2 + vehicleCount;
     return run.checkConvergence(Parameters.getSweepRate(keyCount, SWEEP_SECONDS));
