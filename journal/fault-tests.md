@@ -190,4 +190,4 @@ file handles, 158 and 155 MiB of disk, and 60,372 and 59,191 keys.
 ## The two easings are undone
 
 The sweep in the warm-up is removed, and the first 6 s after healing are a phase of their own, as long as the peak that was first seen there.
-The sweep is still spread over 35 s. The whole set has not run in this form.
+The sweep is still spread over 35 s. The whole set has not run in this form. The half/half scenario has, once, on 18 cores, and passed with a p99 of 24.6 ms in that phase.
