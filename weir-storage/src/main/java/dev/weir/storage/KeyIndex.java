@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -181,7 +182,7 @@ final class KeyIndex {
                     }
                   }));
     }
-    return CompletableFuture.allOf(lookups.toArray(CompletableFuture[]::new))
+    return Futures.awaitAll(lookups)
         .thenCompose(
             unused -> {
               if (!cache.isReadCurrent(generation)) {

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
@@ -112,7 +113,7 @@ final class ValueReader {
           diskReads.subList(first, Math.min(diskReads.size(), first + FRAMES_PER_TASK));
       tasks.add(getValueReaders(purpose).run(() -> readFrames(part)));
     }
-    return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
+    return Futures.awaitAll(tasks)
         .thenCompose(unused -> attachValues(keys, states, reads, purpose));
   }
 

@@ -8,14 +8,11 @@ import dev.weir.core.admin.ClusterStatus.NodeRow;
 import dev.weir.core.admin.ClusterStatus.NodeState;
 import dev.weir.core.metadata.OperationResult;
 import dev.weir.core.metadata.Overlay;
-import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.runtime.Settings;
 import dev.weir.sim.SimulatedProcess;
-import dev.weir.sim.disk.SimulatedDisk;
-import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.TestProcesses;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
@@ -64,16 +61,8 @@ class LargeClusterTest {
   }
 
   private Host startHost() {
-    var self = new NodeDescriptor(new NodeId("n" + hosts.size()), "h" + hosts.size(), 7400, "");
-    var process =
-        SimulatedProcess.start(
-            self,
-            Settings.DEFAULTS,
-            new SimulatedLoop(simulator, self.id().name()),
-            network,
-            new SimulatedDisk(simulator.getRandom().split()),
-            List.of(new NodeId("n0")));
-    var host = new Host(self.id(), process, new Node(process.context()));
+    var process = TestProcesses.startProcess(simulator, network, hosts.size());
+    var host = new Host(process.context().selfId(), process, new Node(process.context()));
     host.node().start();
     hosts.add(host);
     return host;

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.metadata.OperationResult;
-import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.Voter;
-import dev.weir.core.runtime.Settings;
 import dev.weir.sim.SimulatedProcess;
-import dev.weir.sim.disk.SimulatedDisk;
-import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.TestProcesses;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
@@ -34,15 +31,7 @@ class ViewGossipTest {
   private final SimulatedNetwork network = new SimulatedNetwork(simulator);
 
   private GossipNode startNode(int index) {
-    var self = new NodeDescriptor(new NodeId("n" + index), "h" + index, 7400, "");
-    var process =
-        SimulatedProcess.start(
-            self,
-            Settings.DEFAULTS,
-            new SimulatedLoop(simulator, self.id().name()),
-            network,
-            new SimulatedDisk(simulator.getRandom().split()),
-            List.of(new NodeId("n0")));
+    var process = TestProcesses.startProcess(simulator, network, index);
     var membership = new Membership(process.context());
     var operations = new ClusterOperations(process.context(), membership);
     membership.start();
