@@ -1,5 +1,6 @@
 """A running cluster, as clients and operators reach it: RESP, HTTP and the command line."""
 
+import asyncio
 import binascii
 import json
 import random
@@ -8,9 +9,10 @@ import subprocess
 import time
 import urllib.request
 
-from resp import Connection
+from resp import Connection, encode_command
 
 SLOT_COUNT = 16384
+STREAM_LIMIT_BYTES = 1 << 26
 
 
 def wait_until(condition, timeout_seconds, description):
@@ -44,6 +46,15 @@ class Cluster:
 
     def open_connection(self, address, timeout_seconds):
         return Connection(address, timeout_seconds, self.tls_context, self.password)
+
+    async def open_stream(self, address, *commands):
+        """Returns an authenticated asyncio reader and writer, after each of `commands` was answered with OK."""
+        reader, writer = await asyncio.open_connection(*address, ssl=self.tls_context, limit=STREAM_LIMIT_BYTES)
+        for command in [*([("AUTH", self.password)] if self.password else []), *commands]:
+            writer.write(encode_command(*command))
+            if (reply := await reader.readline()) != b"+OK\r\n":
+                raise ConnectionError(f"{address} answered {command[0]} with {reply}")
+        return reader, writer
 
     def run_weir(self, *arguments, expect_success=True):
         command = [self.launcher, *map(str, arguments)]

@@ -1,6 +1,7 @@
 """Open-loop fleet traffic: writes leave on schedule, whatever the earlier ones are doing."""
 
 import asyncio
+import gc
 import itertools
 import math
 import mmap
@@ -28,7 +29,13 @@ PROCESSES = multiprocessing.get_context("fork")
 def start_process(function):
     """Runs `function` in a child process. Returns a function that waits for its result."""
     receiver, sender = PROCESSES.Pipe(False)
-    PROCESSES.Process(target=lambda: sender.send(function()), daemon=True).start()
+
+    def run_child():
+        # A full collection visits every recorded object, and pauses the child for that long.
+        gc.disable()
+        sender.send(function())
+
+    PROCESSES.Process(target=run_child, daemon=True).start()
     sender.close()
     return receiver.recv
 
@@ -78,19 +85,11 @@ class NodeConnection:
             log.stalls.append((self.node_id, self.ping_time, now))
         self.ping_time = None
 
-    async def open_stream(self, address):
-        cluster = self.generator.cluster
-        reader, writer = await asyncio.open_connection(*address, ssl=cluster.tls_context)
-        for command in [*([("AUTH", cluster.password)] if cluster.password else []), ("KV.UNORDERED",)]:
-            writer.write(encode_command(*command))
-            if (reply := await reader.readline()) != b"+OK\r\n":
-                raise ConnectionError(f"{address} answered {command[0]} with {reply}")
-        return reader, writer
-
     async def maintain_connection(self, address):
         while True:
             try:
-                reader, self.writer = await asyncio.wait_for(self.open_stream(address), TIMEOUT_SECONDS)
+                opening = self.generator.cluster.open_stream(address, ("KV.UNORDERED",))
+                reader, self.writer = await asyncio.wait_for(opening, TIMEOUT_SECONDS)
                 while True:
                     _, index, reply = [await reader.readuntil(b"\r\n") for _ in range(3)]
                     code = CODES.get(reply[1:].split()[0], CODES[b"OTHER"])

@@ -1,70 +1,140 @@
 """Reads every acknowledged write back: from each replica's own copy, or through a quorum."""
 
+import asyncio
+import io
+import secrets
 import time
-from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
 
 from cluster import compute_slot
 from fleet import ABSENT, INVALID
 from history import Read, build_histories
+from resp import encode_command, read_reply
 from workload import parse_read
 
 CONVERGENCE_SECONDS = 60
 READ_TIMEOUT_SECONDS = 10
-BATCH_SIZE = 200
+RETRY_INTERVAL_SECONDS = 0.5
+BATCH_SIZE = 400
+
+# The part of a batch that repeated reads may take from a node's first pass.
+RETRY_BATCH_SIZE = BATCH_SIZE // 8
 
 
-def read_keys(cluster, address, command, keys, parse_reply):
-    """Returns `parse_reply(key, start time, reply)` for each key. The reply is None after a network failure."""
-    results = []
-    try:
-        with cluster.open_connection(address, READ_TIMEOUT_SECONDS) as connection:
-            for offset in range(0, len(keys), BATCH_SIZE):
-                batch, start = keys[offset : offset + BATCH_SIZE], time.monotonic()
-                replies = connection.run_pipeline([(command, key) for key in batch], BATCH_SIZE)
-                results += [parse_reply(key, start, reply) for key, reply in zip(batch, replies)]
-    except OSError:
-        results += [parse_reply(key, time.monotonic(), None) for key in keys[len(results) :]]
-    return results
+class NodeReader:
+    """One node's connection, and the keys that wait to be read from it."""
+
+    def __init__(self, cluster, address, command):
+        self.cluster = cluster
+        self.address = address
+        self.template = b"*2\r\n$%d\r\n%s\r\n$%%d\r\n%%s\r\n" % (len(command), command)
+        self.terminator = secrets.token_hex(16).encode()
+        self.reader = self.writer = None
+        self.unread_keys = deque()
+        self.retry_keys = deque()
+
+    def take_batch(self):
+        retry_count = min(len(self.retry_keys), max(RETRY_BATCH_SIZE, BATCH_SIZE - len(self.unread_keys)))
+        unread_count = min(len(self.unread_keys), BATCH_SIZE - retry_count)
+        batch = [self.retry_keys.popleft() for _ in range(retry_count)]
+        return batch + [self.unread_keys.popleft() for _ in range(unread_count)]
+
+    async def fetch_replies(self, keys):
+        """A closing ECHO delimits the replies, so that they are parsed from memory."""
+        if self.writer is None:
+            self.reader, self.writer = await self.cluster.open_stream(self.address)
+        commands = [self.template % (len(key), key) for key in map(str.encode, keys)]
+        self.writer.write(b"".join([*commands, encode_command("ECHO", self.terminator)]))
+        replies = io.BytesIO(await self.reader.readuntil(self.terminator + b"\r\n"))
+        return [read_reply(replies) for _ in keys]
+
+    async def read_batch(self):
+        """Returns (key, reply) pairs. A network failure fails every waiting key, with the reply None."""
+        keys = self.take_batch()
+        try:
+            return zip(keys, await asyncio.wait_for(self.fetch_replies(keys), READ_TIMEOUT_SECONDS))
+        except (OSError, EOFError, asyncio.TimeoutError):
+            self.close()
+            keys += [*self.retry_keys, *self.unread_keys]
+            self.retry_keys.clear()
+            self.unread_keys.clear()
+            return [(key, None) for key in keys]
+
+    def close(self):
+        if self.writer:
+            self.writer.transport.abort()
+        self.reader = self.writer = None
+
+
+class CopyReader:
+    """Reads each node at its own pace. In `results`, None marks a copy that waits in a node's queue."""
+
+    def __init__(self, cluster, is_local, parse_reply, is_final):
+        self.cluster = cluster
+        self.command, self.copy_limit = (b"KV.LOCAL", None) if is_local else (b"KV.GET", 1)
+        self.parse_reply = parse_reply
+        self.is_final = is_final
+        self.results = {}
+        self.lagging_keys = {}
+        self.nodes = {}
+        self.tasks = {}
+
+    def queue_keys(self, keys, slot_table):
+        """Queues each copy in `slot_table` that has no final result, and forgets those of former replicas."""
+        for key in keys:
+            earlier = self.results.get(key, {})
+            copies = self.results[key] = {}
+            for address in slot_table[compute_slot(key)][: self.copy_limit]:
+                if address in earlier and (earlier[address] is None or self.is_final(key, earlier[address])):
+                    copies[address] = earlier[address]
+                    continue
+                copies[address] = None
+                if address not in self.nodes:
+                    self.nodes[address] = NodeReader(self.cluster, address, self.command)
+                (self.nodes[address].retry_keys if earlier else self.nodes[address].unread_keys).append(key)
+        for address, node in self.nodes.items():
+            if address not in self.tasks:
+                self.tasks[address] = asyncio.create_task(self.drain_queues(node))
+
+    async def drain_queues(self, node):
+        while node.unread_keys or node.retry_keys:
+            start = time.monotonic()
+            for key, reply in await node.read_batch():
+                copies = self.results[key]
+                if node.address in copies and copies[node.address] is None:
+                    result = copies[node.address] = self.parse_reply(key, start, reply)
+                    if not self.is_final(key, result):
+                        self.lagging_keys[key] = True
+
+    async def read_all(self, keys, deadline):
+        self.queue_keys(keys, self.cluster.fetch_slot_table())
+        while self.tasks:
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            is_retrying = self.lagging_keys and time.monotonic() <= deadline
+            slot_table = await asyncio.to_thread(self.cluster.fetch_slot_table) if is_retrying else None
+            for address in [address for address, task in self.tasks.items() if task.done()]:
+                self.tasks.pop(address).result()
+            if slot_table:
+                lagging_keys, self.lagging_keys = self.lagging_keys, {}
+                self.queue_keys(lagging_keys, slot_table)
+        for node in self.nodes.values():
+            node.close()
+        return self.results
 
 
 def read_copies(cluster, keys, is_local, parse_reply, is_final, deadline):
-    """Returns the last result by address for each key. Repeats a read until `is_final(key, result)` or `deadline`.
+    """Returns the last `parse_reply(key, start time, reply)` by address for each key, read in the order of `keys`.
 
     With `is_local`, it reads every replica of the current ring, without read repair. Otherwise it reads one quorum.
+    Every copy is read once, and again until `is_final(key, result)` or `deadline`.
     """
-    results = {key: {} for key in keys}
-    pending_keys = list(keys)
-    while True:
-        slot_table = cluster.fetch_slot_table()
-        keys_by_address = defaultdict(list)
-        for key in pending_keys:
-            addresses = slot_table[compute_slot(key)][: None if is_local else 1]
-            earlier = results[key]
-            results[key] = {
-                each: earlier[each] for each in addresses if each in earlier and is_final(key, earlier[each])
-            }
-            for address in addresses:
-                if address not in results[key]:
-                    keys_by_address[address].append(key)
-        command = "KV.LOCAL" if is_local else "KV.GET"
-        with ThreadPoolExecutor() as executor:
-            futures = {
-                address: executor.submit(read_keys, cluster, address, command, node_keys, parse_reply)
-                for address, node_keys in keys_by_address.items()
-            }
-        for address, future in futures.items():
-            for key, result in zip(keys_by_address[address], future.result()):
-                results[key][address] = result
-        pending_keys = [key for key in pending_keys if not all(is_final(key, each) for each in results[key].values())]
-        if not pending_keys or time.monotonic() > deadline:
-            return results
-        time.sleep(0.5)
+    return asyncio.run(CopyReader(cluster, is_local, parse_reply, is_final).read_all(keys, deadline))
 
 
 def read_fleet(cluster, log, required, is_local, deadline):
     """Returns the observations for `check_observations`. A wrong answer is never read again."""
-    key_ids = {log.format_key(key_id): key_id for key_id in required}
+    # The oldest writes come first, because they are the most likely to have converged.
+    key_ids = {log.format_key(key_id): key_id for key_id in sorted(required, key=required.get)}
 
     def is_final(key, result):
         _, sequence = result

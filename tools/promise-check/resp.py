@@ -1,4 +1,4 @@
-"""A blocking RESP2 and RESP3 client."""
+"""The RESP2 and RESP3 encoding, and a blocking client."""
 
 import socket
 from dataclasses import dataclass
@@ -13,6 +13,34 @@ class ErrorReply:
 def encode_command(*arguments):
     parts = [part if isinstance(part, bytes) else str(part).encode() for part in arguments]
     return b"*%d\r\n" % len(parts) + b"".join(b"$%d\r\n%s\r\n" % (len(part), part) for part in parts)
+
+
+def read_reply(reader):
+    """`reader` is a binary file. The most frequent types are tested first."""
+    line = reader.readline()
+    if line[-2:] != b"\r\n":
+        raise ConnectionError("the connection closed before the reply")
+    marker, body = line[:1], line[1:-2]
+    if marker == b"$" or marker == b"=":
+        if (length := int(body)) == -1:
+            return None
+        data = reader.read(length)
+        if reader.read(2) != b"\r\n":
+            raise ConnectionError("the connection closed inside a bulk string")
+        return data
+    if marker == b"*" or marker == b"~":
+        return None if body == b"-1" else [read_reply(reader) for _ in range(int(body))]
+    if marker == b":":
+        return int(body)
+    if marker == b"+":
+        return body.decode()
+    if marker == b"-":
+        return ErrorReply(body.split()[0].decode(), body.decode())
+    if marker == b"_":
+        return None
+    if marker == b"%":
+        return {read_reply(reader): read_reply(reader) for _ in range(int(body))}
+    raise ValueError(f"unknown RESP type in {line!r}")
 
 
 class Connection:
@@ -39,36 +67,12 @@ class Connection:
 
     def run_command(self, *arguments):
         self.socket.sendall(encode_command(*arguments))
-        return self.read_reply()
+        return read_reply(self.reader)
 
     def run_pipeline(self, commands, batch_size=200):
         replies = []
         for offset in range(0, len(commands), batch_size):
             batch = commands[offset : offset + batch_size]
             self.socket.sendall(b"".join(encode_command(*command) for command in batch))
-            replies += [self.read_reply() for _ in batch]
+            replies += [read_reply(self.reader) for _ in batch]
         return replies
-
-    def read_reply(self):
-        line = self.reader.readline()
-        if not line.endswith(b"\r\n"):
-            raise ConnectionError("the connection closed before the reply")
-        marker, body = line[:1], line[1:-2]
-        if marker == b"+":
-            return body.decode()
-        if marker == b"-":
-            return ErrorReply(body.split()[0].decode(), body.decode())
-        if marker == b"_" or (marker in b"$*" and body == b"-1"):
-            return None
-        if marker == b":":
-            return int(body)
-        if marker in b"$=":
-            data = self.reader.read(int(body) + 2)
-            if len(data) != int(body) + 2:
-                raise ConnectionError("the connection closed inside a bulk string")
-            return data[:-2]
-        if marker in b"*~":
-            return [self.read_reply() for _ in range(int(body))]
-        if marker == b"%":
-            return {self.read_reply(): self.read_reply() for _ in range(int(body))}
-        raise ValueError(f"unknown RESP type in {line!r}")
