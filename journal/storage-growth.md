@@ -110,4 +110,7 @@ throttled during the replay; that was not measured by itself.
 
 `ExpiryModelTest` left an expired key uncollected in 1 seed of 30. By reasoning, a checkpoint had moved it from the cache to
 the index during a scan step. Such a step is now repeated, and 150 seeds pass. Of eight deliberate defects, five failed a test at once, and a sixth got a test.
-One changed nothing, and its check was removed. No test catches the last: a scan step that accepts its read after a checkpoint.
+One changed nothing, and its check was removed. The last, a scan step that accepts its read after a checkpoint,
+needs the read's result to arrive after the checkpoint's. `ReclamationTest` now holds it in a mailbox of its own. The first version
+of that test passed without the fix: its only key was due, so a second scan started at once. `KeyFiltersTest` checks the cap on
+a rebuild step. Each fails with its fix reverted.

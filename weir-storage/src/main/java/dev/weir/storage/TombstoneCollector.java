@@ -5,6 +5,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.CommitLog;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -108,6 +109,11 @@ final class TombstoneCollector {
 
   /** Advances the scan, or starts one; returns 0 if no partition is worth one. */
   CompletableFuture<Long> runStep(long maxBytes) {
+    return runStep(maxBytes, resources.backgroundReaders);
+  }
+
+  /** As {@link #runStep(long)}, with the index read on {@code readers}. */
+  CompletableFuture<Long> runStep(long maxBytes, IoExecutor readers) {
     if (partitionIndex == NO_PARTITION) {
       partitionIndex = selectPartition();
       if (partitionIndex == NO_PARTITION) {
@@ -124,8 +130,7 @@ final class TombstoneCollector {
         Math.min(MAX_KEY_LIMIT, Math.max(MIN_KEY_LIMIT, 2 * (index.getKeyCount() - lastKeyCount)));
     lastKeyCount = index.getKeyCount();
     long generation = index.cache.getDurableGeneration();
-    return resources
-        .backgroundReaders
+    return readers
         .call(
             () ->
                 readSlice(scannedIndex, firstHash, watermarkMs, maxBytes / BYTES_PER_ROW, keyLimit))

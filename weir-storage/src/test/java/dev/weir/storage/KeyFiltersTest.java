@@ -92,6 +92,32 @@ class KeyFiltersTest extends StoreTestBase {
   }
 
   @Test
+  void oversizedCheckpointAdvancesRebuildByLimitedStep() throws IOException {
+    // At a checkpoint threshold of 1 MiB of states, a step is about 65,000 keys.
+    int keyCount = 100_000;
+    fixture.settings.put("storage.state_cache_mib", "128");
+    fixture.settings.put("storage.segment_kib", "16384");
+    fixture.restart();
+    writeKeys(0, 100);
+    fixture.writeCheckpoint();
+    writeKeys(100, keyCount / 2);
+    writeKeys(keyCount / 2, keyCount);
+    // The replay leaves several times that threshold to one checkpoint, which fills the filter.
+    fixture.settings.put("storage.checkpoint_kib", "1024");
+    fixture.restart();
+
+    fixture.writeCheckpoint();
+
+    StoreResources resources = fixture.store.resources;
+    long remainingKeyCount =
+        fixture.loop.call(
+            () ->
+                resources.checkpointThread.call(
+                    () -> resources.filters.runRebuildStep(Long.MAX_VALUE, () -> {})));
+    assertThat(remainingKeyCount).isBetween(keyCount / 4L, keyCount / 2L);
+  }
+
+  @Test
   void deletesStoredFilterOfEmptiedPartition() throws IOException {
     writeKeys(0, 1000);
     emptyCaches();

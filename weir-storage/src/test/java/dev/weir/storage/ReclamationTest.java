@@ -14,11 +14,14 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.io.IoExecutor;
+import dev.weir.storage.io.Mailbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +202,28 @@ class ReclamationTest extends StoreTestBase {
     assertThat(fixture.scanPartition(0)).hasSize(300).doesNotContainKey(KEY);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
     fixture.verifySummary(0);
+  }
+
+  @Test
+  void collectsKeyThatCheckpointMovesToIndexDuringScanStep() throws IOException {
+    // Among these keys, one that a scan has missed does not start another scan.
+    fixture.writeKeys(1, 101, StoreTestBase::createFirstPut);
+    fixture.apply(KEY, Writes.createDelete(createDot("writer", 1), START_MS, VersionVector.EMPTY));
+    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    TombstoneCollector collector = fixture.store.collector;
+    // The read finds no row, and its result stays in this mailbox until after the checkpoint.
+    var mailbox = new Mailbox();
+    try (var reader = new IoExecutor("reader", 1, mailbox, fixture.loop::fail)) {
+      CompletableFuture<Long> step = fixture.loop.get(() -> collector.runStep(1 << 20, reader));
+      CompletableFuture.runAsync(() -> {}, reader::execute).join();
+      fixture.writeCheckpoint();
+      mailbox.attach(fixture.loop);
+      fixture.loop.await(step);
+    }
+
+    fixture.loop.call(() -> collector.runStep(1 << 20));
+
+    assertThat(fixture.scanPartition(0)).hasSize(100).doesNotContainKey(KEY);
   }
 
   /** Writes 4,000 keys, of which the first {@code dueCount} are due at the returned time. */
