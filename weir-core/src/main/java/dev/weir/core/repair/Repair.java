@@ -115,6 +115,11 @@ public final class Repair {
             });
   }
 
+  /** Returns the most bytes that this node has awaited from one source, in all of its windows. */
+  public long getPeakUnacknowledgedBytes() {
+    return context.counters().unacknowledgedBytes.getPeakBytes();
+  }
+
   public RepairStatus getStatus() {
     RepairCounters counters = context.counters();
     return new RepairStatus(

@@ -24,6 +24,7 @@ record CoreMetrics(
     HandoffStatus handoff,
     SchedulerStatus scheduler,
     StoreStatus store,
+    long peakUnacknowledgedBytes,
     @Nullable ClusterView view) {
 
   static CoreMetrics captureSnapshot(Node node) {
@@ -34,6 +35,7 @@ record CoreMetrics(
         node.getHandoff().getStatus(),
         node.getScheduler().getStatus(),
         node.getContext().store().getStatus(),
+        node.getRepair().getPeakUnacknowledgedBytes(),
         node.getTopology().getView());
   }
 
@@ -48,7 +50,11 @@ record CoreMetrics(
         .addCounter("weir_hint_writes", "Writes received as a fallback.", replica.hintWriteCount())
         .addGauge("weir_hints", "Keys held for other nodes.", handoff.hintCount())
         .addCounter("weir_hints_delivered", "Hints removed after handoff.", handoff.removedCount())
-        .addCounter("weir_handoff_failures", "Failed handoff offers.", handoff.failedOfferCount());
+        .addCounter("weir_handoff_failures", "Failed handoff offers.", handoff.failedOfferCount())
+        .addGauge(
+            "weir_repair_unacknowledged_peak_bytes",
+            "Most repair bytes requested from one peer and not yet durable, since the start.",
+            peakUnacknowledgedBytes);
     addHealthMetrics(metrics);
     addSchedulerMetrics(metrics);
     addStoreMetrics(metrics);

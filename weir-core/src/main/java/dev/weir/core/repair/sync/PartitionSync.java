@@ -40,7 +40,7 @@ public final class PartitionSync {
     private final Map<NodeId, SourceClient> sources = new HashMap<>();
 
     SourceClient getSource(NodeId source) {
-      return sources.computeIfAbsent(source, id -> new SourceClient(context.node(), id));
+      return sources.computeIfAbsent(source, id -> new SourceClient(context, id));
     }
   }
 

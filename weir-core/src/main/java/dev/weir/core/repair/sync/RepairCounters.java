@@ -19,4 +19,6 @@ public final class RepairCounters {
 
   /** Versions dropped because they had been replaced and collected below the watermark. */
   public long versionsDiscarded;
+
+  public final UnacknowledgedBytes unacknowledgedBytes = new UnacknowledgedBytes();
 }

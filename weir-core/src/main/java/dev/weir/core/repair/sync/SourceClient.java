@@ -21,9 +21,11 @@ final class SourceClient {
   private final NodeContext node;
   private final NodeId sourceId;
   private final SourceWindow window;
+  private final UnacknowledgedBytes unacknowledgedBytes;
 
-  SourceClient(NodeContext node, NodeId sourceId) {
-    this.node = node;
+  SourceClient(RepairContext context, NodeId sourceId) {
+    this.node = context.node();
+    this.unacknowledgedBytes = context.counters().unacknowledgedBytes;
     this.sourceId = sourceId;
     this.window = new SourceWindow(node.loop());
   }
@@ -50,9 +52,12 @@ final class SourceClient {
     return window.runRequest(
         costBytes,
         () ->
-            node.rpc()
-                .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
-                .thenCompose(consumer));
+            unacknowledgedBytes.trackRequest(
+                sourceId,
+                costBytes,
+                node.rpc()
+                    .call(sourceId, method, request, SourceWindow.computeTimeoutMs(costBytes))
+                    .thenCompose(consumer)));
   }
 
   CompletableFuture<ScanPage> scanPage(ScanRequest request) {

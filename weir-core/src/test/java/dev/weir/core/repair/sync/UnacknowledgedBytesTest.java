@@ -1,0 +1,33 @@
+package dev.weir.core.repair.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeId;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class UnacknowledgedBytesTest {
+  private final UnacknowledgedBytes bytes = new UnacknowledgedBytes();
+
+  private CompletableFuture<Void> startRequest(String sourceName, long costBytes) {
+    var request = new CompletableFuture<Void>();
+    bytes.trackRequest(new NodeId(sourceName), costBytes, request);
+    return request;
+  }
+
+  @Test
+  void reportsHighestSumOfPendingRequestsToOneSource() {
+    CompletableFuture<Void> first = startRequest("a", 100);
+    CompletableFuture<Void> second = startRequest("a", 50);
+    startRequest("b", 120);
+    assertThat(bytes.getPeakBytes()).isEqualTo(150);
+
+    first.complete(null);
+    second.completeExceptionally(new IllegalStateException("request failed"));
+    startRequest("a", 140);
+    assertThat(bytes.getPeakBytes()).isEqualTo(150);
+
+    startRequest("b", 40);
+    assertThat(bytes.getPeakBytes()).isEqualTo(160);
+  }
+}
