@@ -1,6 +1,8 @@
 package dev.weir.bench;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Yields the newest acknowledged write of each key among the writes logged before its creation.
@@ -18,16 +20,29 @@ final class AcknowledgedWriteCursor {
 
   private final WriteLog log;
   private final long endIndex;
-  private final int selectedStratumCount;
+  private final int endStratum;
+  private final @Nullable Predicate<KeyKind> remainderFilter;
   private final BitSet visitedLatestKeys = new BitSet();
   private final BitSet visitedSharedKeys = new BitSet();
   private int stratum;
   private long nextIndex;
 
-  AcknowledgedWriteCursor(WriteLog log, long endIndex, double vehicleShare) {
+  /**
+   * Covers the strata from {@code firstStratum} up to {@code endStratum}, exclusive.
+   *
+   * @param remainderFilter if not null, the keys of all later strata that one last scan yields
+   */
+  AcknowledgedWriteCursor(
+      WriteLog log,
+      long endIndex,
+      int firstStratum,
+      int endStratum,
+      @Nullable Predicate<KeyKind> remainderFilter) {
     this.log = log;
     this.endIndex = endIndex;
-    selectedStratumCount = getStratumCount(vehicleShare);
+    this.endStratum = endStratum;
+    this.remainderFilter = remainderFilter;
+    stratum = firstStratum;
     nextIndex = endIndex - 1;
   }
 
@@ -36,7 +51,7 @@ final class AcknowledgedWriteCursor {
   }
 
   boolean isExhausted() {
-    return stratum == selectedStratumCount;
+    return stratum == endStratum + (remainderFilter == null ? 0 : 1);
   }
 
   long findNext() {
@@ -48,10 +63,10 @@ final class AcknowledgedWriteCursor {
       }
       long index = nextIndex--;
       int vehicleIndex = log.getVehicleIndex(index);
-      if (vehicleIndex % STRATUM_COUNT != stratum || !log.hasFlag(index, WriteLog.ACKNOWLEDGED)) {
+      KeyKind kind = log.getKind(index);
+      if (!isSelected(vehicleIndex, kind) || !log.hasFlag(index, WriteLog.ACKNOWLEDGED)) {
         continue;
       }
-      KeyKind kind = log.getKind(index);
       if (kind == KeyKind.HISTORY) {
         return index;
       }
@@ -62,5 +77,11 @@ final class AcknowledgedWriteCursor {
       }
     }
     return NONE;
+  }
+
+  private boolean isSelected(int vehicleIndex, KeyKind kind) {
+    return remainderFilter != null && stratum == endStratum
+        ? vehicleIndex % STRATUM_COUNT >= endStratum && remainderFilter.test(kind)
+        : vehicleIndex % STRATUM_COUNT == stratum;
   }
 }

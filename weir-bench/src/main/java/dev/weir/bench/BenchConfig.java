@@ -124,7 +124,7 @@ public final class BenchConfig {
 
   @Option(
       names = "--convergence-node",
-      description = "Promise 3: check all of this node's copies, whatever --convergence-share is.")
+      description = "Promise 3: check the sequences of this node's copies outside the sample too.")
   public @Nullable String convergenceNode;
 
   @Option(

@@ -9,61 +9,68 @@ import org.jspecify.annotations.Nullable;
 /**
  * Promise 3: each preferred replica's own copy holds the acknowledged writes or their successors. A
  * partition whose replicas change during the sweep is read again in a further pass.
+ *
+ * <p>It reads the sampled vehicles on all replicas. Of the other vehicles it reads only the shared
+ * keys on the convergence node, and leaves the rest to {@link SequenceSweep}.
  */
 final class ConvergenceSweep extends Sweep {
-  /** Time past the timeout in which a mismatch can still prove that the timeout was missed. */
-  private static final double MAX_GRACE_SECONDS = 5;
-
-  private final double timeoutSeconds;
+  private final ReplicaTracker replicas;
   private final int sampledStratumCount;
 
   /** The nodes whose copies are also read outside the sample of vehicles: at most one. */
   private final List<String> fullyCheckedNames;
 
-  private final BitSet selectedPartitions = new BitSet();
-  private final BitSet changedPartitions = new BitSet();
-  private ReplicaMap replicaMap;
+  private BitSet selectedPartitions = new BitSet();
 
   ConvergenceSweep(
-      Lane lane, BenchConfig config, long startNanos, double readRate, ReplicaMap replicaMap) {
-    super(
-        lane,
-        config,
-        startNanos,
-        config.convergenceNode == null ? config.convergenceShare : 1,
-        readRate * config.getLaneShare());
+      Lane lane, BenchConfig config, long startNanos, double readRate, ReplicaTracker replicas) {
+    super(lane, config, startNanos, readRate * config.getLaneShare());
     sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
     fullyCheckedNames =
         config.convergenceNode == null ? List.of() : List.of(config.convergenceNode);
-    this.replicaMap = replicaMap;
-    timeoutSeconds = config.convergenceTimeoutSeconds;
-    selectedPartitions.set(0, replicaMap.getPartitionCount());
+    this.replicas = replicas;
   }
 
-  void updateReplicaMap(ReplicaMap newMap) {
-    for (int partition = 0; partition < newMap.getPartitionCount(); partition++) {
-      if (!newMap.getReplicaNames(partition).equals(replicaMap.getReplicaNames(partition))) {
-        changedPartitions.set(partition);
-      }
+  @Override
+  public void poll(long nowNanos) {
+    replicas.poll(nowNanos);
+    super.poll(nowNanos);
+  }
+
+  @Override
+  @Nullable AcknowledgedWriteCursor beginPass() {
+    selectedPartitions = replicas.takeChangedPartitions();
+    if (selectedPartitions.isEmpty()) {
+      return null;
     }
-    replicaMap = newMap;
+    return new AcknowledgedWriteCursor(
+        history.log,
+        endIndex,
+        0,
+        sampledStratumCount,
+        fullyCheckedNames.isEmpty() ? null : kind -> kind == KeyKind.SHARED);
   }
 
   @Override
   int getCopyCount(int vehicleIndex) {
-    return selectedPartitions.get(getPartition(vehicleIndex))
+    return selectedPartitions.get(replicas.getPartition(vehicleIndex))
         ? getCheckedNames(vehicleIndex).size()
         : 0;
   }
 
   @Override
-  CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex) {
-    return store.getLocal(getReplicaName(read, copyIndex), read.key());
+  String getCopyName(int vehicleIndex, int copyIndex) {
+    // The replica set may have lost nodes since the probe was created.
+    List<String> names = getCheckedNames(vehicleIndex);
+    if (names.isEmpty()) {
+      names = replicas.getReplicaNames(replicas.getPartition(vehicleIndex));
+    }
+    return names.get(copyIndex % names.size());
   }
 
   @Override
-  String describeCopy(History.Read read, int copyIndex) {
-    return getReplicaName(read, copyIndex) + ":";
+  CompletableFuture<ReadResult> readCopy(History.Read read, String copyName) {
+    return store.getLocal(copyName, read.key());
   }
 
   @Override
@@ -78,38 +85,30 @@ final class ConvergenceSweep extends Sweep {
   }
 
   @Override
-  boolean beginNextPass() {
-    selectedPartitions.clear();
-    selectedPartitions.or(changedPartitions);
-    changedPartitions.clear();
-    return !selectedPartitions.isEmpty();
+  void recordMismatch(History.Read read, String copyName, double seconds) {
+    replicas.recordMismatch(replicas.getPartition(read.vehicleIndex()), copyName, seconds);
   }
 
   @Override
-  boolean hasTimedOut(
-      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds) {
-    return lastMismatchSeconds > timeoutSeconds
-        || elapsedSeconds > timeoutSeconds + Math.min(MAX_GRACE_SECONDS, timeoutSeconds);
+  double getLastMismatchSeconds() {
+    return replicas.getLastMismatchSeconds();
   }
 
-  private int getPartition(int vehicleIndex) {
-    return replicaMap.getPartition(history.keySpace.getSlot(vehicleIndex));
+  @Override
+  boolean hasPendingMismatches() {
+    return replicas.hasPendingMismatches();
+  }
+
+  @Override
+  boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds) {
+    return replicas.hasTimedOut(elapsedSeconds);
   }
 
   private List<String> getCheckedNames(int vehicleIndex) {
-    List<String> names = replicaMap.getReplicaNames(getPartition(vehicleIndex));
+    List<String> names = replicas.getReplicaNames(replicas.getPartition(vehicleIndex));
     if (vehicleIndex % AcknowledgedWriteCursor.STRATUM_COUNT < sampledStratumCount) {
       return names;
     }
     return names.containsAll(fullyCheckedNames) ? fullyCheckedNames : List.of();
-  }
-
-  private String getReplicaName(History.Read read, int copyIndex) {
-    // The replica set may have lost nodes since the probe was created.
-    List<String> names = getCheckedNames(read.vehicleIndex());
-    if (names.isEmpty()) {
-      names = replicaMap.getReplicaNames(getPartition(read.vehicleIndex()));
-    }
-    return names.get(copyIndex % names.size());
   }
 }

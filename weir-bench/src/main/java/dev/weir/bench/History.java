@@ -207,7 +207,7 @@ final class History {
           && read.startMs - ttlMs - CLOCK_TOLERANCE_MS > log.getLastActivityMs(visibleIndex)) {
         return new Discrepancy(Discrepancy.Type.OBSOLETE, visibleIndex);
       }
-      if (nowMs - ttlMs + CLOCK_TOLERANCE_MS >= log.getCreationMs(read.writeIndex)) {
+      if (mayHaveExpired(read.writeIndex, nowMs)) {
         return null;
       }
     }
@@ -215,6 +215,21 @@ final class History {
     return visibleIndex >= requiredIndex
         ? null
         : new Discrepancy(Discrepancy.Type.MISSING, requiredIndex);
+  }
+
+  /**
+   * Returns whether a copy whose highest sequence is {@code sequence}, or -1, has converged on the
+   * acknowledged latest or history write {@code writeIndex}.
+   */
+  boolean isConfirmedBy(long writeIndex, long sequence, long nowMs) {
+    if (log.getKind(writeIndex) == KeyKind.HISTORY) {
+      return sequence == writeIndex || (sequence == NONE && mayHaveExpired(writeIndex, nowMs));
+    }
+    return sequence >= writeIndex && sequence <= highestSent[log.getVehicleIndex(writeIndex)];
+  }
+
+  private boolean mayHaveExpired(long writeIndex, long nowMs) {
+    return nowMs - ttlSeconds * 1000L + CLOCK_TOLERANCE_MS >= log.getCreationMs(writeIndex);
   }
 
   private boolean wasSent(Read read, long writeIndex, Sibling sibling) {

@@ -1,5 +1,7 @@
 package dev.weir.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -8,7 +10,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread with a disjoint set of vehicles. It alone touches its history, generator and sweep;
+ * One thread with a disjoint set of vehicles. It alone touches its history, generator and checks;
  * replies and control calls reach it through a queue. It wakes once per tick and sends everything
  * that is due, so that the client can batch.
  */
@@ -27,7 +29,7 @@ final class Lane implements Executor, AutoCloseable {
   private final long tickNanos;
   private volatile boolean closed;
   private @Nullable LoadGenerator generator;
-  private @Nullable Sweep sweep;
+  private final List<LaneCheck> checks = new ArrayList<>();
 
   private Lane(History history, Store store, long tickNanos) {
     this.history = history;
@@ -77,12 +79,16 @@ final class Lane implements Executor, AutoCloseable {
   }
 
   /** Must be called on the lane's thread. */
-  CompletableFuture<SweepResult> startSweep(Sweep newSweep) {
-    if (sweep != null) {
+  CompletableFuture<SweepResult> startChecks(List<LaneCheck> newChecks) {
+    if (!checks.isEmpty()) {
       throw new IllegalStateException("a convergence check or a read-back is already running");
     }
-    sweep = newSweep;
-    return failOnTermination(newSweep.result);
+    checks.addAll(newChecks);
+    CompletableFuture<SweepResult> total = newChecks.get(0).getResult();
+    for (LaneCheck check : newChecks.subList(1, newChecks.size())) {
+      total = total.thenCombine(check.getResult(), SweepResult::merge);
+    }
+    return failOnTermination(total);
   }
 
   private void runLoop() {
@@ -93,11 +99,9 @@ final class Lane implements Executor, AutoCloseable {
         if (generator != null) {
           behind |= generator.poll(nowNanos);
         }
-        if (sweep != null) {
-          sweep.poll(nowNanos);
-          if (sweep.result.isDone()) {
-            sweep = null;
-          }
+        if (!checks.isEmpty()) {
+          checks.forEach(check -> check.poll(nowNanos));
+          checks.removeIf(check -> check.getResult().isDone());
         }
         if (!behind) {
           LockSupport.parkNanos(nowNanos + tickNanos - System.nanoTime());

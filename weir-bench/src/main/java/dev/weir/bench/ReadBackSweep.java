@@ -16,9 +16,11 @@ final class ReadBackSweep extends Sweep {
   private static final double PROBE_RATE = 1e7;
 
   private final double timeoutSeconds;
+  private boolean hasStarted;
+  private double lastMismatchSeconds = -1;
 
   ReadBackSweep(Lane lane, BenchConfig config) {
-    super(lane, config, System.nanoTime(), 1, PROBE_RATE);
+    super(lane, config, System.nanoTime(), PROBE_RATE);
     timeoutSeconds = config.verifyTimeoutSeconds;
   }
 
@@ -28,13 +30,13 @@ final class ReadBackSweep extends Sweep {
   }
 
   @Override
-  CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex) {
+  CompletableFuture<ReadResult> readCopy(History.Read read, String copyName) {
     return store.get(read.key());
   }
 
   @Override
-  String describeCopy(History.Read read, int copyIndex) {
-    return "quorum read of";
+  String getCopyName(int vehicleIndex, int copyIndex) {
+    return "quorum read";
   }
 
   @Override
@@ -44,13 +46,32 @@ final class ReadBackSweep extends Sweep {
   }
 
   @Override
-  boolean beginNextPass() {
+  void recordMismatch(History.Read read, String copyName, double seconds) {
+    lastMismatchSeconds = Math.max(lastMismatchSeconds, seconds);
+  }
+
+  @Override
+  double getLastMismatchSeconds() {
+    return lastMismatchSeconds;
+  }
+
+  @Override
+  boolean hasPendingMismatches() {
     return false;
   }
 
   @Override
-  boolean hasTimedOut(
-      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds) {
+  @Nullable AcknowledgedWriteCursor beginPass() {
+    if (hasStarted) {
+      return null;
+    }
+    hasStarted = true;
+    return new AcknowledgedWriteCursor(
+        history.log, endIndex, 0, AcknowledgedWriteCursor.STRATUM_COUNT, null);
+  }
+
+  @Override
+  boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds) {
     return elapsedSeconds > timeoutSeconds
         && elapsedSeconds - lastConfirmationSeconds > Math.min(MAX_IDLE_SECONDS, timeoutSeconds);
   }

@@ -33,11 +33,17 @@ record ReplicaMap(List<List<String>> replicaNamesByPartition) {
     for (int index = 0; index < requests.length; index++) {
       int partition = firstPartition + index;
       requests[index] =
-          store
-              .getReplicaNames(KEYS_BY_SLOT[partition * (Slots.SLOT_COUNT / names.size())])
-              .thenAccept(replicas -> names.set(partition, replicas.stream().sorted().toList()));
+          loadReplicaNames(store, partition, names.size())
+              .thenAccept(replicas -> names.set(partition, replicas));
     }
     return CompletableFuture.allOf(requests);
+  }
+
+  static CompletableFuture<List<String>> loadReplicaNames(
+      Store store, int partition, int partitionCount) {
+    return store
+        .getReplicaNames(KEYS_BY_SLOT[partition * (Slots.SLOT_COUNT / partitionCount)])
+        .thenApply(replicas -> replicas.stream().sorted().toList());
   }
 
   private static byte[][] findKeysBySlot() {

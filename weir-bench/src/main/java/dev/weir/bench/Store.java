@@ -56,6 +56,12 @@ public interface Store extends AutoCloseable {
   /** Reads the copy on {@code nodeName} without coordination or read repair. */
   CompletableFuture<ReadResult> getLocal(String nodeName, byte[] key);
 
+  /**
+   * The highest sequence of each key on {@code nodeName}, or -1. Completes exceptionally on
+   * failure.
+   */
+  CompletableFuture<long[]> getLocalSequences(String nodeName, List<byte[]> keys);
+
   /** The names of the preferred replicas. Completes exceptionally on failure. */
   CompletableFuture<List<String>> getReplicaNames(byte[] key);
 

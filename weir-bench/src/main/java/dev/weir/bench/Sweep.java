@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * reads that found a discrepancy or failed. A <em>probe</em> is one key at one copy, encoded as
  * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the lane's thread.
  */
-abstract class Sweep {
+abstract class Sweep implements LaneCheck {
   private static final int MAX_COPY_COUNT = 8;
   private static final int MAX_IN_FLIGHT_COUNT = 1024;
   private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
@@ -24,18 +24,19 @@ abstract class Sweep {
   /** Each failed retry delays the others, which would compete with the repair that they await. */
   private static final long RETRY_BACKOFF_NANOS = 500_000;
 
-  final CompletableFuture<SweepResult> result = new CompletableFuture<>();
   final History history;
   final Store store;
+  final long endIndex;
 
+  private final CompletableFuture<SweepResult> result = new CompletableFuture<>();
   private final Lane lane;
   private final long startNanos;
-  private final long endIndex;
-  private final double vehicleShare;
   private final double probesPerNano;
   private final int maxInFlightCount;
   private final Long2ObjectMap<String> examples = new Long2ObjectLinkedOpenHashMap<>();
-  private AcknowledgedWriteCursor cursor;
+
+  /** Null between passes. */
+  private @Nullable AcknowledgedWriteCursor cursor;
 
   /** Failed probes wait in {@link #nextRetries} until {@link #currentRetries} is empty. */
   private LongArrayFIFOQueue currentRetries = new LongArrayFIFOQueue();
@@ -49,16 +50,13 @@ abstract class Sweep {
   private long unconfirmedCount;
   private long confirmedCount;
   private double lastConfirmationSeconds;
-  private double lastMismatchSeconds = -1;
 
-  Sweep(Lane lane, BenchConfig config, long startNanos, double vehicleShare, double probeRate) {
+  Sweep(Lane lane, BenchConfig config, long startNanos, double probeRate) {
     this.lane = lane;
     this.startNanos = startNanos;
-    this.vehicleShare = vehicleShare;
     history = lane.history;
     store = lane.store;
     endIndex = history.log.getSize();
-    cursor = new AcknowledgedWriteCursor(history.log, endIndex, vehicleShare);
     probesPerNano = probeRate / 1e9;
     maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
     lastPollNanos = System.nanoTime();
@@ -69,35 +67,48 @@ abstract class Sweep {
   /** How many copies of the vehicle's keys the current pass reads. */
   abstract int getCopyCount(int vehicleIndex);
 
-  abstract CompletableFuture<ReadResult> readCopy(History.Read read, int copyIndex);
+  abstract String getCopyName(int vehicleIndex, int copyIndex);
 
-  abstract String describeCopy(History.Read read, int copyIndex);
+  abstract CompletableFuture<ReadResult> readCopy(History.Read read, String copyName);
 
   /** Records an answer that waiting cannot make right; returns whether there was one. */
   abstract boolean recordViolation(
       History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs);
 
-  /** Called when a pass has confirmed every probe; returns whether another pass is needed. */
-  abstract boolean beginNextPass();
+  /** {@code seconds} is the start of the read. */
+  abstract void recordMismatch(History.Read read, String copyName, double seconds);
 
-  abstract boolean hasTimedOut(
-      double elapsedSeconds, double lastConfirmationSeconds, double lastMismatchSeconds);
+  abstract double getLastMismatchSeconds();
 
-  final void poll(long nowNanos) {
-    boolean passFinished = cursor.isExhausted() && inFlightCount == 0 && unconfirmedCount == 0;
-    if (passFinished && beginNextPass()) {
-      cursor = new AcknowledgedWriteCursor(history.log, endIndex, vehicleShare);
-      passFinished = false;
+  /** Returns whether a recorded mismatch may yet count, or not. */
+  abstract boolean hasPendingMismatches();
+
+  /** Called at first, and whenever every probe is confirmed. Null means that no pass is needed. */
+  abstract @Nullable AcknowledgedWriteCursor beginPass();
+
+  abstract boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds);
+
+  @Override
+  public CompletableFuture<SweepResult> getResult() {
+    return result;
+  }
+
+  @Override
+  public void poll(long nowNanos) {
+    if (cursor == null || (cursor.isExhausted() && inFlightCount == 0 && unconfirmedCount == 0)) {
+      cursor = beginPass();
     }
+    boolean isFinished = cursor == null && !hasPendingMismatches();
     double elapsedSeconds = toSeconds(nowNanos);
-    if (passFinished || hasTimedOut(elapsedSeconds, lastConfirmationSeconds, lastMismatchSeconds)) {
+    if (isFinished || hasTimedOut(elapsedSeconds, lastConfirmationSeconds)) {
+      boolean hasFailures = cursor != null && cursor.isExhausted() && unconfirmedCount > 0;
       result.complete(
           new SweepResult(
               confirmedCount,
               unconfirmedCount,
-              passFinished || (cursor.isExhausted() && unconfirmedCount > 0),
+              isFinished || (hasFailures && !hasPendingMismatches()),
               elapsedSeconds,
-              lastMismatchSeconds,
+              getLastMismatchSeconds(),
               List.copyOf(examples.values())));
       return;
     }
@@ -110,17 +121,19 @@ abstract class Sweep {
       nextRetries = emptyQueue;
       lastRetryRoundNanos = nowNanos;
     }
-    sendProbes();
+    if (cursor != null) {
+      sendProbes(cursor);
+    }
   }
 
   /** Alternates between new keys and retries, so that neither starves the other. */
-  private void sendProbes() {
+  private void sendProbes(AcknowledgedWriteCursor writes) {
     boolean scanning = true;
     for (int step = 0; step < MAX_IN_FLIGHT_COUNT; step++) {
       if (probeBudget < 1 || inFlightCount >= maxInFlightCount) {
         return;
       }
-      long writeIndex = scanning ? cursor.findNext() : AcknowledgedWriteCursor.NONE;
+      long writeIndex = scanning ? writes.findNext() : AcknowledgedWriteCursor.NONE;
       scanning = writeIndex != AcknowledgedWriteCursor.NONE;
       if (scanning) {
         int copyCount = getCopyCount(history.log.getVehicleIndex(writeIndex));
@@ -147,12 +160,20 @@ abstract class Sweep {
     long sendNanos = System.nanoTime();
     probeBudget--;
     inFlightCount++;
-    readCopy(read, (int) (probe % MAX_COPY_COUNT))
-        .thenAccept(reply -> lane.execute(() -> handleReply(probe, retry, read, reply, sendNanos)));
+    String copyName = getCopyName(read.vehicleIndex(), (int) (probe % MAX_COPY_COUNT));
+    readCopy(read, copyName)
+        .thenAccept(
+            reply ->
+                lane.execute(() -> handleReply(probe, retry, read, copyName, reply, sendNanos)));
   }
 
   private void handleReply(
-      long probe, boolean retry, History.Read read, ReadResult reply, long sendNanos) {
+      long probe,
+      boolean retry,
+      History.Read read,
+      String copyName,
+      ReadResult reply,
+      long sendNanos) {
     inFlightCount--;
     unconfirmedCount -= retry ? 1 : 0;
     examples.remove(probe);
@@ -167,7 +188,7 @@ abstract class Sweep {
         lastConfirmationSeconds = toSeconds(System.nanoTime());
       } else {
         problem = discrepancy.describe();
-        lastMismatchSeconds = Math.max(lastMismatchSeconds, toSeconds(sendNanos));
+        recordMismatch(read, copyName, toSeconds(sendNanos));
       }
     }
     history.endRead(read);
@@ -178,8 +199,8 @@ abstract class Sweep {
         nextRetryNanos = Math.max(nextRetryNanos, System.nanoTime()) + RETRY_BACKOFF_NANOS;
       }
       if (examples.size() < SweepResult.MAX_EXAMPLE_COUNT) {
-        String copy = describeCopy(read, (int) (probe % MAX_COPY_COUNT));
-        examples.put(probe, "%s %s %s".formatted(copy, new String(read.key(), US_ASCII), problem));
+        examples.put(
+            probe, "%s: %s %s".formatted(copyName, new String(read.key(), US_ASCII), problem));
       }
     }
   }

@@ -1,10 +1,14 @@
 package dev.weir.bench;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs the sweeps of one generator's lanes, with or without load. Methods block. */
 final class Verifier implements AutoCloseable {
@@ -62,15 +66,21 @@ final class Verifier implements AutoCloseable {
   /** Checks promise 3, with times measured from {@code startNanos}. */
   Verdict checkConvergence(long startNanos, double readRate) {
     ReplicaMap replicaMap = loadReplicaMap(store);
-    List<ConvergenceSweep> sweeps =
-        lanes.stream()
-            .map(
-                lane ->
-                    lane.call(
-                        () -> new ConvergenceSweep(lane, config, startNanos, readRate, replicaMap)))
-            .map(CompletableFuture::join)
-            .toList();
-    CompletableFuture<Void> finished = startSweeps(sweeps);
+    Map<ReplicaTracker, Lane> trackers = new ConcurrentHashMap<>();
+    List<CompletableFuture<SweepResult>> results =
+        startChecks(
+            lane ->
+                createConvergenceChecks(
+                    lane,
+                    startNanos,
+                    readRate,
+                    () -> {
+                      var tracker = new ReplicaTracker(lane, config, replicaMap);
+                      trackers.put(tracker, lane);
+                      return tracker;
+                    }));
+    CompletableFuture<Void> finished =
+        CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
     var highestEpoch = new AtomicLong();
     var loadedEpoch = new AtomicLong(-1);
     while (!waitUntilDone(finished)) {
@@ -88,15 +98,13 @@ final class Verifier implements AutoCloseable {
           .thenAccept(
               newMap -> {
                 loadedEpoch.set(previousEpoch);
-                for (int index = 0; index < lanes.size(); index++) {
-                  ConvergenceSweep sweep = sweeps.get(index);
-                  lanes.get(index).execute(() -> sweep.updateReplicaMap(newMap));
-                }
+                trackers.forEach(
+                    (tracker, lane) -> lane.execute(() -> tracker.updateReplicaMap(newMap)));
               });
     }
     SweepResult total = null;
     for (int index = 0; index < lanes.size(); index++) {
-      SweepResult result = sweeps.get(index).result.join();
+      SweepResult result = results.get(index).join();
       CheckResults checks = lanes.get(index).history.results;
       lanes
           .get(index)
@@ -104,6 +112,16 @@ final class Verifier implements AutoCloseable {
       total = SweepResult.merge(total, result);
     }
     return Promises.evaluateConvergence(config, total);
+  }
+
+  private List<LaneCheck> createConvergenceChecks(
+      Lane lane, long startNanos, double readRate, Supplier<ReplicaTracker> trackerFactory) {
+    var sample = new ConvergenceSweep(lane, config, startNanos, readRate, trackerFactory.get());
+    String nodeName = config.convergenceNode;
+    return nodeName == null
+        ? List.of(sample)
+        : List.of(
+            sample, new SequenceSweep(lane, config, startNanos, nodeName, trackerFactory.get()));
   }
 
   private static boolean waitUntilDone(CompletableFuture<Void> future) {
@@ -115,26 +133,21 @@ final class Verifier implements AutoCloseable {
 
   /** Checks promise 1. The load must have stopped. */
   void readBack() {
-    List<ReadBackSweep> sweeps =
-        lanes.stream()
-            .map(lane -> lane.call(() -> new ReadBackSweep(lane, config)).join())
-            .toList();
-    startSweeps(sweeps).join();
+    List<CompletableFuture<SweepResult>> results =
+        startChecks(lane -> List.of(new ReadBackSweep(lane, config)));
     for (int index = 0; index < lanes.size(); index++) {
-      SweepResult result = sweeps.get(index).result.join();
+      SweepResult result = results.get(index).join();
       CheckResults checks = lanes.get(index).history.results;
       lanes.get(index).run(() -> checks.readBack = SweepResult.merge(checks.readBack, result));
     }
   }
 
-  private CompletableFuture<Void> startSweeps(List<? extends Sweep> sweeps) {
-    var results = new CompletableFuture<?>[lanes.size()];
-    for (int index = 0; index < results.length; index++) {
-      Lane lane = lanes.get(index);
-      Sweep sweep = sweeps.get(index);
-      results[index] = lane.call(() -> lane.startSweep(sweep)).join();
-    }
-    return CompletableFuture.allOf(results);
+  /** Calls {@code factory} on each lane's thread, and returns one result per lane. */
+  private List<CompletableFuture<SweepResult>> startChecks(
+      Function<Lane, List<LaneCheck>> factory) {
+    return lanes.stream()
+        .map(lane -> lane.call(() -> lane.startChecks(factory.apply(lane))).join())
+        .toList();
   }
 
   void addTo(RunResults results) {

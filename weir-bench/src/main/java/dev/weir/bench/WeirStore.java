@@ -104,6 +104,14 @@ public final class WeirStore implements Store {
   }
 
   @Override
+  public CompletableFuture<long[]> getLocalSequences(String nodeName, List<byte[]> keys) {
+    InetSocketAddress address = addressesByName.get(nodeName);
+    return address == null
+        ? CompletableFuture.failedFuture(new IllegalStateException("unknown nodeName=" + nodeName))
+        : inspectionClient.getLocalSequences(address, keys);
+  }
+
+  @Override
   public CompletableFuture<List<String>> getReplicaNames(byte[] key) {
     return inspectionClient.getReplicas(key);
   }

@@ -157,14 +157,49 @@ class BenchRunTest {
     config.duplicateShare = 0;
     config.convergenceShare = 0.01;
     config.convergenceNode = "n2";
+    config.convergenceTimeoutSeconds = 15;
     try (BenchRun run = startRun()) {
       waitForWrites(4000);
       long writeCount = store.writeCount.get();
       Verdict verdict = run.checkConvergence().join();
       assertThat(verdict.status()).isEqualTo(PASS);
       assertThat(verdict.detail()).contains("1 of every 16 vehicles, and all on n2");
-      // n2 holds 3/4 of the keys. The sample alone would read 3/16 copies per key.
-      assertThat(store.localReadCount.get()).isGreaterThan(writeCount / 2);
+      // n2 holds 3/4 of the keys. The sample reads 3/16 copies per key.
+      assertThat(store.sequenceReadCount.get()).isGreaterThan(writeCount / 2);
+      assertThat(store.localReadCount.get()).isLessThan(writeCount / 2);
+    }
+  }
+
+  @Test
+  void convergenceNodeFailsForOneMissingKey() {
+    config.workload = BenchConfig.Workload.HISTORY;
+    config.sharedShare = 0;
+    config.convergenceShare = 0.01;
+    config.convergenceNode = "n2";
+    config.convergenceTimeoutSeconds = 2;
+    try (BenchRun run = startRun()) {
+      waitForWrites(2000);
+      store.keyLostOnN2 = store.lastKeyOnN2;
+      waitForWrites(2000);
+      Verdict verdict = run.checkConvergence().join();
+      assertThat(verdict.status()).isEqualTo(FAIL);
+      assertThat(verdict.detail()).contains("n2: " + store.keyLostOnN2);
+    }
+  }
+
+  /** The timeout passes before the periodic refresh of the ring. */
+  @Test
+  void formerReplicaThatDeletedItsCopiesDoesNotFailConvergence() {
+    config.convergenceShare = 0.5;
+    config.convergenceNode = "n2";
+    config.convergenceTimeoutSeconds = 2;
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(500);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> store.localReadCount.get() > 0);
+      store.removedNode = "n2";
+      assertThat(verdict.join().status()).isNotEqualTo(FAIL);
     }
   }
 

@@ -50,6 +50,7 @@ final class FakeStore implements Store {
   final AtomicLong writeCount = new AtomicLong();
   final AtomicLong quorumReadCount = new AtomicLong();
   final AtomicLong localReadCount = new AtomicLong();
+  final AtomicLong sequenceReadCount = new AtomicLong();
   volatile Defect defect = Defect.NONE;
 
   /** The share of writes that fail, half of them stored all the same; as many are HINTED. */
@@ -58,8 +59,11 @@ final class FakeStore implements Store {
   /** This node misses writes while set. */
   volatile String isolatedNode = "";
 
-  /** This node is not a replica of any partition. */
+  /** This node is not a replica of any partition, and has deleted its copies. */
   volatile String removedNode = "";
+
+  volatile String keyLostOnN2 = "";
+  volatile String lastKeyOnN2 = "";
 
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final Random random = new Random(7);
@@ -129,6 +133,9 @@ final class FakeStore implements Store {
     }
     Set<Long> dots = new HashSet<>(versions.stream().map(Version::dot).toList());
     previousStates.put(key, state);
+    if (getReplicaNames(write.key()).join().contains("n2")) {
+      lastKeyOnN2 = key;
+    }
     states.put(key, new KeyState(versions, sequenceByWriter, dots));
     for (int node = 0; node < NODE_COUNT; node++) {
       if (isolatedNode.equals("n" + node)) {
@@ -188,12 +195,31 @@ final class FakeStore implements Store {
   @Override
   public CompletableFuture<ReadResult> getLocal(String nodeName, byte[] key) {
     localReadCount.incrementAndGet();
-    String name = new String(key, US_ASCII);
+    return schedule(() -> createResult(getCopy(nodeName, key)));
+  }
+
+  @Override
+  public CompletableFuture<long[]> getLocalSequences(String nodeName, List<byte[]> keys) {
+    sequenceReadCount.addAndGet(keys.size());
     return schedule(
         () ->
-            createResult(
-                outdatedCopies.getOrDefault(
-                    List.of(nodeName, name), states.getOrDefault(name, KeyState.EMPTY))));
+            keys.stream()
+                .mapToLong(
+                    key ->
+                        getCopy(nodeName, key).versions.stream()
+                            .mapToLong(version -> version.sibling.sequence())
+                            .max()
+                            .orElse(-1))
+                .toArray());
+  }
+
+  private KeyState getCopy(String nodeName, byte[] key) {
+    String name = new String(key, US_ASCII);
+    if (nodeName.equals(removedNode) || (nodeName.equals("n2") && name.equals(keyLostOnN2))) {
+      return KeyState.EMPTY;
+    }
+    return outdatedCopies.getOrDefault(
+        List.of(nodeName, name), states.getOrDefault(name, KeyState.EMPTY));
   }
 
   @Override

@@ -33,6 +33,12 @@ final class Replies {
     return getElements(reply).stream().map(Replies::getText).toList();
   }
 
+  static long[] parseSequences(Reply reply) {
+    return getElements(reply).stream()
+        .mapToLong(each -> each == Reply.Null.INSTANCE ? Sibling.NO_SEQUENCE : getInteger(each))
+        .toArray();
+  }
+
   static ReadResult parseReadResult(Reply reply) {
     List<Reply> fields = getElements(reply);
     List<Reply> siblingReplies = getElements(fields.get(1));

@@ -42,6 +42,7 @@ public final class WeirClient implements AutoCloseable {
   private static final byte[] GET = "KV.GET".getBytes(UTF_8);
   private static final byte[] STALE = "STALE".getBytes(UTF_8);
   private static final byte[] LOCAL = "KV.LOCAL".getBytes(UTF_8);
+  private static final byte[] LOCAL_SEQUENCES = "KV.LOCALSEQ".getBytes(UTF_8);
   private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
 
   private final Counters counters = new Counters();
@@ -151,6 +152,22 @@ public final class WeirClient implements AutoCloseable {
       return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
     }
     return submitToNode(node, new QueryCommand<>(List.of(LOCAL, key), Replies::parseReadResult));
+  }
+
+  /**
+   * Returns the highest sequence among the siblings of each of 1 to 1,024 {@code keys} on {@code
+   * node}, or {@link Sibling#NO_SEQUENCE}. It is like {@link #getLocal}, but reads no value.
+   */
+  public CompletableFuture<long[]> getLocalSequences(InetSocketAddress node, List<byte[]> keys) {
+    List<byte[]> arguments = new ArrayList<>(keys.size() + 1);
+    arguments.add(LOCAL_SEQUENCES);
+    for (byte[] key : keys) {
+      if (key.length > Limits.MAX_KEY_BYTES) {
+        return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
+      }
+      arguments.add(key);
+    }
+    return submitToNode(node, new QueryCommand<>(arguments, Replies::parseSequences));
   }
 
   /** Returns the {@code INFO} text of {@code node}, which is addressed as in {@link #getLocal}. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.Limits;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,6 +63,29 @@ class RespCommandsTest extends SharedCluster {
     assertThat(client.callForList("KV.LOCAL", "local").get(2)).isEqualTo("LOCAL");
     assertThat(client.callForList("KV.REPLICAS", "local").toArray())
         .containsExactlyInAnyOrder("n0", "n1", "n2");
+  }
+
+  @Test
+  void localSequencesOmitAbsentDeletedAndWriterlessValues() throws Exception {
+    client.call("KV.PUT", "seq:siblings", "v", "WRITER", "a", "SEQ", "9223372036854775807");
+    client.call("KV.PUT", "seq:siblings", "v", "WRITER", "b", "SEQ", "3");
+    client.call("KV.PUT", "seq:writerless", "v");
+    client.call("KV.PUT", "seq:deleted", "v", "WRITER", "a", "SEQ", "1");
+    client.call("KV.DEL", "seq:deleted", "WRITER", "a", "SEQ", "2");
+    client.call("KV.PUT", "seq:zero", "v", "WRITER", "a", "SEQ", "0");
+    List<String> expected = Arrays.asList("9223372036854775807", null, null, null, "0");
+    TestSupport.waitUntil(
+        "node 0 has the sequences " + expected,
+        () ->
+            client
+                .callForList(
+                    "KV.LOCALSEQ",
+                    "seq:siblings",
+                    "seq:writerless",
+                    "seq:deleted",
+                    "seq:absent",
+                    "seq:zero")
+                .equals(expected));
   }
 
   @ParameterizedTest

@@ -56,6 +56,7 @@ public final class Coordinator {
   private final DeltaFactory deltaFactory;
   private final ReadBudget readBudget;
   private final ReadRepair readRepair;
+  private final LocalSequenceReader sequenceReader;
   private final Admission writeAdmission;
   private final Admission readAdmission;
   private final RequestMetrics writeMetrics;
@@ -70,6 +71,7 @@ public final class Coordinator {
     deltaFactory = new DeltaFactory(context);
     readBudget = new ReadBudget(context.loop());
     readRepair = new ReadRepair(context, health);
+    sequenceReader = new LocalSequenceReader(context);
     int maxRequestCount = context.settings().get(MAX_REQUEST_COUNT);
     writeAdmission =
         new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
@@ -150,6 +152,22 @@ public final class Coordinator {
     }
     new LocalRead(context, readBudget, view.getClusterId(), key, callback)
         .start(view.getPartitionIndex(key.getSlot()), timeoutNanos);
+  }
+
+  /**
+   * Gives, for each of one or more {@code keys}, the highest sequence among the live siblings that
+   * have a writer in this node's own copy, or -1.
+   */
+  public void readLocalSequences(List<Key> keys, ResultCallback<long[]> callback) {
+    ClusterView view;
+    try {
+      keys.forEach(key -> DeltaFactory.checkLength("key", key.getBytes(), Limits.MAX_KEY_BYTES));
+      view = getServingView(keys.get(0));
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    sequenceReader.readSequences(view, keys, timeoutNanos, callback);
   }
 
   /** Returns how many writes, or reads, can be in flight now without one being refused. */

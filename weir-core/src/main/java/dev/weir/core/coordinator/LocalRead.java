@@ -56,6 +56,10 @@ final class LocalRead {
             });
   }
 
+  static String describeFailure(NodeContext context) {
+    return "the read from the disk of node " + context.selfId() + " failed or timed out";
+  }
+
   private void finishRead(@Nullable KeyState state) {
     if (isFinished) {
       return;
@@ -65,9 +69,7 @@ final class LocalRead {
       reservation.release();
     }
     if (state == null) {
-      callback.onFailure(
-          ErrorCode.UNAVAILABLE,
-          "the read from the disk of node " + context.selfId() + " failed or timed out");
+      callback.onFailure(ErrorCode.UNAVAILABLE, describeFailure(context));
     } else {
       long nowMs = context.clock().getExpiryCutoffMillis();
       callback.onSuccess(ReadResult.of(clusterId, key, state, nowMs, ReadSource.LOCAL));

@@ -11,6 +11,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
 
 /**
  * The path from RESP and HTTP to the coordinator. It feeds the batching policy and the latency
@@ -64,6 +65,10 @@ public final class DataService {
 
   public void readLocal(Key key, ResultCallback<ReadResult> callback) {
     coordinator.readLocal(key, callback);
+  }
+
+  public void readLocalSequences(List<Key> keys, ResultCallback<long[]> callback) {
+    coordinator.readLocalSequences(keys, callback);
   }
 
   public int getAdmissionLimit() {

@@ -13,6 +13,7 @@ enum Command {
   KV_DEL(Kind.WRITE, 1, 7),
   GET(Kind.READ, 1, 1),
   KV_LOCAL(Kind.READ, 1, 1),
+  KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
   KV_REPLICAS(Kind.READ, 1, 1),
   KV_UNORDERED(Kind.BARRIER, 0, 0),
   SET(Kind.WRITE, 0, Integer.MAX_VALUE),

@@ -18,6 +18,7 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.WriteArguments;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ final class DataCommands {
 
   /** An upper estimate of the RESP framing and numbers of one sibling. */
   private static final int SIBLING_OVERHEAD_BYTES = 80;
+
+  /** A sequence of 19 digits with its RESP framing. */
+  private static final int MAX_SEQUENCE_BYTES = 26;
 
   private static final ReplyWriter HINTED = ReplyWriter.ofStatus(WriteOutcome.HINTED.name());
   static final ReplyWriter QUEUE_FULL =
@@ -99,6 +103,42 @@ final class DataCommands {
           new MultiKeyRead(session, call, new Key(arguments[index + 1]), receiver, progress));
     }
     return null;
+  }
+
+  /** Bypasses the sequencer, so it need not see the connection's unanswered writes. */
+  @Nullable ReplyWriter startSequenceRead(Session session, Call call, byte[][] arguments) {
+    if (!admitCall(session, call)) {
+      return QUEUE_FULL;
+    }
+    if (!session.replies.tryReserve(call, (long) arguments.length * MAX_SEQUENCE_BYTES)) {
+      return ReplyQueue.REPLIES_FULL;
+    }
+    service.readLocalSequences(
+        Arrays.stream(arguments).skip(1).map(Key::new).toList(),
+        new ResultCallback<>() {
+          @Override
+          public void onSuccess(long[] sequences) {
+            session.replies.finishCall(
+                call, (output, version) -> writeSequences(output, version, sequences));
+          }
+
+          @Override
+          public void onFailure(ErrorCode code, String message) {
+            session.replies.finishCall(call, ReplyWriter.ofError(code, message));
+          }
+        });
+    return null;
+  }
+
+  private static void writeSequences(ByteBuf output, RespVersion version, long[] sequences) {
+    RespWriter.writeArrayHeader(output, sequences.length);
+    for (long sequence : sequences) {
+      if (sequence < 0) {
+        RespWriter.writeNull(output, version);
+      } else {
+        RespWriter.writeBulkDecimal(output, sequence);
+      }
+    }
   }
 
   private boolean admitCall(Session session, Call call) {

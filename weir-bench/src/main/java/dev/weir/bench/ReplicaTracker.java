@@ -1,0 +1,115 @@
+package dev.weir.bench;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one lane's partitions during a convergence check, and the check's time limit. A
+ * former replica deletes its copy, so a mismatch counts only once a later lookup has shown that its
+ * node is still a replica. Owned by the lane's thread.
+ */
+final class ReplicaTracker {
+  /** Time past the timeout in which a mismatch can still prove that the timeout was missed. */
+  private static final double MAX_GRACE_SECONDS = 5;
+
+  private static final long LOOKUP_INTERVAL_NANOS = 250_000_000;
+
+  private record Copy(int partition, String nodeName) {}
+
+  private final Lane lane;
+  private final double timeoutSeconds;
+  private final List<List<String>> replicaNames;
+  private final ReplicaMap initialMap;
+  private final BitSet lanePartitions = new BitSet();
+  private final BitSet changedPartitions = new BitSet();
+
+  /** The time of each copy's last mismatch, until a lookup starts for it. */
+  private Map<Copy, Double> pendingMismatches = new HashMap<>();
+
+  private int lookupCount;
+  private long nextLookupNanos = System.nanoTime();
+  private double lastMismatchSeconds = -1;
+
+  ReplicaTracker(Lane lane, BenchConfig config, ReplicaMap replicaMap) {
+    this.lane = lane;
+    timeoutSeconds = config.convergenceTimeoutSeconds;
+    initialMap = replicaMap;
+    replicaNames = new ArrayList<>(replicaMap.replicaNamesByPartition());
+    for (int index = 0; index < lane.history.keySpace.getVehicleCount(); index++) {
+      lanePartitions.set(getPartition(index));
+    }
+    changedPartitions.or(lanePartitions);
+  }
+
+  int getPartition(int vehicleIndex) {
+    return initialMap.getPartition(lane.history.keySpace.getSlot(vehicleIndex));
+  }
+
+  List<String> getReplicaNames(int partition) {
+    return replicaNames.get(partition);
+  }
+
+  void updateReplicaMap(ReplicaMap map) {
+    lanePartitions.stream().forEach(index -> updatePartition(index, map.getReplicaNames(index)));
+  }
+
+  private void updatePartition(int partition, List<String> names) {
+    if (!replicaNames.set(partition, names).equals(names)) {
+      changedPartitions.set(partition);
+    }
+  }
+
+  /** Returns the partitions whose replicas changed since the last call; at first, all. */
+  BitSet takeChangedPartitions() {
+    BitSet partitions = (BitSet) changedPartitions.clone();
+    changedPartitions.clear();
+    return partitions;
+  }
+
+  void recordMismatch(int partition, String nodeName, double seconds) {
+    pendingMismatches.merge(new Copy(partition, nodeName), seconds, Math::max);
+  }
+
+  /** Returns the time of the last mismatch that counts, or -1. */
+  double getLastMismatchSeconds() {
+    return lastMismatchSeconds;
+  }
+
+  boolean hasPendingMismatches() {
+    return lookupCount > 0 || !pendingMismatches.isEmpty();
+  }
+
+  boolean hasTimedOut(double elapsedSeconds) {
+    return lastMismatchSeconds > timeoutSeconds
+        || elapsedSeconds > timeoutSeconds + Math.min(MAX_GRACE_SECONDS, timeoutSeconds);
+  }
+
+  void poll(long nowNanos) {
+    if (lookupCount > 0 || pendingMismatches.isEmpty() || nowNanos - nextLookupNanos < 0) {
+      return;
+    }
+    nextLookupNanos = nowNanos + LOOKUP_INTERVAL_NANOS;
+    Map<Copy, Double> mismatches = pendingMismatches;
+    pendingMismatches = new HashMap<>();
+    lookupCount = mismatches.size();
+    mismatches.forEach(
+        (copy, seconds) ->
+            ReplicaMap.loadReplicaNames(lane.store, copy.partition(), replicaNames.size())
+                .whenCompleteAsync((names, failure) -> finishLookup(copy, seconds, names), lane));
+  }
+
+  /** {@code names} is null if the lookup failed; the known replicas then apply. */
+  private void finishLookup(Copy copy, double seconds, @Nullable List<String> names) {
+    lookupCount--;
+    if (names != null) {
+      updatePartition(copy.partition(), names);
+    }
+    if (getReplicaNames(copy.partition()).contains(copy.nodeName())) {
+      lastMismatchSeconds = Math.max(lastMismatchSeconds, seconds);
+    }
+  }
+}

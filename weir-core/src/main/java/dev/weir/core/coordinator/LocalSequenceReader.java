@@ -1,0 +1,100 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads writers' sequences from this node's index, in batches and without values.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class LocalSequenceReader {
+  /** Bounds the lookups that a stalled disk holds, also after their requests have timed out. */
+  private static final int MAX_PENDING_KEY_COUNT = 32_768;
+
+  private final NodeContext context;
+  private int pendingKeyCount;
+
+  LocalSequenceReader(NodeContext context) {
+    this.context = context;
+  }
+
+  void readSequences(
+      ClusterView view, List<Key> keys, long timeoutNanos, ResultCallback<long[]> callback) {
+    if (pendingKeyCount + keys.size() > MAX_PENDING_KEY_COUNT) {
+      callback.onFailure(
+          ErrorCode.OVERLOADED, "too many local lookups: pendingKeyCount=" + pendingKeyCount);
+      return;
+    }
+    Map<Integer, List<Integer>> keyIndexesByPartition = new LinkedHashMap<>();
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      keyIndexesByPartition
+          .computeIfAbsent(
+              view.getPartitionIndex(keys.get(keyIndex).getSlot()), index -> new ArrayList<>())
+          .add(keyIndex);
+    }
+    long[] sequences = new long[keys.size()];
+    List<CompletableFuture<Void>> lookups = new ArrayList<>();
+    keyIndexesByPartition.forEach(
+        (partitionIndex, keyIndexes) ->
+            lookups.add(readPartition(partitionIndex, keys, keyIndexes, sequences)));
+    pendingKeyCount += keys.size();
+    var hasSucceeded = new CompletableFuture<Boolean>();
+    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> hasSucceeded.complete(false));
+    Futures.handleOutcome(
+        context.loop(),
+        Futures.awaitAll(lookups)
+            .whenComplete(
+                (result, failure) -> {
+                  pendingKeyCount -= keys.size();
+                  timeout.cancel();
+                }),
+        result -> hasSucceeded.complete(true),
+        failure -> hasSucceeded.complete(false));
+    Futures.detachFuture(
+        context.loop(),
+        hasSucceeded.thenAccept(
+            isSuccess -> {
+              if (isSuccess) {
+                callback.onSuccess(sequences);
+              } else {
+                callback.onFailure(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));
+              }
+            }));
+  }
+
+  private CompletableFuture<Void> readPartition(
+      int partitionIndex, List<Key> keys, List<Integer> keyIndexes, long[] sequences) {
+    return context
+        .store()
+        .readMetadata(partitionIndex, keyIndexes.stream().map(keys::get).toList())
+        .thenAccept(
+            states -> {
+              long nowMs = context.clock().getExpiryCutoffMillis();
+              for (int i = 0; i < states.size(); i++) {
+                sequences[keyIndexes.get(i)] = findHighestSequence(states.get(i), nowMs);
+              }
+            });
+  }
+
+  private static long findHighestSequence(KeyState state, long nowMs) {
+    long sequence = -1;
+    for (Version version : state.versions()) {
+      if (version.isLive(nowMs) && version.dot().actor().isWriter()) {
+        sequence = Math.max(sequence, version.dot().sequence());
+      }
+    }
+    return sequence;
+  }
+}
