@@ -6,16 +6,35 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** A bound port. Binding and accepting are separate, so that a node starts only with all ports. */
 public final class Listener extends ChannelInitializer<Channel> {
+  private static final int MAX_ACCEPTS_PER_PASS = 128;
+
+  /**
+   * Netty's epoll transport accepts again only if the last read filled its buffer, and reports the
+   * file descriptor as the size of that read. A busy node would accept one connection per pass.
+   */
+  private static final class AcceptBatcher extends ChannelInboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("deprecation")
+    public void channelRead(ChannelHandlerContext context, Object child) {
+      var handle = context.channel().unsafe().recvBufAllocHandle();
+      handle.attemptedBytesRead(handle.lastBytesRead());
+      context.fireChannelRead(child);
+    }
+  }
+
   private final Tls tls;
   private final Channel serverChannel;
   private volatile Consumer<Channel> acceptor = Channel::close;
@@ -30,6 +49,10 @@ public final class Listener extends ChannelInitializer<Channel> {
             .channelFactory(factory)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
+            .handler(new AcceptBatcher())
             .childHandler(this)
             .bind(address)
             .awaitUninterruptibly();
