@@ -42,6 +42,10 @@ final class LineReader {
     return false;
   }
 
+  boolean isWithinLine() {
+    return !complete && length > 0;
+  }
+
   private void growBuffer() {
     if (length == MAX_LINE_BYTES) {
       throw new RespProtocolException("line exceeds maxLineBytes=" + MAX_LINE_BYTES);

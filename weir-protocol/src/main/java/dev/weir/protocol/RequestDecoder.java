@@ -50,6 +50,11 @@ public final class RequestDecoder {
     return arguments.length == 0 ? 0 : requestBytes;
   }
 
+  /** Returns whether the input so far ends inside a request. */
+  public boolean isWithinRequest() {
+    return remainingArgumentCount > 0 || line.isWithinLine();
+  }
+
   /**
    * Returns the next request, or null once all of {@code input} is consumed. Keeps no reference to
    * {@code input}.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +56,21 @@ class DecoderFuzzTest {
   @Property(tries = 5000)
   void replyDecoderIgnoresFragmentation(@ForAll("generateTokenStreams") String stream) {
     assertSameResult(() -> new ReplyDecoder()::decode, stream);
+  }
+
+  @Property(tries = 20_000)
+  void skipperSkipsOnlyWholeCommands(@ForAll("generateTokenStreams") String stream) {
+    byte[] bytes = ("*1\r\n$1\r\na\r\n*1\r\n" + stream).getBytes(ISO_8859_1);
+    ByteBuf skipped = Unpooled.wrappedBuffer(bytes);
+    int commandCount = new CommandSkipper((name, offset, length) -> true).skipCommands(skipped);
+
+    var decoder = new RequestDecoder();
+    ByteBuf decoded = Unpooled.wrappedBuffer(bytes);
+    for (int index = 0; index < commandCount; index++) {
+      assertThat(decoder.decode(decoded)).isInstanceOf(Request.Command.class);
+    }
+    assertThat(decoder.isWithinRequest()).isFalse();
+    assertThat(skipped.readerIndex()).isPositive().isEqualTo(decoded.readerIndex());
   }
 
   private static void assertSameResult(

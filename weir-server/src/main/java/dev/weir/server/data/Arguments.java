@@ -38,11 +38,15 @@ public final class Arguments {
 
   /** Compares without regard to letter case. {@code keyword} is upper-case ASCII. */
   public static boolean matchesKeyword(byte[] argument, String keyword) {
-    if (argument.length != keyword.length()) {
+    return matchesKeyword(argument, 0, argument.length, keyword);
+  }
+
+  public static boolean matchesKeyword(byte[] bytes, int offset, int length, String keyword) {
+    if (length != keyword.length()) {
       return false;
     }
-    for (int index = 0; index < argument.length; index++) {
-      int next = argument[index];
+    for (int index = 0; index < length; index++) {
+      int next = bytes[offset + index];
       if ((next >= 'a' && next <= 'z' ? next - 'a' + 'A' : next) != keyword.charAt(index)) {
         return false;
       }

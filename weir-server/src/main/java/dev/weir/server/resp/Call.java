@@ -19,8 +19,8 @@ final class Call {
   /** Whether this command has blocked an ordered connection for long enough to end backpressure. */
   boolean isStalled;
 
-  /** The number of directly following commands that have the same reply. */
-  int repeatCount;
+  /** The number of consecutive commands that still have to be answered with {@link #reply}. */
+  int replyCount = 1;
 
   @Nullable ReplyWriter reply;
 

@@ -4,14 +4,13 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespProtocolException;
-import dev.weir.protocol.RespWriter;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.resp.InputQueue.Chunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -54,18 +53,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final long MAX_UNORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
-  private static final ReplyWriter SHED =
-      ReplyWriter.ofEncoded(
-          output ->
-              RespWriter.writeError(
-                  output, ErrorCode.OVERLOADED, "this node is short of CPU; retry later"));
+  private static final ReplyWriter SHED = new Refusal("this node is short of CPU; retry later");
 
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Chunk(ByteBuf bytes, long receivedNanos) {}
-
-  private final NettyEventLoop loop;
   private final Channel channel;
   private final InputScheduler scheduler;
   private final Session session;
@@ -73,14 +65,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final IntSupplier admissionLimit;
   private final ReplyQueue replies;
   private final RequestDecoder decoder = new RequestDecoder();
-  private final ArrayDeque<Chunk> input = new ArrayDeque<>();
+  private final InputQueue input;
+  private final ReadBufferSizer readSizer = new ReadBufferSizer(this::isReadSizeLimited);
   private final long connectedNanos;
   private Request.@Nullable Command waitingBarrier;
-  private long inputBytes;
   private long partialBytes;
   private int turnArgumentCount;
   private boolean isTurnRequested;
   private long turnRequestNanos;
+  private boolean isSheddingRequested;
 
   /** Input, replies or the close cannot proceed until the reply queue makes progress. */
   private boolean isWaiting;
@@ -97,29 +90,41 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       ReplyBudget budget,
       CommandDispatcher dispatcher,
       IntSupplier admissionLimit) {
-    this.loop = loop;
     this.channel = channel;
     this.scheduler = scheduler;
     this.dispatcher = dispatcher;
     this.admissionLimit = admissionLimit;
+    input = new InputQueue(scheduler);
     replies = new ReplyQueue(loop, channel, budget, this::resumeIfWaiting);
-    connectedNanos = loop.getNanos();
+    connectedNanos = scheduler.getNanos();
     session = new Session(id, replies, dispatcher.isPasswordRequired(), connectedNanos);
     lastOutputProgressNanos = connectedNanos;
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel.config().setRecvByteBufAllocator(readSizer);
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf bytes = (ByteBuf) message;
-    input.add(new Chunk(bytes, loop.getNanos()));
-    addInputBytes(bytes.capacity());
-    if (!channel.config().isAutoRead() && scheduler.isInputOverflowing() && input.size() > 2) {
+    long nowNanos = scheduler.getNanos();
+    input.addChunk((ByteBuf) message, readSizer.isLastReadFull(), nowNanos);
+    if (!channel.config().isAutoRead()
+        && scheduler.isInputOverflowing()
+        && input.getChunkCount() > 2) {
       LOG.warn("closing client {}: the node's input buffers are full", channel.remoteAddress());
       discardInput();
       channel.close();
     }
+    requestSheddingIfExpired(nowNanos);
     updateAutoRead();
     requestTurn();
+  }
+
+  private boolean isReadSizeLimited() {
+    return scheduler.isInputFull()
+        && !(scheduler.hasCapacityToShed() && isExpired(scheduler.getNanos()));
   }
 
   void runTurn(long nowNanos) {
@@ -128,17 +133,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long readyNanos = turnRequestNanos;
     replies.writeReadyReplies();
     session.sequencer.startReadyOperations();
-    turnArgumentCount = 0;
-    try {
-      boolean hasRequest = true;
-      while (hasRequest && turnArgumentCount < MAX_ARGUMENTS_PER_TURN && hasCapacity(nowNanos)) {
-        hasRequest = processRequest(readyNanos, nowNanos);
-      }
-    } catch (RespProtocolException e) {
-      session.isClosing = true;
-      replies.refuseCommand(
-          ReplyWriter.ofError(ErrorCode.ERR, String.valueOf(e.getMessage())), nowNanos);
-    }
+    processInput(/* isExpiredOnly= */ false, readyNanos, nowNanos);
     if (session.isClosing) {
       discardInput();
     }
@@ -149,6 +144,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       channel.close();
     } else if (hasInput() && turnArgumentCount >= MAX_ARGUMENTS_PER_TURN) {
       requestTurn();
+    }
+  }
+
+  void shedExpiredInput(long nowNanos) {
+    isSheddingRequested = false;
+    processInput(/* isExpiredOnly= */ true, nowNanos, nowNanos);
+    updateAutoRead();
+    requestTurn();
+  }
+
+  /** In expired input, commands other than data commands still run. */
+  private void processInput(boolean isExpiredOnly, long readyNanos, long nowNanos) {
+    turnArgumentCount = 0;
+    boolean hasRequest = true;
+    while (hasRequest
+        && turnArgumentCount < MAX_ARGUMENTS_PER_TURN
+        && (!isExpiredOnly || isExpired(nowNanos))
+        && hasCapacity(nowNanos)) {
+      hasRequest = processRequest(readyNanos, nowNanos);
     }
   }
 
@@ -163,69 +177,107 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       dispatcher.dispatchCommand(session, Command.findByName(arguments[0]), arguments, nowNanos);
       return true;
     }
-    Chunk chunk = input.peek();
+    Chunk chunk = input.getFirstChunk();
     if (chunk == null) {
       return false;
     }
+    boolean isExpired = isExpired(nowNanos);
+    int skippedCount =
+        isExpired && session.isAuthenticated && !decoder.isWithinRequest()
+            ? scheduler.skipDataCommands(chunk.bytes())
+            : 0;
+    Request request = skippedCount == 0 ? decodeRequest(chunk.bytes()) : null;
+    if (!chunk.bytes().isReadable()) {
+      finishChunk(isExpired);
+    }
+    if (skippedCount > 0) {
+      shedCommands(skippedCount, nowNanos);
+    } else if (request instanceof Request.Command parsed) {
+      startCommand(parsed, isExpired, getReceiptNanos(chunk, readyNanos, nowNanos), nowNanos);
+    } else {
+      turnArgumentCount++;
+      if (request instanceof Request.Refused refused) {
+        replies.refuseCommands(
+            session.isAuthenticated || session.isClosing
+                ? ReplyWriter.ofError(refused.code(), refused.message())
+                : CommandDispatcher.AUTHENTICATION_REQUIRED,
+            1,
+            nowNanos);
+      }
+    }
+    return true;
+  }
+
+  private void finishChunk(boolean isExpired) {
+    if (replies.isUnordered()) {
+      // Such a client limits what it leaves in the socket, so it has no backlog.
+      input.releaseFirstChunk();
+    } else {
+      input.finishChunk(decoder.isWithinRequest(), isExpired);
+    }
+  }
+
+  /** A malformed frame is refused, and closes the connection. */
+  private @Nullable Request decodeRequest(ByteBuf bytes) {
     decoder.setMaxRequestBytes(
         session.isAuthenticated
             ? RequestDecoder.MAX_REQUEST_BYTES
             : MAX_UNAUTHENTICATED_REQUEST_BYTES);
     decoder.setAvailableBytes(scheduler.getAvailableBytes(partialBytes));
-    Request request = decoder.decode(chunk.bytes());
-    setPartialBytes(decoder.getBufferedBytes());
-    if (!chunk.bytes().isReadable()) {
-      releaseChunk();
+    try {
+      Request request = decoder.decode(bytes);
+      setPartialBytes(decoder.getBufferedBytes());
+      return request;
+    } catch (RespProtocolException e) {
+      session.isClosing = true;
+      return new Request.Refused(ErrorCode.ERR, String.valueOf(e.getMessage()));
     }
-    if (request instanceof Request.Command parsed) {
-      startCommand(parsed, chunk, readyNanos, nowNanos);
-      return true;
-    }
-    turnArgumentCount++;
-    if (request instanceof Request.Refused refused) {
-      replies.refuseCommand(
-          session.isAuthenticated
-              ? ReplyWriter.ofError(refused.code(), refused.message())
-              : CommandDispatcher.AUTHENTICATION_REQUIRED,
-          nowNanos);
-    }
-    return true;
   }
 
-  /** {@code readyNanos} is when the connection asked for this turn. */
-  private void startCommand(Request.Command request, Chunk chunk, long readyNanos, long nowNanos) {
+  private void startCommand(
+      Request.Command request, boolean isExpired, long receiptNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
     Command command = Command.findByName(arguments[0]);
     boolean accessesData = command != null && command.accessesData();
-    if (accessesData && hasWaitedTooLong(chunk, readyNanos, nowNanos)) {
-      // An ordered connection's small read-ahead is shed in one turn; more turns would delay the
-      // errors.
-      turnArgumentCount += replies.isUnordered() ? 1 : 0;
-      scheduler.recordShedRequest();
-      replies.refuseCommand(SHED, nowNanos);
+    if (accessesData && isExpired) {
+      shedCommands(1, nowNanos);
       return;
     }
     turnArgumentCount += 1 + arguments.length;
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
     } else if (accessesData && session.isStalled(nowNanos) && !isWithinStalledLimits(1)) {
-      replies.refuseCommand(DataCommands.QUEUE_FULL, nowNanos);
+      replies.refuseCommands(DataCommands.QUEUE_FULL, 1, nowNanos);
     } else {
-      dispatcher.dispatchCommand(
-          session, command, arguments, getReceiptNanos(chunk, readyNanos, nowNanos));
+      dispatcher.dispatchCommand(session, command, arguments, receiptNanos);
     }
   }
 
-  private boolean hasWaitedTooLong(Chunk chunk, long readyNanos, long nowNanos) {
-    long waitNanos = nowNanos - chunk.receivedNanos();
+  private void shedCommands(int commandCount, long nowNanos) {
+    // An ordered connection's small read-ahead is shed at once; more turns would delay the errors.
+    turnArgumentCount += replies.isUnordered() ? commandCount : 0;
+    scheduler.recordShedRequests(commandCount);
+    replies.refuseCommands(SHED, commandCount, nowNanos);
+  }
+
+  private void requestSheddingIfExpired(long nowNanos) {
+    if (!isSheddingRequested && !input.isEmpty() && isExpired(nowNanos)) {
+      isSheddingRequested = true;
+      scheduler.requestShedding(this);
+    }
+  }
+
+  private boolean isExpired(long nowNanos) {
+    long waitNanos = input.getAgeNanos(nowNanos);
     return replies.isUnordered()
         ? waitNanos > MAX_UNORDERED_WAIT_NANOS
-        : waitNanos > MAX_ORDERED_WAIT_NANOS && scheduler.isContended(nowNanos - readyNanos);
+        : waitNanos > MAX_ORDERED_WAIT_NANOS && scheduler.isContended(nowNanos);
   }
 
   /**
    * On an ordered connection, backpressure postpones the receipt and the wait for a turn does not.
-   * A command may have been in the socket for as long as it took to detect a stall.
+   * A command may have been in the socket for as long as it took to detect a stall. {@code
+   * readyNanos} is when the connection asked for this turn.
    */
   private long getReceiptNanos(Chunk chunk, long readyNanos, long nowNanos) {
     if (replies.isUnordered()) {
@@ -264,7 +316,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void updateAutoRead() {
     int maxBytes = replies.isUnordered() ? UNORDERED_READ_AHEAD_BYTES : ORDERED_READ_AHEAD_BYTES;
-    boolean hasCapacity = input.isEmpty() || (inputBytes < maxBytes && !scheduler.isInputFull());
+    boolean hasCapacity =
+        input.isEmpty() || (input.getCapacityBytes() < maxBytes && !scheduler.isInputFull());
     channel.config().setAutoRead(hasCapacity && !isInputEnded);
   }
 
@@ -279,12 +332,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void requestTurn() {
     if (!isTurnRequested) {
       isTurnRequested = true;
-      turnRequestNanos = loop.getNanos();
+      turnRequestNanos = scheduler.getNanos();
       scheduler.requestTurn(this);
     }
   }
 
-  /** Enforces the timeouts, and lifts the limits behind a blocked command. */
+  long getTurnRequestNanos() {
+    return turnRequestNanos;
+  }
+
+  /** Enforces the timeouts, lifts the limits behind a blocked command, and finds expired input. */
   void runTick(long nowNanos, long outputTimeoutNanos) {
     if (!replies.hasPendingOutput() || replies.getSentBytes() != lastSentBytes) {
       lastSentBytes = replies.getSentBytes();
@@ -298,6 +355,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       channel.close();
     } else {
       resumeIfWaiting();
+      requestSheddingIfExpired(nowNanos);
     }
   }
 
@@ -334,20 +392,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void discardInput() {
     setPartialBytes(0);
     waitingBarrier = null;
-    while (!input.isEmpty()) {
-      releaseChunk();
-    }
-  }
-
-  private void releaseChunk() {
-    ByteBuf bytes = input.remove().bytes();
-    addInputBytes(-bytes.capacity());
-    bytes.release();
-  }
-
-  private void addInputBytes(int delta) {
-    inputBytes += delta;
-    scheduler.addInputBytes(delta);
+    input.releaseAllChunks();
   }
 
   @Override

@@ -55,8 +55,17 @@ enum Command {
   }
 
   static @Nullable Command findByName(byte[] name) {
+    return findByName(name, 0, name.length);
+  }
+
+  static boolean isDataCommand(byte[] bytes, int offset, int length) {
+    Command command = findByName(bytes, offset, length);
+    return command != null && command.accessesData();
+  }
+
+  private static @Nullable Command findByName(byte[] bytes, int offset, int length) {
     for (Command command : ALL) {
-      if (Arguments.matchesKeyword(name, command.wireName)) {
+      if (Arguments.matchesKeyword(bytes, offset, length, command.wireName)) {
         return command;
       }
     }

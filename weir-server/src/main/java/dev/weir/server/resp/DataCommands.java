@@ -46,7 +46,7 @@ final class DataCommands {
 
   private static final ReplyWriter HINTED = ReplyWriter.ofStatus(WriteOutcome.HINTED.name());
   static final ReplyWriter QUEUE_FULL =
-      ReplyWriter.ofError(ErrorCode.OVERLOADED, "too many requests in flight on this connection");
+      new Refusal("too many requests in flight on this connection");
 
   private final EventLoop loop;
   private final DataService service;

@@ -1,8 +1,11 @@
 package dev.weir.server.resp;
 
-import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.protocol.CommandSkipper;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Gives the connections that have input turns in rotation, for a bounded time per loop pass.
@@ -10,6 +13,8 @@ import java.util.concurrent.TimeUnit;
  * <p>Peer frames and disk completions finish admitted work and get no such bound. A node that is
  * short of CPU therefore admits less instead of missing every deadline, whatever its speed. See
  * journal/network-batching.md.
+ *
+ * <p>Input that has waited too long is shed outside the rotation, which can take seconds.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -26,21 +31,31 @@ final class InputScheduler {
 
   private static final long GUARANTEED_PARTIAL_BYTES = 8192;
 
-  private final NettyEventLoop loop;
+  private final LongSupplier clock;
+  private final Executor passExecutor;
 
   /** Past this total, a connection reads again only when it has no unparsed input. */
   private final long maxInputBytes;
 
   private final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> expiredConnections = new ArrayDeque<>();
+  private final CommandSkipper skipper = new CommandSkipper(Command::isDataCommand);
   private final Runnable runTask = this::runTurns;
   private boolean isScheduled;
+  private long lastRunEndNanos;
   private long inputBytes;
   private long partialBytes;
   private long shedRequestCount;
 
-  InputScheduler(NettyEventLoop loop, long maxInputBytes) {
+  /** {@code passExecutor} runs a task once the sockets have been read again. */
+  InputScheduler(LongSupplier clock, Executor passExecutor, long maxInputBytes) {
     this.maxInputBytes = maxInputBytes;
-    this.loop = loop;
+    this.clock = clock;
+    this.passExecutor = passExecutor;
+  }
+
+  long getNanos() {
+    return clock.getAsLong();
   }
 
   /** Queues one call of {@link ClientConnection#runTurn}. */
@@ -49,22 +64,45 @@ final class InputScheduler {
     scheduleTurns();
   }
 
+  /** Queues one call of {@link ClientConnection#shedExpiredInput}. */
+  void requestShedding(ClientConnection connection) {
+    expiredConnections.add(connection);
+    scheduleTurns();
+  }
+
   private void scheduleTurns() {
-    if (!isScheduled && !readyConnections.isEmpty()) {
+    if (!isScheduled && !(readyConnections.isEmpty() && expiredConnections.isEmpty())) {
       isScheduled = true;
-      loop.executeAfterNextRead(runTask);
+      lastRunEndNanos = getNanos();
+      passExecutor.execute(runTask);
     }
   }
 
   private void runTurns() {
-    long startNanos = loop.getNanos();
+    long startNanos = shedExpiredInput();
     long nowNanos = startNanos;
     while (!readyConnections.isEmpty() && nowNanos - startNanos < PASS_BUDGET_NANOS) {
       readyConnections.remove().runTurn(nowNanos);
-      nowNanos = loop.getNanos();
+      nowNanos = getNanos();
     }
     isScheduled = false;
     scheduleTurns();
+  }
+
+  /** Takes up to half of the loop's time, however long a pass is. Returns the time at its end. */
+  private long shedExpiredInput() {
+    long nowNanos = getNanos();
+    long endNanos = nowNanos + Math.max(PASS_BUDGET_NANOS, nowNanos - lastRunEndNanos);
+    while (!expiredConnections.isEmpty() && nowNanos - endNanos < 0) {
+      expiredConnections.remove().shedExpiredInput(nowNanos);
+      nowNanos = getNanos();
+    }
+    return nowNanos;
+  }
+
+  /** Discards data commands at the start of {@code input}, and returns their count. */
+  int skipDataCommands(ByteBuf input) {
+    return skipper.skipCommands(input);
   }
 
   void addInputBytes(long delta) {
@@ -80,10 +118,15 @@ final class InputScheduler {
     return inputBytes >= maxInputBytes;
   }
 
-  /** Returns whether a connection that waited {@code turnWaitNanos} did so behind many others. */
-  boolean isContended(long turnWaitNanos) {
-    return turnWaitNanos > CONTENDED_WAIT_NANOS
-        && readyConnections.size() >= CONTENDED_CONNECTION_COUNT;
+  /** Returns whether a read may have the full size, given that it will be shed at once. */
+  boolean hasCapacityToShed() {
+    return inputBytes < maxInputBytes + maxInputBytes / 2;
+  }
+
+  /** Returns whether many connections wait for a turn, and the first of them has for long. */
+  boolean isContended(long nowNanos) {
+    return readyConnections.size() >= CONTENDED_CONNECTION_COUNT
+        && nowNanos - readyConnections.element().getTurnRequestNanos() > CONTENDED_WAIT_NANOS;
   }
 
   void addPartialBytes(long delta) {
@@ -95,8 +138,8 @@ final class InputScheduler {
     return Math.max(GUARANTEED_PARTIAL_BYTES, MAX_PARTIAL_BYTES - partialBytes + ownBytes);
   }
 
-  void recordShedRequest() {
-    shedRequestCount++;
+  void recordShedRequests(int count) {
+    shedRequestCount += count;
   }
 
   long getShedRequestCount() {

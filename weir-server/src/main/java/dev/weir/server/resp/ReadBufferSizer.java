@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sizes one connection's read buffers by its last read. While the node's input is at its limit they
@@ -11,11 +12,16 @@ final class ReadBufferSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MAX_READ_BYTES = 128 * 1024;
   private static final int MAX_READS_PER_PASS = 8;
 
-  private final InputScheduler scheduler;
+  private final BooleanSupplier isLimited;
+  private boolean isLastReadFull;
 
-  ReadBufferSizer(InputScheduler scheduler) {
+  ReadBufferSizer(BooleanSupplier isLimited) {
     super(MAX_READS_PER_PASS);
-    this.scheduler = scheduler;
+    this.isLimited = isLimited;
+  }
+
+  boolean isLastReadFull() {
+    return isLastReadFull;
   }
 
   @Override
@@ -25,12 +31,13 @@ final class ReadBufferSizer extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public int guess() {
-        return scheduler.isInputFull() ? MIN_READ_BYTES : nextBytes;
+        return isLimited.getAsBoolean() ? MIN_READ_BYTES : nextBytes;
       }
 
       @Override
       public void lastBytesRead(int byteCount) {
         super.lastBytesRead(byteCount);
+        isLastReadFull = byteCount == attemptedBytesRead();
         if (byteCount > 0) {
           int targetBytes = Math.max(nextBytes / 2, 2 * Integer.highestOneBit(byteCount));
           nextBytes = Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, targetBytes));

@@ -23,7 +23,7 @@ final class ReplyQueue {
   private static final long MAX_OUTPUT_BYTES = 32 << 20;
 
   /** The replies to writes are smaller, so one that was stored is never reported as refused. */
-  private static final int MAX_UNCHECKED_REPLY_BYTES = 4096;
+  static final int MAX_UNCHECKED_REPLY_BYTES = 4096;
 
   /** A connection with little output must not hold a buffer sized for its earlier replies. */
   private static final int MAX_INITIAL_BUFFER_BYTES = 8192;
@@ -86,13 +86,19 @@ final class ReplyQueue {
     writeReadyReplies();
   }
 
-  /** Answers a command that does not run. A series of equal refusals takes constant memory. */
-  void refuseCommand(ReplyWriter refusal, long nowNanos) {
+  /** Answers commands that do not run. A series of equal refusals takes constant memory. */
+  void refuseCommands(ReplyWriter refusal, int commandCount, long nowNanos) {
     Call last = queue.peekLast();
-    if (!isUnordered() && last != null && last.reply == refusal) {
-      last.repeatCount++;
+    if (isUnordered()) {
+      for (int index = 0; index < commandCount; index++) {
+        finishCall(startCall(nowNanos, 0), refusal);
+      }
+    } else if (last != null && last.reply == refusal) {
+      last.replyCount += commandCount;
     } else {
-      finishCall(startCall(nowNanos, 0), refusal);
+      Call call = startCall(nowNanos, 0);
+      call.replyCount = commandCount;
+      finishCall(call, refusal);
     }
   }
 
@@ -104,7 +110,7 @@ final class ReplyQueue {
       }
       if (channel.isOpen()) {
         writeReply(call, call.reply);
-        if (call.repeatCount-- > 0) {
+        if (call.replyCount > 0) {
           continue;
         }
       }
@@ -124,7 +130,7 @@ final class ReplyQueue {
       RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);
     }
     int replyIndex = buffer.writerIndex();
-    reply.writeTo(buffer, version);
+    call.replyCount -= reply.writeCopies(buffer, version, call.replyCount);
     int replyBytes = buffer.writerIndex() - replyIndex;
     // Such as ECHO and CLUSTER SLOTS, whose size is known only now.
     if (replyBytes > MAX_UNCHECKED_REPLY_BYTES

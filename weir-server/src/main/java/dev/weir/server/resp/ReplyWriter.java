@@ -17,6 +17,12 @@ interface ReplyWriter {
 
   void writeTo(ByteBuf output, RespVersion version);
 
+  /** Writes this reply from 1 to {@code maxCount} times, and returns how often. */
+  default int writeCopies(ByteBuf output, RespVersion version, int maxCount) {
+    writeTo(output, version);
+    return 1;
+  }
+
   /** Encodes now, for a reply that is sent many times and is the same in both versions. */
   static ReplyWriter ofEncoded(Consumer<ByteBuf> encoder) {
     ByteBuf buffer = Unpooled.buffer();

@@ -67,7 +67,8 @@ public final class RespServer {
       Executor worker) {
     this.loop = loop;
     var limits = DirectMemoryLimits.of(configuration.settings());
-    scheduler = new InputScheduler(loop, limits.getInputBytes());
+    scheduler =
+        new InputScheduler(loop::getNanos, loop::executeAfterNextRead, limits.getInputBytes());
     maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
     budget =
         new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES), maxConnectionCount, limits);
@@ -97,7 +98,6 @@ public final class RespServer {
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    channel.config().setRecvByteBufAllocator(new ReadBufferSizer(scheduler));
     channel.pipeline().addLast(connection);
   }
 
