@@ -55,3 +55,5 @@
 - Review of that fix: a retried delete that reached one replica first had the same effect. Fix: a writer's entry is collected with its last version (`CollectionLagTest.retriedDeleteOnOneReplicaDoesNotReplaceRestartedSequence`).
 - Review of that fix: a value that clock skew stamped after its own delete could outlive the tombstone. Fix: collection trails the watermark by 4 s (`KeyStateTest.deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater`).
 - Review of that fix: a value and a tombstone of one writer and sequence share a vector entry. Collecting the tombstone dropped the entry although a recent context had replaced the value, so a replica that missed that write kept the value for good. Fix: an entry with a replaced dot at its highest sequence keeps its own time (`CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence`).
+- Promise check: after a forced removal on nodes that were short of CPU time, the new replicas filled at the scheduler's floor and took 91 s. Fix: such transfers are recovery work, which keeps 16 times the floor unless the disk is slow (`ThrottledTransferTest.forcedRemovalRestoresCopiesInTimeDespiteLoopLag`).
+- The same run: a transfer that waited for a scheduler counted as idle, so more were opened, reported as stalled and aborted. Fix: that wait is not idle time (`ThrottledTransferTest.throttledTransferIsNotIdleAndKeepsItsSlot`).

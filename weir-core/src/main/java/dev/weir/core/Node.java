@@ -62,7 +62,7 @@ public final class Node {
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
     repair = new Repair(context, topology, scheduler, health::isUsable);
-    transfers = new TransferExecutor(context, topology, repair, operations);
+    transfers = new TransferExecutor(context, topology, repair, scheduler, operations);
     hintReceiver =
         new HintReceiver(
             context,

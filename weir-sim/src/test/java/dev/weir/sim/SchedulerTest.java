@@ -7,6 +7,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.scheduler.QueueState;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.Store;
@@ -173,6 +174,41 @@ class SchedulerTest {
     assertThat(completedBytes.get(WorkClass.TRANSFER)).isLessThan(2 * MIB);
   }
 
+  @ParameterizedTest
+  @CsvSource({"CATCH_UP, 7, 9", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
+  void keepsOnlyRecoveryAboveFloorWhileLoopLags(WorkClass workClass, long minMib, long maxMib) {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startLoopLag();
+    startBackgroundWork(workClass);
+    measureFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(workClass)).isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
+  }
+
+  @Test
+  void holdsRecoveryAtFloorOnStalledDiskWhileLoopLags() {
+    startScheduler(Map.of());
+    pendingSyncMs = 500;
+    startLoopLag();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isLessThan(11 * MIB);
+  }
+
+  @Test
+  void tellsThrottledQueueFromBlockedQueue() {
+    startScheduler(Map.of());
+    startBackgroundWork(WorkClass.HANDOFF);
+    startBackgroundWork(WorkClass.TRANSFER);
+    scheduler.submit(WorkClass.REBUILD, 0, CompletableFuture::new);
+    measureFor(Duration.ofSeconds(3));
+    assertThat(scheduler.getQueueState(WorkClass.TRANSFER)).isEqualTo(QueueState.THROTTLED);
+    assertThat(scheduler.getQueueState(WorkClass.REBUILD)).isEqualTo(QueueState.BLOCKED);
+    assertThat(scheduler.getQueueState(WorkClass.BACKUP)).isEqualTo(QueueState.CLEAR);
+  }
+
   @Test
   void servesHigherPriorityClassFirst() {
     startScheduler(Map.of());
@@ -287,6 +323,13 @@ class SchedulerTest {
                 scheduler.recordForegroundWrite(CLIENT_WRITE_BYTES, latencyNanos);
               });
         });
+  }
+
+  /** Runs the loop for 1 ms in every 61, as a shortage of CPU time does. */
+  private void startLoopLag() {
+    loop.pause();
+    simulator.schedule(60_000_000, loop::resume);
+    simulator.schedule(61_000_000, this::startLoopLag);
   }
 
   private void startBackgroundWork(WorkClass workClass) {

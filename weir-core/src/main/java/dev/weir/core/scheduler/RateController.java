@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Routine work yields to any rise in either signal. More urgent work yields only to a lasting
  * rise, and keeps a multiple of the foreground rate: the latency may have another cause, and its
- * backlog grew at that rate. Only the absolute limit reduces it further.
+ * backlog grew at that rate. Only the absolute limit reduces it further: to the floor if the disk
+ * is the cause. A shortage of CPU time outlasts any backoff, so recovery then keeps a higher rate.
  */
 final class RateController {
   /** Routine work is mostly metadata, which takes more CPU time per byte than values do. */
@@ -24,8 +25,14 @@ final class RateController {
   /** Smooths the rates over about 4 intervals, so that one pause does not look like a low rate. */
   private static final double RATE_WEIGHT = 0.25;
 
-  /** What the node did in one interval. {@code isDiskStalled}: a sync is overdue. */
-  record Interval(double usedBytesPerSecond, double clientBytesPerSecond, boolean isDiskStalled) {}
+  /** The least rate of recovery on a healthy disk, as a multiple of the floor. */
+  private static final double RECOVERY_FLOOR_FACTOR = 16;
+
+  /** A write waits for the event loop before its commit starts, and again after its sync. */
+  private static final int LOOP_WAITS_PER_WRITE = 2;
+
+  /** What the node did in one interval, and the age of its oldest pending sync at the end. */
+  record Interval(double usedBytesPerSecond, double clientBytesPerSecond, long pendingSyncNanos) {}
 
   /** A limit that yields to a lasting rise in the sum of both signals. */
   private final class UrgentLimit {
@@ -33,6 +40,7 @@ final class RateController {
     private final double toleratedRatio;
     private final double toleratedNanos;
     private final double clientRateMultiple;
+    private final double floorFactor;
     private int slowIntervalCount;
 
     /**
@@ -40,11 +48,17 @@ final class RateController {
      *
      * @param toleratedRatio a multiple of the baseline
      * @param clientRateMultiple the least rate under the absolute limit, per foreground byte
+     * @param floorFactor the least rate unless the disk is slow, as a multiple of the floor
      */
-    UrgentLimit(double toleratedRatio, double toleratedNanos, double clientRateMultiple) {
+    UrgentLimit(
+        double toleratedRatio,
+        double toleratedNanos,
+        double clientRateMultiple,
+        double floorFactor) {
       this.toleratedRatio = toleratedRatio;
       this.toleratedNanos = toleratedNanos;
       this.clientRateMultiple = clientRateMultiple;
+      this.floorFactor = floorFactor;
     }
 
     void adjust(boolean isIdle) {
@@ -54,10 +68,14 @@ final class RateController {
           overLimitIntervalCount > 0
               || delayNanos > Math.max(toleratedNanos, toleratedRatio * baselineNanos);
       slowIntervalCount = countInterval(slowIntervalCount, isSlow);
+      double lowestBytesPerSecond = floorBytesPerSecond * (isDiskSlow() ? 1 : floorFactor);
       double minBytesPerSecond =
-          Math.max(floorBytesPerSecond, clientRateMultiple * meanClientBytesPerSecond);
-      if (overLimitIntervalCount == LASTING_INTERVAL_COUNT) {
-        limit.decreaseRate(meanUsedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
+          Math.max(lowestBytesPerSecond, clientRateMultiple * meanClientBytesPerSecond);
+      boolean isOverLimit = overLimitIntervalCount == LASTING_INTERVAL_COUNT;
+      // Otherwise the lag that lowered the limit would keep the rate below even that.
+      limit.bucket.setToleratedLag(isOverLimit ? loopLag.getMeanNanos() : 0);
+      if (isOverLimit) {
+        limit.decreaseRate(meanUsedBytesPerSecond, DECREASE_FACTOR, lowestBytesPerSecond);
       } else if (!isSlow
           || (overLimitIntervalCount == 0 && limit.getBytesPerSecond() < minBytesPerSecond)) {
         limit.increaseRate(
@@ -76,6 +94,7 @@ final class RateController {
   final LatencySignal writeLatency;
   final LatencySignal loopLag;
   private final double floorBytesPerSecond;
+  private final long limitNanos;
   private final UrgentLimit recovery;
   private final UrgentLimit transfer;
   private final RateLimit routine = new RateLimit();
@@ -83,14 +102,15 @@ final class RateController {
   private double meanClientBytesPerSecond;
   private long backoffCount;
   private int overLimitIntervalCount;
+  private int slowDiskIntervalCount;
 
   RateController(long floorBytesPerSecond, long latencyLimitMs) {
-    long limitNanos = TimeUnit.MILLISECONDS.toNanos(latencyLimitMs);
+    this.limitNanos = TimeUnit.MILLISECONDS.toNanos(latencyLimitMs);
     this.floorBytesPerSecond = (double) floorBytesPerSecond;
     this.writeLatency = new LatencySignal(500_000, limitNanos);
     this.loopLag = new LatencySignal(1_000_000, limitNanos);
-    this.recovery = new UrgentLimit(2, limitNanos * 0.5, 3);
-    this.transfer = new UrgentLimit(1.5, limitNanos * 0.35, 1);
+    this.recovery = new UrgentLimit(2, limitNanos * 0.5, 3, RECOVERY_FLOOR_FACTOR);
+    this.transfer = new UrgentLimit(1.5, limitNanos * 0.35, 1, 1);
   }
 
   RateLimit getLimit(Urgency urgency) {
@@ -110,7 +130,8 @@ final class RateController {
     boolean wasNearFloor = usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
     boolean isWriteSlow = writeLatency.closeInterval(wasNearFloor);
     boolean isLoopSlow = loopLag.closeInterval(wasNearFloor);
-    if (isWriteSlow || isLoopSlow || interval.isDiskStalled()) {
+    boolean isSyncOverdue = interval.pendingSyncNanos() > limitNanos;
+    if (isWriteSlow || isLoopSlow || isSyncOverdue) {
       routine.decreaseRate(usedBytesPerSecond, DECREASE_FACTOR, floorBytesPerSecond);
       backoffCount += wasNearFloor ? 0 : 1;
     } else {
@@ -119,9 +140,18 @@ final class RateController {
     overLimitIntervalCount =
         countInterval(
             overLimitIntervalCount,
-            writeLatency.wasOverLimit() || loopLag.wasOverLimit() || interval.isDiskStalled());
+            writeLatency.wasOverLimit() || loopLag.wasOverLimit() || isSyncOverdue);
+    double diskNanos =
+        Math.max(writeLatency.getMeanNanos(), (double) interval.pendingSyncNanos())
+            - LOOP_WAITS_PER_WRITE * loopLag.getMeanNanos();
+    slowDiskIntervalCount = countInterval(slowDiskIntervalCount, diskNanos > (double) limitNanos);
     recovery.adjust(isIdle);
     transfer.adjust(isIdle);
+  }
+
+  /** Returns whether writes stay over the absolute limit by more than loop lag explains. */
+  private boolean isDiskSlow() {
+    return slowDiskIntervalCount == LASTING_INTERVAL_COUNT;
   }
 
   /** Counts consecutive matching intervals, up to {@link #LASTING_INTERVAL_COUNT}. */

@@ -74,36 +74,63 @@ public final class Scheduler {
   /** From this maintenance backlog on, urgent work is held to the routine limit too. */
   private static final double MAX_URGENT_BACKLOG = 0.5;
 
+  /** A step that is queued for longer makes its class {@link QueueState#THROTTLED}. */
+  private static final long THROTTLED_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long that state lasts after such a step, and how long a step may take to complete. */
+  private static final long QUEUE_STATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Step<?>> steps = new ArrayDeque<>();
     final TokenBucket floor = new TokenBucket();
-    int runningCount;
+
+    /** When each running step started, oldest first. */
+    final Queue<Long> startTimesNanos = new ArrayDeque<>();
+
     long admittedCount;
     long admittedBytes;
+    long throttledUntilNanos;
 
-    ClassQueue(WorkClass workClass) {
+    ClassQueue(WorkClass workClass, long nowNanos) {
       this.workClass = workClass;
+      this.throttledUntilNanos = nowNanos;
+    }
+
+    QueueState getState(long nowNanos) {
+      if (!startTimesNanos.isEmpty()
+          && nowNanos - startTimesNanos.element() > QUEUE_STATE_WINDOW_NANOS) {
+        return QueueState.BLOCKED;
+      }
+      return throttledUntilNanos - nowNanos > 0
+              || (!steps.isEmpty() && steps.element().isDelayed(nowNanos))
+          ? QueueState.THROTTLED
+          : QueueState.CLEAR;
     }
 
     boolean isFloorAvailable() {
-      return runningCount == 0 && floor.hasTokens();
+      return startTimesNanos.isEmpty() && floor.hasTokens();
     }
   }
 
   private record Step<T>(
-      long costBytes, Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {}
+      long costBytes,
+      long submitNanos,
+      Supplier<CompletableFuture<T>> action,
+      CompletableFuture<T> result) {
+    boolean isDelayed(long nowNanos) {
+      return nowNanos - submitNanos > THROTTLED_AFTER_NANOS;
+    }
+  }
 
   private final EventLoop loop;
   private final Store store;
   private final Mode mode;
   private final long floorBytesPerSecond;
-  private final long latencyLimitMs;
   private final RateController controller;
   private final RateLimit fixedLimit;
   private final List<RateLimit> limits;
-  private final List<ClassQueue> queues =
-      Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
+  private final List<ClassQueue> queues;
 
   private int runningCount;
   private boolean isDispatchQueued;
@@ -122,10 +149,11 @@ public final class Scheduler {
     mode = context.settings().get(MODE);
     fixedLimit = new RateLimit((double) context.settings().get(FIXED_RATE));
     floorBytesPerSecond = context.settings().get(FLOOR_RATE);
-    latencyLimitMs = context.settings().get(LATENCY_LIMIT);
-    controller = new RateController(floorBytesPerSecond, latencyLimitMs);
+    controller = new RateController(floorBytesPerSecond, context.settings().get(LATENCY_LIMIT));
     limits = Arrays.stream(Urgency.values()).map(this::getLimit).distinct().toList();
     lastRefillNanos = loop.getNanos();
+    queues =
+        Arrays.stream(WorkClass.values()).map(it -> new ClassQueue(it, loop.getNanos())).toList();
   }
 
   public void start() {
@@ -144,7 +172,9 @@ public final class Scheduler {
   public <T> CompletableFuture<T> submit(
       WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
     var result = new CompletableFuture<T>();
-    getQueue(workClass).steps.add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), step, result));
+    getQueue(workClass)
+        .steps
+        .add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), loop.getNanos(), step, result));
     requestDispatch();
     return result;
   }
@@ -170,6 +200,10 @@ public final class Scheduler {
     controller.writeLatency.recordSample(latencyNanos);
   }
 
+  public QueueState getQueueState(WorkClass workClass) {
+    return getQueue(workClass).getState(loop.getNanos());
+  }
+
   public SchedulerStatus getStatus() {
     return new SchedulerStatus(
         mode,
@@ -186,7 +220,7 @@ public final class Scheduler {
                     new SchedulerStatus.ClassStatus(
                         queue.workClass,
                         queue.steps.size(),
-                        queue.runningCount,
+                        queue.startTimesNanos.size(),
                         queue.admittedCount,
                         queue.admittedBytes))
             .toList());
@@ -266,14 +300,18 @@ public final class Scheduler {
 
   private <T> void startStep(ClassQueue queue, Step<T> step) {
     chargeBytes(queue, step.costBytes());
+    long nowNanos = loop.getNanos();
+    if (step.isDelayed(nowNanos)) {
+      queue.throttledUntilNanos = nowNanos + QUEUE_STATE_WINDOW_NANOS;
+    }
     queue.admittedCount++;
-    queue.runningCount++;
+    queue.startTimesNanos.add(nowNanos);
     runningCount++;
     CompletableFuture.completedFuture(step.action())
         .thenCompose(Supplier::get)
         .whenComplete(
             (value, failure) -> {
-              queue.runningCount--;
+              queue.startTimesNanos.remove(nowNanos);
               runningCount--;
               requestDispatch();
               if (failure == null) {
@@ -342,7 +380,7 @@ public final class Scheduler {
         new RateController.Interval(
             usedBytesPerSecond,
             intervalClientBytes / elapsedSeconds,
-            storeStatus.oldestPendingSyncMs() > latencyLimitMs));
+            TimeUnit.MILLISECONDS.toNanos(storeStatus.oldestPendingSyncMs())));
     startInterval();
   }
 

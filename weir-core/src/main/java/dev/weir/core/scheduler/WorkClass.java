@@ -4,8 +4,12 @@ package dev.weir.core.scheduler;
 public enum WorkClass {
   /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
   HANDOFF(Urgency.RECOVERY),
-  /** Finding and fetching the writes that a replica missed, by exchange or after a restart. */
+  /**
+   * Finding and fetching the writes that a replica lacks: by exchange, after a restart, or in a
+   * transfer that restores a missing copy.
+   */
   CATCH_UP(Urgency.RECOVERY),
+  /** The move of a partition that has all its copies. */
   TRANSFER(Urgency.TRANSFER),
   READ_REPAIR(Urgency.ROUTINE),
   /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */

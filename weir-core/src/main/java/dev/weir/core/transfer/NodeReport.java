@@ -2,7 +2,11 @@ package dev.weir.core.transfer;
 
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.scheduler.QueueState;
+import dev.weir.core.scheduler.WorkClass;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * What a node tells whoever watches transfers.
@@ -10,9 +14,19 @@ import java.util.List;
  * @param holdsData whether it stores any key, in any partition
  * @param caughtUp whether it is caught up on the partition in the request
  * @param transfers the transfers of which it is the target
+ * @param queueStates the state of its scheduler for each work class
  */
 public record NodeReport(
-    long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
+    long durableEpoch,
+    boolean holdsData,
+    boolean caughtUp,
+    List<Progress> transfers,
+    Map<WorkClass, QueueState> queueStates) {
+  /** A node of an earlier version sends no {@code queueStates}. */
+  public NodeReport {
+    queueStates = Objects.requireNonNullElse(queueStates, Map.of());
+  }
+
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 

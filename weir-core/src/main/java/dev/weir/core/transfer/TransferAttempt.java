@@ -13,6 +13,8 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.scheduler.QueueState;
+import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,17 +43,26 @@ final class TransferAttempt {
   private static final long MIN_RETRY_DELAY_MS = 10;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
 
-  /** What the view asks of the target. {@code sources} are the old replicas that it may read. */
+  /** Well below the idle time after which a transfer loses its concurrency slot. */
+  private static final long THROTTLE_POLL_MS = 1_000;
+
+  /**
+   * What the view asks of the target.
+   *
+   * @param sources the old replicas that it may read
+   * @param workClass recovery work if a replica is banned or the source has been given up
+   */
   record Task(
       int partitionIndex,
       long placementEpoch,
       Transfer transfer,
       List<NodeId> sources,
+      WorkClass workClass,
       boolean hung) {
     static Task of(ClusterView view, Placement placement) {
       Transfer transfer = placement.requireTransfer();
       List<NodeId> sources = new ArrayList<>(placement.replicas());
-      sources.removeIf(view::isBanned);
+      boolean lacksCopy = sources.removeIf(view::isBanned) || transfer.forced();
       if (transfer.state() == TransferState.COPYING) {
         boolean usesSource = !transfer.forced() && sources.contains(transfer.source());
         sources.removeIf(node -> node.equals(transfer.source()) != usesSource);
@@ -62,6 +73,7 @@ final class TransferAttempt {
           placement.epoch(),
           transfer,
           sources,
+          lacksCopy ? WorkClass.CATCH_UP : WorkClass.TRANSFER,
           view.getControl().hangFault().isHung(transfer));
     }
   }
@@ -80,6 +92,7 @@ final class TransferAttempt {
   private final EventLoop loop;
   private final Topology topology;
   private final Repair repair;
+  private final Scheduler scheduler;
   private final TransferLog log;
   private final Task task;
   private final History history;
@@ -97,6 +110,7 @@ final class TransferAttempt {
       NodeContext context,
       Topology topology,
       Repair repair,
+      Scheduler scheduler,
       TransferLog log,
       Task task,
       History history) {
@@ -104,6 +118,7 @@ final class TransferAttempt {
     this.loop = context.loop();
     this.topology = topology;
     this.repair = repair;
+    this.scheduler = scheduler;
     this.log = log;
     this.task = task;
     this.history = history;
@@ -166,9 +181,7 @@ final class TransferAttempt {
         };
     Futures.handleOutcome(
         loop,
-        context
-            .rpc()
-            .call(source, NodeReport.GET_REPORT, NodeReport.NO_PARTITION, MAX_RETRY_DELAY_MS),
+        requestReport(source),
         report -> {
           if (report.durableEpoch() < viewEpoch) {
             retry.run();
@@ -231,14 +244,19 @@ final class TransferAttempt {
       return;
     }
     SyncOptions options =
-        SyncOptions.of(WorkClass.TRANSFER)
+        SyncOptions.of(task.workClass())
             .withMinPlacementEpoch(task.placementEpoch())
             .withProgressListener(progress -> recordProgress(source, progress))
             .withCancellation(() -> !syncing);
     scannedKeyCounts.remove(source);
+    CompletableFuture<SyncResult> sync =
+        repair.getPartitionSync().syncFrom(task.partitionIndex(), source, options);
+    if (!quorum.hasSynced(source)) {
+      watchThrottling(source, sync);
+    }
     Futures.handleOutcome(
         loop,
-        repair.getPartitionSync().syncFrom(task.partitionIndex(), source, options),
+        sync,
         result -> {
           if (syncing) {
             onSuccess.accept(result);
@@ -251,6 +269,37 @@ final class TransferAttempt {
             onFailure.run();
           }
         });
+  }
+
+  /** Keeps the time that {@code sync} waits for a scheduler from counting as idle time. */
+  private void watchThrottling(NodeId source, CompletableFuture<SyncResult> sync) {
+    loop.scheduleMillis(
+        THROTTLE_POLL_MS,
+        () -> {
+          if (syncing && !sync.isDone()) {
+            Futures.handleOutcome(
+                loop, requestReport(source), this::recordThrottling, failure -> {});
+            watchThrottling(source, sync);
+          }
+        });
+  }
+
+  /** One throttled end must not hide that the other is blocked or does not answer. */
+  private void recordThrottling(NodeReport sourceReport) {
+    QueueState local = scheduler.getQueueState(task.workClass());
+    QueueState remote = sourceReport.queueStates().get(task.workClass());
+    if (syncing
+        && (local == QueueState.THROTTLED || remote == QueueState.THROTTLED)
+        && local != QueueState.BLOCKED
+        && remote != QueueState.BLOCKED) {
+      lastProgressNanos = loop.getNanos();
+    }
+  }
+
+  private CompletableFuture<NodeReport> requestReport(NodeId source) {
+    return context
+        .rpc()
+        .call(source, NodeReport.GET_REPORT, NodeReport.NO_PARTITION, MAX_RETRY_DELAY_MS);
   }
 
   private void recordProgress(NodeId source, SyncProgress progress) {
