@@ -57,3 +57,5 @@
 - Review of that fix: a value and a tombstone of one writer and sequence share a vector entry. Collecting the tombstone dropped the entry although a recent context had replaced the value, so a replica that missed that write kept the value for good. Fix: an entry with a replaced dot at its highest sequence keeps its own time (`CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence`).
 - Promise check: after a forced removal on nodes that were short of CPU time, the new replicas filled at the scheduler's floor and took 91 s. Fix: such transfers are recovery work, which keeps 16 times the floor unless the disk is slow (`ThrottledTransferTest.forcedRemovalRestoresCopiesInTimeDespiteLoopLag`).
 - The same run: a transfer that waited for a scheduler counted as idle, so more were opened, reported as stalled and aborted. Fix: that wait is not idle time (`ThrottledTransferTest.throttledTransferIsNotIdleAndKeepsItsSlot`).
+- Flood of plain RESP pipelines: a busy node accepted one connection per loop pass, so the first replies to 1,000 new connections took 5 s. Fix: 128 per pass (`ListenerTest`).
+- The same flood: with the input buffers full, each read of 4 KiB started a new wait, so nothing was shed and replies took 8 to 13 s. Fix: the rest of a pipeline keeps the age of its start (`InputQueueTest`, `SheddingTest`).
