@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -56,16 +57,35 @@ final class SlotMap {
       endpoints.put(
           id, new Endpoint(member.descriptor(), computeHexId(id), isUsable, new ArrayList<>()));
     }
+    List<Integer> displacedIndexes = new ArrayList<>();
     for (int index = 0; index < view.getPartitionCount(); index++) {
       List<Endpoint> replicas = new ArrayList<>();
       for (NodeId id : view.getPlacement(index).replicas()) {
         replicas.add(Objects.requireNonNull(endpoints.get(id)));
       }
-      replicas.sort(Comparator.comparing(replica -> !replica.isUsable()));
-      replicas.get(0).primaryRangeIndexes().add(index);
+      if (replicas.get(0).isUsable()) {
+        replicas.get(0).primaryRangeIndexes().add(index);
+      } else {
+        displacedIndexes.add(index);
+      }
       ranges.add(
           new SlotRange(view.getFirstSlot(index), view.getFirstSlot(index + 1) - 1, replicas));
     }
+    displacedIndexes.forEach(this::assignLeastLoadedPrimary);
+    for (SlotRange range : ranges) {
+      range.replicas().sort(Comparator.comparing(replica -> !replica.isUsable()));
+    }
+    endpoints.values().forEach(endpoint -> Collections.sort(endpoint.primaryRangeIndexes()));
+  }
+
+  /** A node's partitions have few distinct second replicas, which would inherit all its clients. */
+  private void assignLeastLoadedPrimary(int rangeIndex) {
+    List<Endpoint> replicas = ranges.get(rangeIndex).replicas();
+    replicas.sort(
+        Comparator.comparingInt(
+            replica ->
+                replica.isUsable() ? replica.primaryRangeIndexes().size() : Integer.MAX_VALUE));
+    replicas.get(0).primaryRangeIndexes().add(rangeIndex);
   }
 
   /** Returns the 40 hexadecimal digits that stock clients expect as a node id. */

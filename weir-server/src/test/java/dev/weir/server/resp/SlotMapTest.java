@@ -1,0 +1,80 @@
+package dev.weir.server.resp;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.ControlState;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.PlacementSolver;
+import dev.weir.core.ring.Roster;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.SlotTable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SlotMapTest {
+  private static final NodeId SLOW_ID = new NodeId("n2");
+
+  private final ClusterView view = createView();
+
+  /** Each node's host is its name. */
+  private static ClusterView createView() {
+    List<Member> members =
+        IntStream.range(0, 6)
+            .mapToObj(index -> new NodeDescriptor(new NodeId("n" + index), "n" + index, 7400, ""))
+            .map(node -> new Member(node, MemberState.ACTIVE))
+            .toList();
+    var roster = new Roster(members, List.of());
+    return new ClusterView(
+        1, 1, roster, ControlState.EMPTY, PlacementSolver.forNewCluster(roster, 256).solve());
+  }
+
+  private List<List<NodeId>> listRoutes(Set<NodeId> unusableIds) {
+    ByteBuf reply = Unpooled.buffer();
+    new SlotMap(new NodeId("n0"), view, unusableIds)
+        .getTableReply()
+        .writeTo(reply, RespVersion.RESP2);
+    reply.skipBytes(reply.bytesBefore((byte) '\n') + 1).writerIndex(reply.writerIndex() - 2);
+    return SlotTable.decode(ByteBufUtil.getBytes(reply)).ranges().stream()
+        .map(range -> range.replicas().stream().map(InetSocketAddress::getHostString))
+        .map(hosts -> hosts.map(NodeId::new).toList())
+        .toList();
+  }
+
+  @Test
+  void spreadsTheRangesOfAnUnusableNodeOverItsOtherReplicas() {
+    Map<NodeId, Long> rangeCounts =
+        listRoutes(Set.of(SLOW_ID)).stream().collect(groupingBy(route -> route.get(0), counting()));
+
+    // Its 43 ranges have 4 other replicas: 43 + 43 / 4, rounded up.
+    assertThat(rangeCounts).doesNotContainKey(SLOW_ID);
+    assertThat(rangeCounts.values()).allSatisfy(count -> assertThat(count).isLessThanOrEqualTo(54));
+  }
+
+  @Test
+  void keepsUsablePrimariesAndListsAnUnusableNodeLast() {
+    List<List<NodeId>> routes = listRoutes(Set.of(SLOW_ID));
+
+    for (Placement placement : view.getPlacements()) {
+      List<NodeId> route = routes.get(placement.partitionIndex());
+      assertThat(route).containsExactlyInAnyOrderElementsOf(placement.replicas());
+      assertThat(route.subList(0, 2)).doesNotContain(SLOW_ID);
+      if (!placement.replicas().get(0).equals(SLOW_ID)) {
+        assertThat(route).startsWith(placement.replicas().get(0));
+      }
+    }
+  }
+}
