@@ -70,6 +70,21 @@ bursts. Free disk space was the first guess; thread dumps showed the cause. The 
 
 Partitioned filters are the answer for billions of keys per node. At 250 million, unbounded ones take about 0.5 GB.
 
+They were measured again by themselves, since the index is already partitioned and only the filters have no limit.
+RocksDB alone held 10 million rows in 7 files on tmpfs. The bounded variant had `partition_filters`, `cache_index_and_filter_blocks`
+at high priority and a pinned top level. CPU µs per `get`, in three alternating rounds on a busy machine:
+
+| Filters | Block cache | Absent key | One of 500 hot keys | Outside the cache |
+|---|---|---|---|---|
+| Whole, in memory (kept) | 64 MiB | 14.5, 3.3, 3.1 | 26.8, 7.0, 3.9 | 12.5 MB |
+| Partitioned | 64 MiB | 27.1, 8.5, 9.0 | 32.9, 14.7, 19.0 | 18 KB |
+| Whole, in memory (kept) | 3 MiB | 11.3, 3.6, 5.6 | 51.2, 13.7, 17.0 | 12.5 MB |
+| Partitioned | 3 MiB, a quarter of the filters | 16.6, 16.4, 18.6 | 24.1, 27.8, 30.3 | 18 KB |
+
+The bound makes an absent key 1.5 to 4.5 times as costly, even when every filter fits in the cache.
+`optimize_filters_for_hits` drops the last level's filters and was rejected by reasoning: it sets no limit, and each new key
+that passes the key filter, up to one in twenty, would then read the disk.
+
 ## Writing TTL values once
 
 Each log segment now keeps the values of one lifetime class and stages the rest. That class follows the previous
