@@ -121,6 +121,35 @@ Two of three restarts with 2 million keys, and one of three with 20 million, too
 no dominant part: 30% reads, 24% copies of staged values, and the rest in code not yet compiled. Compaction is now
 throttled during the replay; that was not measured by itself.
 
+A profile of a whole start on 2 cores, with a tail of about 230,000 small writes and a small index, shows both cores busy throughout.
+
+| Part | Share of the samples |
+|---|---|
+| C2 and C1 compiler threads | 40% |
+| Log replay | 15% |
+| The node's constructors on the event loop, over half of it Jackson's first use | 13% |
+| Command line, logging, settings, Netty and the rest of the main thread | 15% |
+| Class preloader | 5% |
+| Opening RocksDB, nearly all of it unpacking the native library | 3% |
+| Loading the key filters | 1% |
+
+No part dominates, and most of the work is loading 5,500 classes and compiling. The options were timed alternately with 19.1 million
+keys on an idle VM (`docs/storage.md`), in seconds to the first acknowledged write. The last round was slower for every option.
+
+| Option | As it is | RocksDB's library and Jackson loaded on the preloader's thread |
+|---|---|---|
+| Default | 3.2, 3.4, 3.8, 3.7, 4.0, 4.3 | 3.8, 3.2, 3.3, 3.3, 4.4, 4.3 |
+| Without `AlwaysPreTouch` | 3.6, 3.5, 3.6 | 3.4, 3.2, 4.5 |
+| Dynamic CDS archive | 2.7, 2.8, 2.9 | 2.6, 2.8, 3.5 |
+| AOT cache | 2.4, 2.8, 2.4 | 2.2, 2.5, 3.2 |
+
+The overlap was expected to save a tenth. It saved nothing, since no core is idle, and was dropped. Only the archives remove work.
+They need a training run for each build and JDK.
+
+On a busy VM, the same start took 0.4 s of kernel time in some runs and 3 to 6 s in others. In one such run, 1.6 s passed before the
+first class was loaded, which is when the heap is touched. The likely cause is that the host had reclaimed the guest's free pages.
+Without `AlwaysPreTouch` the kernel time was 1.1, 4.5 and 4.9 s, so the option stays.
+
 ## Tests
 
 `ExpiryModelTest` left an expired key uncollected in 1 seed of 30. By reasoning, a checkpoint had moved it from the cache to
