@@ -187,6 +187,24 @@ class SchedulerTest {
   }
 
   @Test
+  void smallHandoffStepsDoNotStarveCatchUpWhileLoopLags() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startLoopLag();
+    loop.scheduleRepeating(
+        50,
+        () -> {
+          for (int i = 0; i < 30; i++) {
+            scheduler.submit(WorkClass.HANDOFF, 0, () -> loop.delayMillis(2));
+          }
+        });
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 4 * MIB);
+  }
+
+  @Test
   void holdsRecoveryAtFloorOnStalledDiskWhileLoopLags() {
     startScheduler(Map.of());
     pendingSyncMs = 500;

@@ -28,6 +28,9 @@ final class RateController {
   /** The least rate of recovery on a healthy disk, as a multiple of the floor. */
   private static final double RECOVERY_FLOOR_FACTOR = 16;
 
+  /** A longer gap between two dispatches is a pause, and earns no larger burst. */
+  private static final double MAX_PASS_SECONDS = 0.1;
+
   /** A write waits for the event loop before its commit starts, and again after its sync. */
   private static final int LOOP_WAITS_PER_WRITE = 2;
 
@@ -71,10 +74,10 @@ final class RateController {
       double lowestBytesPerSecond = floorBytesPerSecond * (isDiskSlow() ? 1 : floorFactor);
       double minBytesPerSecond =
           Math.max(lowestBytesPerSecond, clientRateMultiple * meanClientBytesPerSecond);
-      boolean isOverLimit = overLimitIntervalCount == LASTING_INTERVAL_COUNT;
-      // Otherwise the lag that lowered the limit would keep the rate below even that.
-      limit.bucket.setToleratedLag(isOverLimit ? loopLag.getMeanNanos() : 0);
-      if (isOverLimit) {
+      // The lowest rate keeps its tokens for one pass of the loop, which is twice the mean lag.
+      double passSeconds = Math.min(MAX_PASS_SECONDS, 2 * loopLag.getMeanNanos() / 1e9);
+      limit.bucket.setMinBurstBytes(lowestBytesPerSecond * passSeconds);
+      if (overLimitIntervalCount == LASTING_INTERVAL_COUNT) {
         limit.decreaseRate(meanUsedBytesPerSecond, DECREASE_FACTOR, lowestBytesPerSecond);
       } else if (!isSlow
           || (overLimitIntervalCount == 0 && limit.getBytesPerSecond() < minBytesPerSecond)) {

@@ -54,6 +54,12 @@ public final class Scheduler {
 
   static final int SHARED_SLOT_COUNT = 8;
 
+  /**
+   * Recovery steps may exceed the shared slots, and share a task, up to this cost in all. A step
+   * takes at least one pass of the loop, so on a lagging loop a count would admit few small ones.
+   */
+  private static final long RECOVERY_BATCH_BYTES = 256 << 10;
+
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
 
@@ -133,6 +139,7 @@ public final class Scheduler {
   private final List<ClassQueue> queues;
 
   private int runningCount;
+  private long runningBytes;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
   private double maintenanceBacklog;
@@ -243,20 +250,26 @@ public final class Scheduler {
   private void requestDispatch() {
     if (!isDispatchQueued) {
       isDispatchQueued = true;
-      loop.execute(this::dispatchStep);
+      loop.execute(this::dispatchSteps);
     }
   }
 
-  /** Starts at most one step per task, so that foreground tasks run between steps. */
-  private void dispatchStep() {
+  /** Starts one step, or a batch of small recovery steps, so that foreground tasks run between. */
+  private void dispatchSteps() {
     isDispatchQueued = false;
     refillBuckets();
     ClassQueue queue = selectQueue();
-    if (queue != null) {
+    long batchBytes = 0;
+    while (queue != null) {
       Step<?> step = queue.steps.remove();
       if (!step.result().isCancelled()) {
         startStep(queue, step);
       }
+      batchBytes += step.costBytes();
+      if (!queue.workClass.isRecovery() || batchBytes >= RECOVERY_BATCH_BYTES) {
+        break;
+      }
+      queue = selectQueue();
     }
     ClassQueue mostUrgent = findMostUrgentQueue();
     if (mostUrgent == null) {
@@ -264,7 +277,7 @@ public final class Scheduler {
     }
     if (queue != null) {
       requestDispatch();
-    } else if (runningCount < SHARED_SLOT_COUNT) {
+    } else if (hasSharedSlot(mostUrgent)) {
       setTimer(getBucket(mostUrgent).getNanosUntilTokens());
     } else {
       setTimer(MAX_TIMER_NANOS);
@@ -281,8 +294,13 @@ public final class Scheduler {
     boolean isAdmitted =
         mostUrgent != null
             && (mode == Mode.UNTHROTTLED
-                || (runningCount < SHARED_SLOT_COUNT && getBucket(mostUrgent).hasTokens()));
+                || (hasSharedSlot(mostUrgent) && getBucket(mostUrgent).hasTokens()));
     return isAdmitted ? mostUrgent : null;
+  }
+
+  private boolean hasSharedSlot(ClassQueue queue) {
+    return runningCount < SHARED_SLOT_COUNT
+        || (queue.workClass.isRecovery() && runningBytes < RECOVERY_BATCH_BYTES);
   }
 
   private @Nullable ClassQueue findMostUrgentQueue() {
@@ -307,12 +325,14 @@ public final class Scheduler {
     queue.admittedCount++;
     queue.startTimesNanos.add(nowNanos);
     runningCount++;
+    runningBytes += step.costBytes();
     CompletableFuture.completedFuture(step.action())
         .thenCompose(Supplier::get)
         .whenComplete(
             (value, failure) -> {
               queue.startTimesNanos.remove(nowNanos);
               runningCount--;
+              runningBytes -= step.costBytes();
               requestDispatch();
               if (failure == null) {
                 step.result().complete(value);

@@ -5,21 +5,18 @@ final class TokenBucket {
   /** Makes up for a late timer. More would start steps in bursts, which client writes wait for. */
   private static final double BURST_SECONDS = 0.002;
 
-  private static final double MAX_BURST_SECONDS = 0.05;
-
-  private double burstSeconds = BURST_SECONDS;
+  private double minBurstBytes;
   private double bytesPerSecond;
   private double balanceBytes;
 
   void refill(double newBytesPerSecond, double elapsedSeconds) {
     bytesPerSecond = newBytesPerSecond;
-    balanceBytes =
-        Math.min(bytesPerSecond * burstSeconds, balanceBytes + bytesPerSecond * elapsedSeconds);
+    double burstBytes = Math.max(minBurstBytes, bytesPerSecond * BURST_SECONDS);
+    balanceBytes = Math.min(burstBytes, balanceBytes + bytesPerSecond * elapsedSeconds);
   }
 
-  /** Keeps the tokens that accrue while a timer is late by {@code lagNanos}. */
-  void setToleratedLag(double lagNanos) {
-    burstSeconds = Math.min(MAX_BURST_SECONDS, BURST_SECONDS + lagNanos / 1e9);
+  void setMinBurstBytes(double bytes) {
+    minBurstBytes = bytes;
   }
 
   long getNanosUntilTokens() {
