@@ -71,6 +71,7 @@ class Weir:
 
     def run_trial(self, workload, concurrency):
         """Uses a new cluster, because the trials together would write more than a test disk holds."""
+        run_command(self.launcher, "train", "--dir", self.data_directory, stdout=subprocess.DEVNULL)
         run_command(
             *(self.launcher, "cluster", "start", "--dir", self.cluster_directory),
             *("--nodes", common.NODE_COUNT, "--base-port", self.options.base_port),

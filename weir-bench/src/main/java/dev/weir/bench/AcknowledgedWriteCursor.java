@@ -80,7 +80,7 @@ final class AcknowledgedWriteCursor {
   }
 
   private boolean isSelected(int vehicleIndex, KeyKind kind) {
-    return remainderFilter != null && stratum == endStratum
+    return (remainderFilter != null && stratum == endStratum)
         ? vehicleIndex % STRATUM_COUNT >= endStratum && remainderFilter.test(kind)
         : vehicleIndex % STRATUM_COUNT == stratum;
   }

@@ -13,6 +13,7 @@ import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
 import dev.weir.cli.command.TransferCommand;
 import dev.weir.cli.demo.DemoCommand;
+import dev.weir.cli.train.TrainCommand;
 import dev.weir.client.WeirException;
 import dev.weir.server.config.ConfigurationException;
 import java.io.PrintWriter;
@@ -38,6 +39,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           ServerCommand.class,
+          TrainCommand.class,
           ClusterCommand.class,
           StatusCommands.Status.class,
           StatusCommands.Ring.class,

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +18,19 @@ import java.util.stream.Stream;
 /** Runs programs as a user would. */
 final class Programs {
   static final Path LAUNCHER = Path.of("../bin/weir").toAbsolutePath().normalize();
-  private static final long TIMEOUT_SECONDS = 150;
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(150);
 
   record Result(int exitStatus, String stdout, String stderr) {}
 
   private Programs() {}
 
-  /** Reads both pipes to their end, so it times out if a detached child keeps one open. */
   static Result runProgram(Map<String, String> environment, List<String> command) {
+    return runProgram(environment, command, DEFAULT_TIMEOUT);
+  }
+
+  /** Reads both pipes to their end, so it times out if a detached child keeps one open. */
+  static Result runProgram(
+      Map<String, String> environment, List<String> command, Duration timeout) {
     ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
     builder.environment().put("WEIR_NO_BUILD", "1");
     builder.environment().putAll(environment);
@@ -35,7 +41,7 @@ final class Programs {
             .thenCombine(
                 readStream(process.getErrorStream()),
                 (out, err) -> new Result(process.onExit().join().exitValue(), out, err))
-            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .orTimeout(timeout.toSeconds(), TimeUnit.SECONDS)
             .join();
       } finally {
         process.destroyForcibly();

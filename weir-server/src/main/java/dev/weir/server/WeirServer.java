@@ -28,6 +28,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +145,10 @@ public final class WeirServer implements AutoCloseable {
     // Netty's sampling records a stack trace for some buffers, on the event loop.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     WeirServer server = start(options);
+    String aotCache = System.getProperty("weir.aot_cache");
+    if (aotCache != null && !Files.exists(Path.of(aotCache))) {
+      LOG.warn("{} is missing, so faults cause latency peaks; run `weir train`", aotCache);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(server::exitProcess, "shutdown"));
     Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> server.loop.fail(cause));
     server.loop.getFailure().join();

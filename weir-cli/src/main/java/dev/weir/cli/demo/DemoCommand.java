@@ -12,6 +12,7 @@ import dev.weir.cli.fault.HostFault;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.Ports;
+import dev.weir.cli.train.AotCache;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -34,7 +36,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description =
         "Run fleet traffic through the triple fault on a temporary cluster, and test each promise."
-            + " Takes about 3 minutes.")
+            + " Takes about 3 minutes, and the first time also runs `weir train`.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int REPORT_INTERVAL_SECONDS = 10;
   private static final int WRITES_PER_READ = 10;
@@ -130,6 +132,11 @@ public final class DemoCommand implements Callable<Integer> {
     Path directory = createDirectory(config, sizing);
     LocalCluster cluster = new LocalCluster(directory, NODE_TIMEOUT, null, /* detached= */ false);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, directory)));
+    Optional<AotCache> missingCache =
+        AotCache.findForLauncher().filter(cache -> !cache.exists() && cache.isWritable());
+    if (missingCache.isPresent() && !options.small()) {
+      missingCache.get().create(parentDirectory, progress);
+    }
 
     progress.println("Weir demo on " + sizing.describe());
     progress.printf(

@@ -66,6 +66,10 @@ public final class LocalCluster {
     return launcher.getLogFile(nodeName);
   }
 
+  public String readLogTail(String nodeName) {
+    return launcher.readLogTail(nodeName);
+  }
+
   public AdminClient getAdminClient(LocalNode node) {
     return poller.getAdminClient(node);
   }
@@ -107,6 +111,11 @@ public final class LocalCluster {
 
   /** Starts a stopped node and waits until it answers. */
   public LocalNode startNode(String name) {
+    return startNode(name, Map.of());
+  }
+
+  /** As {@link #startNode(String)}, with further variables for {@code bin/weir}. */
+  public LocalNode startNode(String name, Map<String, String> environment) {
     // Reports a missing cluster file, where the lock would report a missing directory.
     file.read();
     Launch launch =
@@ -118,7 +127,7 @@ public final class LocalCluster {
               if (node.isRunning()) {
                 throw new CommandException(name + " is already running, with PID " + node.pid());
               }
-              return launchNode(index, state);
+              return launchNode(index, state, environment);
             });
     poller.waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     // A node with an empty directory needs a running peer to learn the ring, so this may time out.
@@ -138,7 +147,7 @@ public final class LocalCluster {
         file.callWithLock(
             () -> {
               State state = file.read();
-              return launchNode(state.nodes().size(), state);
+              return launchNode(state.nodes().size(), state, Map.of());
             });
     poller.waitForNodes(List.of(launch.node()), List.of(launch), "answer", status -> true);
     return launch.node();
@@ -205,7 +214,7 @@ public final class LocalCluster {
             .toArray();
     IntStream.of(stoppedIndexes).forEach(index -> checkPortsFree(index, options));
     for (int index : stoppedIndexes) {
-      Launch launch = launchNode(index, state);
+      Launch launch = launchNode(index, state, Map.of());
       launches.add(launch);
       state = state.withNode(index, launch.node());
     }
@@ -229,9 +238,9 @@ public final class LocalCluster {
     }
   }
 
-  private Launch launchNode(int index, State state) {
+  private Launch launchNode(int index, State state, Map<String, String> environment) {
     checkPortsFree(index, state.options());
-    Launch launch = launcher.launchNode(index, state);
+    Launch launch = launcher.launchNode(index, state, environment);
     file.write(state.withNode(index, launch.node()));
     return launch;
   }

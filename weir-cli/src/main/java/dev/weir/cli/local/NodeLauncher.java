@@ -45,7 +45,8 @@ final class NodeLauncher {
     return "n" + nodeIndex;
   }
 
-  Launch launchNode(int nodeIndex, ClusterFile.State state) {
+  /** {@code environment} overrides this process's variables and those of the options. */
+  Launch launchNode(int nodeIndex, ClusterFile.State state, Map<String, String> environment) {
     ClusterOptions options = state.options();
     String name = getNodeName(nodeIndex);
     int port = options.getClientPort(nodeIndex);
@@ -83,6 +84,7 @@ final class NodeLauncher {
     if (options.small()) {
       builder.environment().put("WEIR_FOOTPRINT", "small");
     }
+    builder.environment().putAll(environment);
     try {
       Files.createDirectories(getLogFile(name).getParent());
       Process process = builder.start();

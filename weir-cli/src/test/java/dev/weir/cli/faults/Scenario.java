@@ -1,6 +1,7 @@
 package dev.weir.cli.faults;
 
 import static dev.weir.cli.faults.Waits.waitForAssertion;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInfo;
 
@@ -58,6 +60,19 @@ abstract class Scenario {
   private ServerSocket portReservation;
   private PrintWriter log;
   private RingWatcher ringWatcher;
+
+  /** Installs as docs/deployment.md does. Nodes with the small footprint use no cache. */
+  @BeforeAll
+  static synchronized void createAotCache() throws IOException, InterruptedException {
+    if (Parameters.CHECKS_TIMING) {
+      String launcher = Parameters.PROJECT_DIRECTORY.resolve("bin/weir").toString();
+      ProcessBuilder builder = new ProcessBuilder(launcher, "train").redirectErrorStream(true);
+      builder.environment().put("WEIR_NO_BUILD", "1");
+      Process training = builder.start();
+      String output = new String(training.getInputStream().readAllBytes(), UTF_8);
+      assertThat(training.waitFor()).as(output).isZero();
+    }
+  }
 
   @BeforeEach
   final void createDirectory(TestInfo test) throws IOException {

@@ -1,0 +1,41 @@
+package dev.weir.cli.train;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code weir train}. */
+@Command(
+    name = "train",
+    description =
+        "Create the JVM's ahead-of-time cache, which keeps latency flat after a restart and when a"
+            + " fault begins. Runs a temporary cluster for about a minute. Needs JDK 25.")
+public final class TrainCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where the temporary directory is created. Default: $TMPDIR or /var/tmp.")
+  Path parentDirectory = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    Optional<AotCache> cache = AotCache.findForLauncher();
+    if (cache.isEmpty()) {
+      out.println("Nothing to do: the cache needs JDK 25; this is " + Runtime.version().feature());
+    } else if (cache.get().exists()) {
+      out.println(cache.get().file() + " is current");
+    } else {
+      cache.get().create(parentDirectory, out);
+    }
+    return 0;
+  }
+}
