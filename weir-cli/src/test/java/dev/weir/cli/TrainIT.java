@@ -28,19 +28,20 @@ class TrainIT {
     String output =
         runScript(
             """
-            mkdir "$0/trained"
-            tar -xzf target/weir-*.tar.gz -C "$0/trained" --strip-components=1
-            "$0/trained/bin/weir" train --dir "$0"
+            mkdir "$0/weir"
+            tar -xzf target/weir-*.tar.gz -C "$0/weir" --strip-components=1
+            "$0/weir/bin/weir" train --dir "$0"
             """);
     assumeFalse(output.contains("needs JDK 25"));
-    assertThat(runScript("cd \"$0\"; ls")).as("no temporary files").isEqualTo("trained\n");
-    assertThat(runScript("cd \"$0\"; cp -a trained copy; rm -r trained; copy/bin/weir train"))
-        .endsWith(" is current\n");
+    assertThat(runScript("cd \"$0\"; ls")).as("no temporary files").isEqualTo("weir\n");
+    runScript("cd \"$0\"; cp -a weir copy; rm -r weir; mv copy weir");
+    assertThat(runScript("\"$0/weir/bin/weir\" train")).endsWith(" is current\n");
 
     // With AOTMode=on, the JVM exits if it cannot use the cache.
-    assertThat(readLogOfStart("WEIR_JAVA_OPTS=-XX:AOTMode=on")).doesNotContain("weir train");
+    assertThat(readLogOfStart("WEIR_JAVA_OPTS=-XX:AOTMode=on"))
+        .doesNotContain("weir train", "[aot]");
 
-    runScript("touch -d 2001-01-01 \"$0/copy/lib/weir.jar\"");
+    runScript("touch -d 2001-01-01 \"$0/weir/lib/weir.jar\"");
     assertThat(readLogOfStart("")).contains("run `weir train`").doesNotContain("[aot]");
   }
 
@@ -49,7 +50,7 @@ class TrainIT {
     var cluster = new LocalCluster(clusterDirectory, SCRIPT_TIMEOUT, null, true);
     try {
       runScript(
-          "cd \"$0\"; %s copy/bin/weir cluster start --partitions 16 --base-port %d --dir cluster"
+          "cd \"$0\"; %s weir/bin/weir cluster start --partitions 16 --base-port %d --dir cluster"
               .formatted(variables, Ports.findBasePort(3)));
       return Files.readString(cluster.getLogFile("n0"));
     } finally {
