@@ -78,7 +78,10 @@ class ReadQuorumTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     List<Response<ReadResult>> reads = submitReads(40, false);
-    cluster.waitForResponse(reads.get(1));
+    // The reads reserve their bytes in the order of the replies, not of the requests.
+    cluster.runUntil(
+        () -> reads.stream().filter(Response::isDone).count() >= 2,
+        SimulatedCluster.REQUEST_TIMEOUT);
     int readMessageId = 3;
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != readMessageId);
     cluster.runFor(Duration.ofMillis(100));
@@ -86,7 +89,10 @@ class ReadQuorumTest {
     assertThat(reads).filteredOn(Response::isDone).hasSizeLessThanOrEqualTo(13);
 
     cluster.runFor(Duration.ofSeconds(3));
-    assertThat(reads.get(39).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    // All but those 13, and the group of 4 whose requests were dropped.
+    assertThat(reads)
+        .filteredOn(read -> read.getErrorCode() == ErrorCode.OVERLOADED)
+        .hasSizeGreaterThanOrEqualTo(23);
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
     cluster.runFor(Duration.ofSeconds(3));
     submitReads(40, false).forEach(read -> assertLargeValue(read, ReadSource.QUORUM));

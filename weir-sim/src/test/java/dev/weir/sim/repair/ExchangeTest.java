@@ -93,8 +93,9 @@ class ExchangeTest {
         });
     // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
     fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
-    // That sync can skip versions in flight, and their buckets are pulled up to 8 rounds later.
-    fixture.runSeconds(10);
+    // That sync can skip versions in flight. Their buckets are pulled after 8 rounds, plus up to 12
+    // in which overwrites explain the difference.
+    fixture.runSeconds(22);
     long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
     long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);
