@@ -45,8 +45,9 @@ final class Keys implements AutoCloseable {
    * One node's own reply to a write.
    *
    * @param code {@code OK}, {@code HINTED} or an error code
+   * @param body the whole reply, so that a failed assertion shows the error text
    */
-  record Outcome(String code, long elapsedMs) {
+  record Outcome(String code, long elapsedMs, String body) {
     boolean isAcknowledged() {
       return code.equals("OK") || code.equals("HINTED");
     }
@@ -224,7 +225,10 @@ final class Keys implements AutoCloseable {
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(
             reply ->
-                new Outcome(parseCode(reply.body()), (System.nanoTime() - startNanos) / 1_000_000));
+                new Outcome(
+                    parseCode(reply.body()),
+                    (System.nanoTime() - startNanos) / 1_000_000,
+                    reply.body()));
   }
 
   /** Writes each key once through {@code name}, without a writer, and runs the deadline check. */

@@ -48,7 +48,9 @@ public final class Coordinator {
       long readRepairCount) {}
 
   private static final long ADMISSION_INTERVAL_MS = 100;
-  private static final long CLOCK_RETRY_MS = 5;
+
+  /** A process that has no view after this long is waiting for an operator, not for its peers. */
+  private static final long MAX_JOIN_NANOS = MILLISECONDS.toNanos(10_000);
 
   private final NodeContext context;
   private final Topology topology;
@@ -59,8 +61,11 @@ public final class Coordinator {
   private final LocalSequenceReader sequenceReader;
   private final Admission writeAdmission;
   private final Admission readAdmission;
+  private final StartupQueue waitingWrites;
+  private final StartupQueue waitingReads;
   private final RequestMetrics writeMetrics;
   private final RequestMetrics readMetrics;
+  private final long startNanos;
   private final long timeoutNanos;
   private final boolean sendsSpareCopy;
 
@@ -76,8 +81,11 @@ public final class Coordinator {
     writeAdmission =
         new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
     readAdmission = new Admission("reads", maxRequestCount, Long.MAX_VALUE);
+    waitingWrites = new StartupQueue(context.loop(), writeAdmission, this::isAwaitingViewOrClock);
+    waitingReads = new StartupQueue(context.loop(), readAdmission, this::isAwaitingView);
     writeMetrics = new RequestMetrics(context.loop());
     readMetrics = new RequestMetrics(context.loop());
+    startNanos = context.loop().getNanos();
     timeoutNanos = MILLISECONDS.toNanos(context.settings().get(TIMEOUT_MS));
     sendsSpareCopy = context.settings().get(SPARE_COPY);
   }
@@ -97,19 +105,22 @@ public final class Coordinator {
 
   public void write(
       WriteRequest request, long receivedNanos, ResultCallback<WriteOutcome> callback) {
-    if (mustWaitForClock(writeAdmission, receivedNanos)) {
+    long deadlineNanos = receivedNanos + timeoutNanos;
+    if (waitingWrites.mustWait(deadlineNanos)) {
       int sizeBytes = request.value() == null ? 0 : request.value().length;
-      scheduleRetry(writeAdmission, sizeBytes, () -> write(request, receivedNanos, callback));
+      waitingWrites.addRequest(
+          deadlineNanos, sizeBytes, () -> write(request, receivedNanos, callback));
       return;
     }
     ResultCallback<WriteOutcome> metered =
         writeMetrics.wrapCallback(callback, receivedNanos, outcome -> outcome);
     WriteOperation operation;
     try {
-      Operation.Start<WriteOutcome> start =
-          admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      ClusterView view = getServingView(request.key());
       checkClock();
-      KeyState delta = deltaFactory.createDelta(start.view().getClusterId(), request);
+      Operation.Start<WriteOutcome> start =
+          admitRequest(request.key(), view, writeAdmission, receivedNanos, metered);
+      KeyState delta = deltaFactory.createDelta(view.getClusterId(), request);
       operation = new WriteOperation(dispatcher, start, writeAdmission, delta);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
@@ -122,15 +133,18 @@ public final class Coordinator {
   /** A caller with many keys keeps about a thousand reads in flight, to stay within admission. */
   public void read(
       Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
-    if (mustWaitForClock(readAdmission, receivedNanos)) {
-      scheduleRetry(readAdmission, 0, () -> read(key, allowsStale, receivedNanos, callback));
+    long deadlineNanos = receivedNanos + timeoutNanos;
+    if (waitingReads.mustWait(deadlineNanos)) {
+      waitingReads.addRequest(
+          deadlineNanos, 0, () -> read(key, allowsStale, receivedNanos, callback));
       return;
     }
     ResultCallback<ReadResult> metered =
         readMetrics.wrapCallback(callback, receivedNanos, ReadResult::source);
     ReadOperation operation;
     try {
-      Operation.Start<ReadResult> start = admitRequest(key, readAdmission, receivedNanos, metered);
+      Operation.Start<ReadResult> start =
+          admitRequest(key, getServingView(key), readAdmission, receivedNanos, metered);
       operation =
           new ReadOperation(dispatcher, start, readAdmission, readBudget, readRepair, allowsStale);
     } catch (RefusedException e) {
@@ -190,24 +204,14 @@ public final class Coordinator {
     readAdmission.adaptLimit(isCongested);
   }
 
-  /** A process that has just started needs one round trip to a peer to confirm its clock. */
-  private boolean mustWaitForClock(Admission admission, long receivedNanos) {
-    return !context.clock().isConfirmed()
-        && topology.getView() != null
-        && !admission.isFull()
-        && context.loop().getNanos() - receivedNanos < timeoutNanos / 4;
+  /** A member that starts with an empty directory fetches its view from a peer. */
+  private boolean isAwaitingView() {
+    return topology.getView() == null && context.loop().getNanos() - startNanos < MAX_JOIN_NANOS;
   }
 
-  private void scheduleRetry(Admission admission, int sizeBytes, Runnable request) {
-    admission.acquire(sizeBytes);
-    context
-        .loop()
-        .scheduleMillis(
-            CLOCK_RETRY_MS,
-            () -> {
-              admission.release(sizeBytes);
-              request.run();
-            });
+  /** A process that has just started needs one round trip to a peer to confirm its clock. */
+  private boolean isAwaitingViewOrClock() {
+    return topology.getView() == null ? isAwaitingView() : !context.clock().isConfirmed();
   }
 
   /** A wrong timestamp can expire an acknowledged value at once, or let it outlive its delete. */
@@ -218,8 +222,11 @@ public final class Coordinator {
   }
 
   private <T> Operation.Start<T> admitRequest(
-      Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
-    ClusterView view = getServingView(key);
+      Key key,
+      ClusterView view,
+      Admission admission,
+      long receivedNanos,
+      ResultCallback<T> callback) {
     admission.checkCapacity();
     long nowNanos = context.loop().getNanos();
     if (nowNanos - receivedNanos >= timeoutNanos) {

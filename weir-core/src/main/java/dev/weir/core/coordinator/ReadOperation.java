@@ -108,15 +108,7 @@ final class ReadOperation extends Operation<ReadResult> {
       return;
     }
     if (hasQuorum()) {
-      KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
-      readRepair.repairCopies(key, merged, countedCopies);
-      if (dispatcher.context.clock().isConfirmed() || !hasExpiringVersion(merged)) {
-        succeedWith(merged, ReadSource.QUORUM);
-      } else if (allowsStale) {
-        succeedWith(merged, ReadSource.STALE);
-      } else {
-        fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
-      }
+      finishWithQuorum(nowNanos);
       return;
     }
     while (!expectsQuorum(roundStartNanos)) {
@@ -133,6 +125,24 @@ final class ReadOperation extends Operation<ReadResult> {
       } else if (next == null) {
         handleMissingQuorum(nowNanos);
       }
+    }
+  }
+
+  /** Only a result with an expiring version waits for a starting process to confirm its clock. */
+  private void finishWithQuorum(long nowNanos) {
+    KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
+    boolean lacksClock = !dispatcher.context.clock().isConfirmed() && hasExpiringVersion(merged);
+    boolean isStaleDue = allowsStale && nowNanos - startNanos >= STALE_DELAY_NANOS;
+    if (lacksClock && !isStaleDue && !isOverdue(nowNanos)) {
+      return;
+    }
+    readRepair.repairCopies(key, merged, countedCopies);
+    if (!lacksClock) {
+      succeedWith(merged, ReadSource.QUORUM);
+    } else if (allowsStale) {
+      succeedWith(merged, ReadSource.STALE);
+    } else {
+      fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
     }
   }
 

@@ -44,6 +44,10 @@ public final class ClockSampler {
   private final EventLoop loop;
   private final Topology topology;
   private final Set<NodeId> pendingSources = new HashSet<>();
+
+  /** The sources until there is a view, so that its download and the first samples overlap. */
+  private final Set<NodeId> initialSources = new LinkedHashSet<>();
+
   private long tickCount;
 
   public ClockSampler(NodeContext context, Topology topology) {
@@ -58,8 +62,8 @@ public final class ClockSampler {
         .register(
             GET_TIME,
             (sender, unused) -> CompletableFuture.completedFuture(loop.getWallClockMillis()));
-    topology.addListener(this::sampleIfUnverified);
-    context.messenger().addPeerIdentifiedListener(peer -> sampleIfUnverified());
+    topology.addListener(this::handleViewChange);
+    context.messenger().addPeerIdentifiedListener(peer -> handlePeerIdentified(peer.id()));
     loop.scheduleRepeating(
         TICK_MS,
         () -> {
@@ -72,6 +76,23 @@ public final class ClockSampler {
     sampleSources();
   }
 
+  private void handlePeerIdentified(NodeId peer) {
+    if (topology.getView() == null && initialSources.size() < MIN_SOURCE_COUNT) {
+      initialSources.add(peer);
+    }
+    sampleIfUnverified();
+  }
+
+  /** The first view drops the samples of initial sources that it does not select. */
+  private void handleViewChange() {
+    if (initialSources.isEmpty()) {
+      sampleIfUnverified();
+    } else {
+      initialSources.clear();
+      sampleSources();
+    }
+  }
+
   private void sampleIfUnverified() {
     if (!context.clock().isVerified()) {
       sampleSources();
@@ -80,11 +101,9 @@ public final class ClockSampler {
 
   private void sampleSources() {
     ClusterView view = topology.getView();
-    if (view != null) {
-      Set<NodeId> sources = selectSources(view);
-      context.clock().retainPeers(sources);
-      sources.stream().filter(pendingSources::add).forEach(this::sampleSource);
-    }
+    Set<NodeId> sources = view == null ? initialSources : selectSources(view);
+    context.clock().retainPeers(sources);
+    sources.stream().filter(pendingSources::add).forEach(this::sampleSource);
   }
 
   /** Returns the replication peers, and this node's successors on the ring if those are few. */

@@ -1,0 +1,63 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Holds the requests of one kind that a starting process cannot serve yet, each until its deadline.
+ * They count towards admission, and share one timer, which leaves the CPU to the start itself.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class StartupQueue {
+  private static final long POLL_INTERVAL_MS = 5;
+
+  private record Entry(long deadlineNanos, int sizeBytes, Runnable request) {}
+
+  private final EventLoop loop;
+  private final Admission admission;
+  private final BooleanSupplier isStarting;
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private boolean isTimerScheduled;
+
+  StartupQueue(EventLoop loop, Admission admission, BooleanSupplier isStarting) {
+    this.loop = loop;
+    this.admission = admission;
+    this.isStarting = isStarting;
+  }
+
+  boolean mustWait(long deadlineNanos) {
+    return isStarting.getAsBoolean() && loop.getNanos() - deadlineNanos < 0 && !admission.isFull();
+  }
+
+  /** Runs {@code request} when the start has finished, or at {@code deadlineNanos}. */
+  void addRequest(long deadlineNanos, int sizeBytes, Runnable request) {
+    admission.acquire(sizeBytes);
+    entries.addLast(new Entry(deadlineNanos, sizeBytes, request));
+    scheduleTimer();
+  }
+
+  private void scheduleTimer() {
+    if (!isTimerScheduled && !entries.isEmpty()) {
+      isTimerScheduled = true;
+      loop.scheduleMillis(POLL_INTERVAL_MS, this::releaseRequests);
+    }
+  }
+
+  private void releaseRequests() {
+    boolean isStillStarting = isStarting.getAsBoolean();
+    long nowNanos = loop.getNanos();
+    for (int remaining = entries.size(); remaining > 0; remaining--) {
+      Entry entry = entries.removeFirst();
+      if (isStillStarting && nowNanos - entry.deadlineNanos() < 0) {
+        entries.addLast(entry);
+      } else {
+        admission.release(entry.sizeBytes());
+        entry.request().run();
+      }
+    }
+    isTimerScheduled = false;
+    scheduleTimer();
+  }
+}

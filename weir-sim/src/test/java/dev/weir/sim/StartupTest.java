@@ -1,0 +1,105 @@
+package dev.weir.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Requests that reach a process before it has its ring or a confirmed clock. */
+class StartupTest {
+  private static final String KEY = "vehicle";
+  private static final int GET_TIME_MESSAGE_ID = 19;
+  private static final int PULL_RING_MESSAGE_ID = 21;
+  private static final long HANDSHAKE_DELAY_MS = 800;
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().build();
+  private final SimulatedHost host = cluster.getReplicas(KEY).get(0);
+
+  @Test
+  void writeWaitsForSlowClockSample() {
+    delayRequests(GET_TIME_MESSAGE_ID);
+    restartHost();
+    assertThat(cluster.writeValue(host, KEY, "a")).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void readOfExpiringValueWaitsForSlowClockSample() {
+    var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, 60);
+    cluster.waitForResponse(cluster.submitWrite(host, request)).getResult();
+    delayRequests(GET_TIME_MESSAGE_ID);
+    restartHost();
+    assertThat(cluster.readValues(host, KEY)).containsExactly("a");
+  }
+
+  @Test
+  void readOfValueWithoutExpiryDoesNotWaitForClock() {
+    cluster.writeValue(host, KEY, "a");
+    delayRequests(GET_TIME_MESSAGE_ID);
+    restartHost();
+    Response<ReadResult> read = cluster.submitRead(host, KEY, false);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(read.getResult().siblings()).hasSize(1);
+  }
+
+  @Test
+  void requestsWaitForRingOnEmptyDirectory() {
+    cluster.writeValue(host, "other", "a");
+    delayRequests(PULL_RING_MESSAGE_ID);
+    restartWithEmptyDirectory();
+    Response<ReadResult> read = cluster.submitRead(host, "other", false);
+    assertThat(cluster.writeValue(host, KEY, "b")).isEqualTo(WriteOutcome.OK);
+    assertThat(cluster.waitForResponse(read).getResult().siblings()).hasSize(1);
+  }
+
+  /** One after the other, the two round trips would exceed the deadline. */
+  @Test
+  void clockIsSampledWhileRingIsFetched() {
+    delayRequests(PULL_RING_MESSAGE_ID);
+    delayRequests(GET_TIME_MESSAGE_ID);
+    restartWithEmptyDirectory();
+    assertThat(cluster.writeValue(host, KEY, "a")).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void isolatedNodeRefusesWriteWithinTheDeadline() {
+    cluster.isolateHost(host);
+    restartHost();
+    assertThat(submitWriteAndWait(host).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    restartWithEmptyDirectory();
+    assertThat(submitWriteAndWait(host).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void nodeThatStaysOutsideTheClusterRefusesWithoutWaiting() {
+    SimulatedHost unjoined = cluster.addHost();
+    cluster.runFor(Duration.ofSeconds(10));
+    Response<WriteOutcome> write = cluster.submitWrite(unjoined, KEY, "a");
+    cluster.runFor(Duration.ofMillis(1));
+    assertThat(write.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private void delayRequests(int messageId) {
+    cluster.getNetwork().delayFrames(host.getId(), messageId, HANDSHAKE_DELAY_MS);
+  }
+
+  private void restartHost() {
+    host.crash();
+    host.start();
+  }
+
+  private void restartWithEmptyDirectory() {
+    host.replaceDisk(new DiskImage());
+    host.start();
+  }
+
+  private Response<WriteOutcome> submitWriteAndWait(SimulatedHost coordinator) {
+    return cluster.waitForResponse(cluster.submitWrite(coordinator, KEY, "a"));
+  }
+}
