@@ -61,3 +61,4 @@
 - The same flood: with the input buffers full, each read of 4 KiB started a new wait, so nothing was shed and replies took 8 to 13 s. Fix: the rest of a pipeline keeps the age of its start (`InputQueueTest`, `SheddingTest`).
 - Promise check: the clients of a cooled node all moved to the second replicas of its partitions, so one coordinator took 48% more writes and its p99 doubled. Fix: each range goes to the replica that is first in the fewest (`SlotMapTest`).
 - `CausalityIT`, once: a node that had just started with an empty directory answered `UNAVAILABLE` after 501 ms in a healthy cluster. The test had dropped the error text; the simulator shows two causes. A request waited only a quarter of its timeout for the clock, and not at all for the ring. Fix: it waits for both until its deadline, and the clock is sampled while the ring is fetched (`StartupTest`).
+- Promise check, 4 cases: a restarted writer got `SUPERSEDED` after an `OK`, and the write appeared later. A replica with an older watermark, or a rolled-back disk, still held the high sequence, and the other two formed no quorum within 200 ms. Fix: a refusal says whether its cause can have been collected elsewhere; if so, it takes all three replicas, and otherwise the answer is `UNAVAILABLE` (`CollectionLagTest.refusalByLaggingReplicaIsNotReportedWhenNoQuorumForms`, `refusalByRolledBackReplicaIsNotReported`).

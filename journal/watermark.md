@@ -97,7 +97,7 @@ a tombstone that covers a restarted sequence which the others accept. Each row f
 | Quorum read, backup | Replies carry the watermark and the complete time. Copies are merged as of the highest watermark, and one that is not complete up to it adds nothing below it. |
 | A sync | It first raises the watermark to the source's. |
 | A replica's write | After `SUPERSEDED`, the replica checks whether its watermark has passed the cause. If so it collects the key and applies the write again. An accepted write costs nothing more. |
-| The coordinator's write | One refusal no longer ends the write while a quorum can still form within the longest hedge delay. |
+| The coordinator's write | One refusal no longer ends the write while a quorum can still form within the longest hedge delay. A refusal that is [not conclusive](#when-a-refusal-is-conclusive) waits for all replicas, up to the deadline. |
 | Any other merge | A lower sequence does not renew the time of a vector entry, whichever arrives first. The renewed entry outlived its tombstone, spread, and replaced the acknowledged write on all replicas. |
 | Collection | A writer's entry goes with its last version, whose time all replicas agree on. The exception is an entry with a replaced dot at its highest sequence, which repair must still carry. |
 
@@ -112,12 +112,32 @@ tombstone, and still admits the value. Collection now trails the watermark by 4 
 
 What remains (the second is reasoned, not reproduced):
 
-- While two replicas lag, they refuse a write that the third stores, and it appears later.
+- While two replicas lag, they refuse a write that the third stores. It gets `UNAVAILABLE`, and appears later.
 - A write whose context replaced a writer's last version is retried, and the replicas get different attempts. Their entry times then
   differ by the retry delay. If a watermark falls in that gap and the writer restarts lower before the next one, its write can be replaced.
   Closing it would need replicas to refuse a lower sequence for longer than they let the entry replace it, and so a merge that depends
   on the watermark. It was not built. The data model instead requires a writer's sequences to rise: an old context or a restore
   replaces a lower one too, and no rule can prevent that.
+
+## When a refusal is conclusive
+
+The [promise check](promise-check.md#the-third-check-the-final-code) saw `SUPERSEDED` for writes that nothing replaced. `CollectionLagTest` reproduces
+four ways: a lagging replica with a paused peer, or with a peer slower than 200 ms; two lagging replicas; and a rolled-back replica
+that holds the high sequence as a live value. The random simulation had no restarted writers. With them, 16 of 600 seeds failed before the fix.
+
+| Option | Assessment |
+|---|---|
+| Require a quorum of refusals | Reasoned. Two lagging replicas are a quorum, and every late report would get `UNAVAILABLE` while two replicas are away. |
+| Compare the watermarks in the replies | Reasoned. The replica with the higher watermark may be the one that does not answer. |
+| Bound the others' watermarks by the refusing replica's settled time | Reasoned. It is the tightest bound, but it is saved asynchronously and cleared by a reset, so it can fall below them. |
+| **Bound them by the write's timestamp minus the grace period** | Chosen. No watermark reaches that far, and the 4 s collection delay covers the deadline and clock skew. |
+
+A refusal is conclusive if its cause survives a collection at that bound. On a copy that is not caught up, the cause must also have been written
+after the bound, because that copy may have missed a delete. Any other refusal needs all three replicas. The cost is one byte in a reply, and
+`UNAVAILABLE` for a write that arrives more than the grace period after its delete while a replica is away.
+
+**Wrong guess: that the state which is read after a refusal still refuses.** In 1 of 4,000 seeds, a rolled-back replica adopted its peer's state
+in between, which held the refused write itself. The first version of the fix took that for a recent cause.
 
 ## Cost accepted
 

@@ -28,6 +28,7 @@ class RandomSimulationTest {
             "read QUORUM",
             "read STALE",
             "error UNAVAILABLE",
+            "restarted writer",
             "transfer FENCED",
             "accepted abort transfer",
             "accepted force transfer")) {

@@ -31,8 +31,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Whether every replica was usable at the start, and got the write. */
   private boolean reachedAllReplicas;
 
-  /** A {@code SUPERSEDED} reply, which may rest on a tombstone that a quorum has collected. */
+  /** The {@code SUPERSEDED} reply with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
+
+  /** Is false while {@link #refusal} may rest on a tombstone that another replica has collected. */
+  private boolean isRefusalConclusive;
+
+  private int refusingReplicaCount;
 
   WriteOperation(
       Dispatcher dispatcher, Start<WriteOutcome> start, Admission admission, KeyState delta) {
@@ -78,11 +83,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
-      case SUPERSEDED -> {
-        if (refusal == null || reply.result().currentSequence() > refusal.currentSequence()) {
-          refusal = reply.result();
-        }
-      }
+      case SUPERSEDED -> recordRefusal(attempt, reply);
       case TOO_MANY_SIBLINGS -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -98,6 +99,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
     advanceIfActive(nowNanos);
   }
 
+  private void recordRefusal(Attempt attempt, WriteReply reply) {
+    if (refusal == null
+        || (reply.isConclusive() == isRefusalConclusive
+            ? reply.result().currentSequence() > refusal.currentSequence()
+            : reply.isConclusive())) {
+      refusal = reply.result();
+    }
+    if (placement.isReplica(attempt.peer.getId()) && checkEpoch(attempt, reply.epoch())) {
+      refusingReplicaCount++;
+    }
+    isRefusalConclusive |=
+        reply.isConclusive() || refusingReplicaCount == placement.replicas().size();
+  }
+
   @Override
   void advance(long nowNanos) {
     // Catch-up waits one deadline for writes in flight, so a paused coordinator must not say OK.
@@ -106,9 +121,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (refusal != null && !hasQuorum()) {
-      if (!expectsQuorum(startNanos) || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
-        expire();
-      }
+      advanceAfterRefusal(nowNanos);
       return;
     }
     // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
@@ -137,9 +150,30 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
+  /** Only the remaining replicas can confirm or override a refusal that is not conclusive. */
+  private void advanceAfterRefusal(long nowNanos) {
+    if (!isRefusalConclusive) {
+      while (sendToFirst(placement.replicas(), Peer::isReachable, false, nowNanos)) {}
+      if (!hasPendingAttempt()) {
+        expire();
+      }
+    } else if (!expectsQuorum(startNanos)
+        || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
+      expire();
+    }
+  }
+
   @Override
   void expire() {
-    if (refusal != null) {
+    if (refusal != null && !isRefusalConclusive) {
+      fail(
+          ErrorCode.UNAVAILABLE,
+          "a node holds the writer's old sequence "
+              + refusal.currentSequence()
+              + ", which some of the replicas "
+              + placement.replicas()
+              + " may have collected; the write may still appear");
+    } else if (refusal != null) {
       fail(
           ErrorCode.SUPERSEDED,
           DeltaFactory.describeSuperseded(

@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
+import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
@@ -20,9 +21,9 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
-import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -47,6 +48,7 @@ public final class Replica {
   private final Handoff handoff;
   private final PartitionStates partitions;
   private final IntPredicate isCaughtUp;
+  private final long graceMs;
   private long writeCount;
   private long hintWriteCount;
   private long readCount;
@@ -64,6 +66,7 @@ public final class Replica {
     this.handoff = handoff;
     this.partitions = partitions;
     this.isCaughtUp = isCaughtUp;
+    this.graceMs = context.settings().get(Watermarks.GRACE);
   }
 
   public void start() {
@@ -127,8 +130,8 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              if (result.status() == ApplyResult.Status.SUPERSEDED && isOwner && isFirstAttempt) {
-                retryIfCollectable(coordinator, write, result);
+              if (result.status() == ApplyResult.Status.SUPERSEDED) {
+                checkRefusal(coordinator, write, result, isOwner && isFirstAttempt);
               } else {
                 sendWriteReply(coordinator, requestId, partitionIndex, result);
               }
@@ -136,24 +139,40 @@ public final class Replica {
   }
 
   /** Stores collect at different moments, so what the watermark has passed must refuse nothing. */
-  private void retryIfCollectable(NodeId coordinator, Write write, ApplyResult refusal) {
+  private void checkRefusal(
+      NodeId coordinator, Write write, ApplyResult refusal, boolean mayRetry) {
     Store store = context.store();
     int partitionIndex = write.partitionIndex();
-    Dot dot = write.delta().versions().get(0).dot();
+    Version version = write.delta().versions().get(0);
+    boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
     store.read(
         partitionIndex,
         write.key(),
         0,
         state -> {
           long watermarkMs = store.getWatermarkMs(partitionIndex);
-          if (state == null || state.collect(watermarkMs).vector().covers(dot)) {
-            sendWriteReply(coordinator, write.requestId(), partitionIndex, refusal);
+          if (mayRetry && state != null && !state.collect(watermarkMs).hasReplaced(version.dot())) {
+            store
+                .collectKeys(partitionIndex, List.of(write.key()), watermarkMs)
+                .whenComplete((collected, failure) -> applyWrite(coordinator, write, false));
             return;
           }
-          store
-              .collectKeys(partitionIndex, List.of(write.key()), watermarkMs)
-              .whenComplete((collected, failure) -> applyWrite(coordinator, write, false));
+          boolean isConclusive =
+              state != null
+                  && isConclusive(state, version, wasCaughtUp && isCaughtUp.test(partitionIndex));
+          sendWriteReply(coordinator, write.requestId(), partitionIndex, refusal, isConclusive);
         });
+  }
+
+  /**
+   * Another replica's watermark may be higher, but none reaches into the grace period. A copy that
+   * is not caught up may also hold an older value whose tombstone the others have collected.
+   */
+  private boolean isConclusive(KeyState state, Version refused, boolean isCopyCaughtUp) {
+    long graceStartMs = refused.timestampMs() - graceMs;
+    KeyState retained = state.collect(graceStartMs + KeyState.COLLECTION_DELAY_MS);
+    return retained.hasReplaced(refused.dot())
+        && (isCopyCaughtUp || !retained.vector().coversSinceBefore(refused.dot(), graceStartMs));
   }
 
   /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
@@ -164,7 +183,16 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result);
+    sendWriteReply(coordinator, requestId, partitionIndex, result, false);
+  }
+
+  private void sendWriteReply(
+      NodeId coordinator,
+      long requestId,
+      int partitionIndex,
+      ApplyResult result,
+      boolean isConclusive) {
+    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result, isConclusive);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

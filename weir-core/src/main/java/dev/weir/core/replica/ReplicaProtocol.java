@@ -43,20 +43,27 @@ public final class ReplicaProtocol {
     }
   }
 
-  /** {@code epoch} is the replica's durable placement epoch when the write became durable. */
-  public record WriteReply(long requestId, long epoch, ApplyResult result) {
+  /**
+   * The answer to a {@link Write}.
+   *
+   * @param epoch the replica's durable placement epoch when the write became durable
+   * @param isConclusive for {@code SUPERSEDED}, whether no replica can have collected its cause
+   */
+  public record WriteReply(long requestId, long epoch, ApplyResult result, boolean isConclusive) {
     private static final ApplyResult.Status[] STATUSES = ApplyResult.Status.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
       Wire.writeVarLong(output, result.currentSequence());
+      output.writeBoolean(isConclusive);
     }
 
     private static WriteReply decode(ByteBuf input) {
       return new WriteReply(
           input.readLong(),
           input.readLong(),
-          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)));
+          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)),
+          input.readBoolean());
     }
   }
 

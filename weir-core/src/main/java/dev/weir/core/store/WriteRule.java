@@ -49,9 +49,7 @@ public final class WriteRule {
     if (version.timestampMs() < watermarkMs) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
-    if (dot.actor().isWriter()
-        && current.vector().covers(dot)
-        && current.findVersion(dot) == null) {
+    if (dot.actor().isWriter() && current.hasReplaced(dot)) {
       long currentSequence = current.vector().getSequence(dot.actor()).orElseThrow();
       return new Decision(
           new ApplyResult(ApplyResult.Status.SUPERSEDED, currentSequence), current, null);

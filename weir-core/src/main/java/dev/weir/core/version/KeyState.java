@@ -160,6 +160,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return held == null ? !vector.covers(version.dot()) : !held.merge(version).equals(held);
   }
 
+  public boolean hasReplaced(Dot dot) {
+    return vector.covers(dot) && findVersion(dot) == null;
+  }
+
   /** Returns whether a write before {@code timeMs} replaced a version that {@code other} holds. */
   public boolean replacedVersionBefore(KeyState other, long timeMs) {
     for (Version version : other.versions) {

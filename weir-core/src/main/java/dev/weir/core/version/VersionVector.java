@@ -72,7 +72,7 @@ public final class VersionVector {
   }
 
   /** Returns whether {@code dot} is covered by an entry that last changed before {@code timeMs}. */
-  boolean coversSinceBefore(Dot dot, long timeMs) {
+  public boolean coversSinceBefore(Dot dot, long timeMs) {
     Entry entry = findEntry(dot.actor());
     return entry != null && entry.updatedAtMs() < timeMs && entry.coverage().covers(dot);
   }

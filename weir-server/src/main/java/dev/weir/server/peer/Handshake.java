@@ -29,7 +29,7 @@ final class Handshake extends ByteToMessageDecoder {
   record Result(Channel channel, Hello remote, Hello dialler) {}
 
   private static final int MAGIC = 0x57454952; // "WEIR"
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final int HEADER_BYTES = 8;
 
   private final Secret secret;

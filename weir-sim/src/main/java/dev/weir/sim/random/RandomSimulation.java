@@ -65,10 +65,16 @@ public final class RandomSimulation {
     simulator.trace(() -> "faults " + faults + " on " + cluster.getView().getPlacements());
     var injector =
         new FaultInjector(cluster, counters, dataLosses, faults, workload::readRecentKeys);
+    var restartedWriters = new RestartedWriters(cluster, counters, dataLosses);
+    if (seed % 3 == 0) {
+      restartedWriters.removeValues();
+    }
     for (int round = random.nextInt(1, 3); round > 0; round--) {
       workload.start(random.nextLong(5, 40));
+      restartedWriters.start();
       injector.runRound(Duration.ofSeconds(random.nextLong(2, 16)), random.nextLong(100, 1_500));
       workload.stop();
+      restartedWriters.stop();
       healingWorkload.start(100);
       // Requests and delayed frames from before the healing may still change the keys.
       cluster.runFor(Duration.ofMillis(4_500));

@@ -3,19 +3,15 @@ package dev.weir.sim.random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
-import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.KeyOracle;
 import dev.weir.sim.check.WriteRecord;
-import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -23,8 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +45,7 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SplittableRandom random;
-  private final Counters counters;
+  private final RequestSender sender;
   private final DataLossLog dataLosses;
   private final String keyPrefix;
   private final List<TrackedKey> keys = new ArrayList<>();
@@ -64,7 +58,7 @@ final class Workload {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
-    this.counters = counters;
+    this.sender = new RequestSender(cluster, random, counters);
     this.dataLosses = dataLosses;
     this.keyPrefix = keyPrefix;
     for (int i = random.nextInt(2, 12); i > 0; i--) {
@@ -173,18 +167,17 @@ final class Workload {
     long sentNanos = simulator.getNanos();
     write.recordSend(sentNanos);
     tracked.oracle.addWrite(write);
-    this.<WriteOutcome>sendRequest(
-        tracked.key + ": " + write,
-        (host, callback) ->
-            host.getNode().getCoordinator().write(request, host.getLoop().getNanos(), callback),
+    sender.sendWrite(
+        write.toString(),
+        request,
         outcome -> {
-          counters.increment("write " + outcome);
           write.recordAcknowledgement(outcome, simulator.getNanos());
           checkDurability(tracked, write, sentNanos);
           if (random.nextInt(4) == 0) {
             scheduleWhileRunning(random.nextInt(3), () -> sendRead(tracked));
           }
-        });
+        },
+        code -> {});
     if (request.writer() != null && retryCount < MAX_RETRY_COUNT && random.nextInt(10) == 0) {
       scheduleWhileRunning(
           random.nextInt(2_000), () -> sendWrite(tracked, write, request, retryCount + 1));
@@ -210,14 +203,10 @@ final class Workload {
   private void sendRead(TrackedKey tracked) {
     long sentNanos = simulator.getNanos();
     boolean allowsStale = random.nextInt(5) == 0;
-    this.<ReadResult>sendRequest(
-        tracked.key + ": read",
-        (host, callback) ->
-            host.getNode()
-                .getCoordinator()
-                .read(tracked.key, allowsStale, host.getLoop().getNanos(), callback),
+    sender.sendRead(
+        tracked.key,
+        allowsStale,
         result -> {
-          counters.increment("read " + result.source());
           Set<String> values = getValues(result);
           reportViolation(
               tracked,
@@ -226,49 +215,6 @@ final class Workload {
                   ? tracked.oracle.checkQuorumRead(values, sentNanos, simulator.getNanos())
                   : tracked.oracle.checkRead(values));
           tracked.lastRead = result;
-        });
-  }
-
-  /** Sends a request through a random node, and checks promise 5 for it. */
-  private <T> void sendRequest(
-      String description, BiConsumer<SimulatedHost, ResultCallback<T>> call, Consumer<T> onResult) {
-    List<SimulatedHost> hosts =
-        cluster.getHosts().stream().filter(SimulatedHost::isResponsive).toList();
-    if (hosts.isEmpty()) {
-      return;
-    }
-    SimulatedHost host = RandomChoices.pickRandom(random, hosts);
-    SimulatedLoop loop = host.getLoop();
-    long pauseCount = loop.getPauseCount();
-    var callback =
-        new ResultCallback<T>() {
-          boolean isAnswered;
-
-          @Override
-          public void onSuccess(T result) {
-            recordAnswer(
-                result instanceof ReadResult read ? read.source() + " " + getValues(read) : result);
-            onResult.accept(result);
-          }
-
-          @Override
-          public void onFailure(ErrorCode code, String message) {
-            recordAnswer(code + " " + message);
-            counters.increment("error " + code);
-          }
-
-          void recordAnswer(Object answer) {
-            simulator.trace(() -> description + " via " + host + " -> " + answer);
-            isAnswered = true;
-          }
-        };
-    loop.execute(() -> call.accept(host, callback));
-    loop.schedule(
-        SimulatedCluster.REQUEST_TIMEOUT.toNanos(),
-        () -> {
-          if (!callback.isAnswered && loop.getPauseCount() == pauseCount) {
-            simulator.fail(description + " via " + host + " got no answer within 2 s", null);
-          }
         });
   }
 

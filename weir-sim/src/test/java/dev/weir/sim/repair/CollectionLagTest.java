@@ -21,6 +21,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,6 +83,65 @@ class CollectionLagTest {
   void singleRefusalIsReportedWhenNoQuorumForms() {
     fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), fixture.first);
     fixture.second.getLoop().pause();
+    assertThat(writeSequence(fixture.first, 1).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  @Test
+  void refusalByLaggingReplicaIsNotReportedWhenNoQuorumForms() {
+    SimulatedHost lagging = collectTombstoneOnTwoReplicas();
+    assertThat(writeSequence(lagging, 1).getResult()).isEqualTo(WriteOutcome.OK);
+    listOtherHosts(lagging).get(0).getLoop().pause();
+    assertThat(writeSequence(lagging, 2).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void slowQuorumOverridesRefusalByLaggingReplica() {
+    SimulatedHost lagging = collectTombstoneOnTwoReplicas();
+    listOtherHosts(lagging).get(0).getDisk().setSyncLatency(Duration.ofMillis(400));
+    assertThat(writeSequence(lagging, 1).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void refusalByTwoLaggingReplicasIsNotReportedWhenThirdStoresWrite() {
+    long deleteMs = fixture.getNowMs() - 2 * GRACE_MS;
+    fixture.disableExchange();
+    fixture.storeState(KEY, createTombstone(deleteMs), fixture.first, fixture.second);
+    assertThat(writeSequence(fixture.first, 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusalByRolledBackReplicaIsNotReported() {
+    SimulatedHost restored = fixture.first;
+    assertThat(writeSequence(restored, 100).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.runSeconds(1);
+    DiskImage backup = restored.getDisk().getImage().copy();
+    fixture.deleteKey(restored, KEY, 101);
+    fixture.waitUntilWatermarkPasses(KEY, fixture.getNowMs() + KeyState.COLLECTION_DELAY_MS);
+    assertThat(writeSequence(restored, 1).getResult()).isEqualTo(WriteOutcome.OK);
+
+    fixture.second.getLoop().pause();
+    fixture.disableExchange();
+    cluster.getNetwork().delayFrames(restored.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 5_000);
+    restored.replaceDisk(backup);
+    restored.start();
+    fixture.runSeconds(2);
+    assertThat(writeSequence(fixture.third, 2).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(fixture.getValues(restored, KEY)).containsExactly("writer:100");
+  }
+
+  @Test
+  void refusalByOldValueIsReportedWhenNoQuorumForms() {
+    assertThat(writeSequence(fixture.first, 2).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.waitUntilWatermarkPasses(KEY, fixture.getNowMs() + KeyState.COLLECTION_DELAY_MS);
+    listOtherHosts(fixture.first).forEach(host -> host.getLoop().pause());
+    assertThat(writeSequence(fixture.first, 1).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  @Test
+  void refusalByOldTombstoneIsReportedWhenAllReplicasHoldIt() {
+    fixture.disableExchange();
+    fixture.deleteKey(fixture.first, KEY, 101);
+    fixture.runSeconds(15);
     assertThat(writeSequence(fixture.first, 1).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
   }
 
