@@ -33,7 +33,13 @@ public final class WriteRule {
    */
   public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
     KeyState retained = delta.collect(watermarkMs);
-    boolean changesOldWrites = retained.replacedVersionBefore(current, watermarkMs);
+    // The sender may lack an old tombstone or expired version only because it has collected it.
+    boolean changesOldWrites =
+        retained.replacedVersionBefore(current, watermarkMs)
+            && retained.replacedVersionBefore(
+                current.retainVersions(
+                    it -> it.isLive(watermarkMs) || it.timestampMs() >= watermarkMs),
+                watermarkMs);
     for (Version version : retained.versions()) {
       changesOldWrites |= version.timestampMs() < watermarkMs && current.lacksVersion(version);
     }

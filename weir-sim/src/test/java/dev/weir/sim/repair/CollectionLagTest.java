@@ -204,23 +204,41 @@ class CollectionLagTest {
   void contextOutlivesCollectedTombstoneOfTheSameSequence() {
     long deleteMs = fixture.getNowMs();
     KeyState value = createWrite("writer", 101, deleteMs);
-    Dot deleteDot =
-        DotGenerator.createWriterDot("writer".getBytes(UTF_8), 101, null, VersionVector.EMPTY);
-    KeyState tombstone =
-        KeyState.ofWrite(Version.ofTombstone(deleteDot, deleteMs), VersionVector.EMPTY);
+    KeyState tombstone = createSiblingTombstone(deleteMs);
     fixture.first.getStore().pauseCollection();
     fixture.second.getStore().pauseCollection();
     fixture.storeState(KEY, value.merge(tombstone), fixture.first, fixture.second, fixture.third);
     fixture.waitUntilWatermarkPasses(KEY, deleteMs + KeyState.COLLECTION_DELAY_MS);
 
     long nowMs = fixture.getNowMs();
-    byte[] token = ContextToken.encode(1, Key.of(KEY), value);
-    VersionVector context = ContextToken.decode(1, Key.of(KEY), token, nowMs);
+    VersionVector context = createContext(value);
     fixture.storeState(KEY, createWrite("other", 1, nowMs, context), fixture.first, fixture.second);
     fixture.waitUntilWatermarkPasses(KEY, nowMs + KeyState.COLLECTION_DELAY_MS);
     for (SimulatedHost host : cluster.getHosts()) {
       assertThat(fixture.getValues(host, KEY)).containsExactly("other:1");
     }
+  }
+
+  /**
+   * The source lacks the tombstone, and keeps its vector entry for a value of the same sequence.
+   */
+  @Test
+  void repairKeepsContextDespiteTombstoneThatOnlyTheSourceHasCollected() {
+    long deleteMs = fixture.getNowMs();
+    KeyState replaced = createWrite("replaced", 1, deleteMs);
+    KeyState siblings =
+        createWrite("writer", 101, deleteMs)
+            .merge(createSiblingTombstone(deleteMs))
+            .merge(replaced);
+    fixture.third.getStore().pauseCollection();
+    fixture.storeState(KEY, siblings, fixture.first, fixture.second, fixture.third);
+    fixture.waitUntil(() -> getState(fixture.first).versions().size() == 2, TIMEOUT);
+    fixture.waitUntil(() -> getState(fixture.second).versions().size() == 2, TIMEOUT);
+
+    KeyState write = createWrite("other", 1, fixture.getNowMs(), createContext(replaced));
+    fixture.storeState(KEY, write, fixture.first, fixture.second);
+    fixture.runSeconds(15);
+    assertThat(fixture.getValues(fixture.third, KEY)).containsExactly("other:1", "writer:101");
   }
 
   @Test
@@ -282,6 +300,19 @@ class CollectionLagTest {
   private static KeyState createTombstone(long timestampMs) {
     return createWrite("writer", 101, timestampMs)
         .mapVersions(version -> Version.ofTombstone(version.dot(), timestampMs));
+  }
+
+  /** Returns a delete with another dot than the value of sequence 101. */
+  private static KeyState createSiblingTombstone(long timestampMs) {
+    Dot dot =
+        DotGenerator.createWriterDot("writer".getBytes(UTF_8), 101, null, VersionVector.EMPTY);
+    return KeyState.ofWrite(Version.ofTombstone(dot, timestampMs), VersionVector.EMPTY);
+  }
+
+  /** Returns the context of a write that is stamped now, after a read of {@code state}. */
+  private VersionVector createContext(KeyState state) {
+    byte[] token = ContextToken.encode(1, Key.of(KEY), state);
+    return ContextToken.decode(1, Key.of(KEY), token, fixture.getNowMs());
   }
 
   private Response<WriteOutcome> writeSequence(SimulatedHost coordinator, long sequence) {
