@@ -110,14 +110,33 @@ acknowledged writes that way. Entry times are not compared by repair, so any ren
 Without the renewal, a value that clock skew stamped after its own delete could return: a watermark between the two times collects the
 tombstone, and still admits the value. Collection now trails the watermark by 4 s, the largest difference between two nodes' clocks.
 
-What remains (the second is reasoned, not reproduced):
+What remains:
 
 - While two replicas lag, they refuse a write that the third stores. It gets `UNAVAILABLE`, and appears later.
 - A write whose context replaced a writer's last version is retried, and the replicas get different attempts. Their entry times then
   differ by the retry delay. If a watermark falls in that gap and the writer restarts lower before the next one, its write can be replaced.
-  Closing it would need replicas to refuse a lower sequence for longer than they let the entry replace it, and so a merge that depends
-  on the watermark. It was not built. The data model instead requires a writer's sequences to rise: an old context or a restore
-  replaces a lower one too, and no rule can prevent that.
+  The data model requires a writer's sequences to rise: an old context or a restore replaces a lower one too, and no rule can prevent that.
+
+The second was reproduced in the simulator, on three nodes with a grace period of 5 s:
+
+1. All replicas hold sequence 100 of writer A. Writer B replaces it with a context, on two replicas.
+2. Fetches to the third are dropped until B's retry reaches it. Repair then gives B's version the first timestamp everywhere, but the third keeps the later time on A's entry.
+3. The watermark passes the first time by 4 s. A's sequence 1 gets `OK` from the two replicas.
+
+| Retry delay | Quorum read through the third | After B's next write reaches only the third |
+|---|---|---|
+| 4 s | Lacks A's write | The third collects its entry first, and all three hold A's write |
+| 30 s | Lacks A's write | The entry spreads, and **A's write is lost on all three** |
+
+It is not fixed. No small change is sound; each of these was reasoned:
+
+| Option | Assessment |
+|---|---|
+| Lower the entry's time when a merge lowers its version's | It misses a retry that B's next sequence replaces before the repair, and two different writes with such a context. |
+| Refuse a lower sequence for longer than the entry replaces it | It covers only retry delays below that margin, and makes the merge depend on the watermark. |
+| Let a conclusive refusal override the quorum | The third replica may answer last, or not at all. |
+| Keep a writer's entry as long as its key has a version | The vector of a long-lived key grows with every writer id that it has ever had. |
+| Hash the times of entries without a version, so that repair equalizes them | Probably sound. It changes the hash tree's format and the time index. |
 
 ## When a refusal is conclusive
 
