@@ -4,7 +4,6 @@ import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeActivity;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
-import dev.weir.core.context.ClusterClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.health.ClockSampler;
@@ -19,6 +18,7 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.transfer.TransferExecutor;
+import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -116,7 +116,7 @@ public final class Node {
   /** Freeing a value cannot be undone, so it needs a clock that the peers agree with. */
   private void advanceExpiryTime() {
     if (context.clock().isVerified() && !context.clock().isSkewed()) {
-      context.store().advanceExpiryTime(context.clock().getMillis() - ClusterClock.MAX_SKEW_MS);
+      context.store().advanceExpiryTime(context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import dev.weir.core.context.ClusterClock;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -102,7 +101,7 @@ final class Recovery {
 
   /** Fills the segment table, removes unreferenced files and returns the ids to replay. */
   private IntList loadSegments() throws IOException {
-    long nowMs = System.currentTimeMillis() + ClusterClock.MAX_SKEW_MS;
+    long nowMs = System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS;
     var fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     for (Segment segment : manifest.segments()) {
       boolean exists = fileIds.contains(segment.id());

@@ -43,7 +43,7 @@ public final class BackupCoordinator {
     Placement placement = view.getPlacement(partitionIndex);
     List<NodeId> sources =
         listOwners(view, placement).stream()
-            .filter(node -> placement.isReplica(node) || Quorum.isFenced(placement))
+            .filter(node -> placement.isReplica(node) || placement.isFenced())
             .toList();
     return new PageRead(context, placement, afterKey).readFrom(sources.iterator());
   }

@@ -2,6 +2,7 @@ package dev.weir.core.context;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.version.Version;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,9 +15,6 @@ import java.util.Set;
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterClock {
-  /** Larger than any network delay that distorts a sample on a usable link. */
-  public static final long MAX_SKEW_MS = 2_000;
-
   private final EventLoop loop;
 
   /** Peer wall time minus local monotonic time, so a step of the local clock changes no sample. */
@@ -56,7 +54,7 @@ public final class ClusterClock {
     return isVerified()
         || (sortedOffsetsMs.length == 1
             && Math.abs(sortedOffsetsMs[0] + getMonotonicMillis() - loop.getWallClockMillis())
-                <= MAX_SKEW_MS);
+                <= Version.MAX_CLOCK_SKEW_MS);
   }
 
   public void recordPeerTime(NodeId peer, long peerWallClockMs) {
@@ -84,7 +82,7 @@ public final class ClusterClock {
     long lowerMs = sortedOffsetsMs[sortedOffsetsMs.length / 2 - 1];
     long upperMs = sortedOffsetsMs[(sortedOffsetsMs.length + 1) / 2];
     long correctionMs = Math.max(lowerMs, Math.min(upperMs, localOffsetMs)) - localOffsetMs;
-    return Math.abs(correctionMs) > MAX_SKEW_MS ? correctionMs : 0;
+    return Math.abs(correctionMs) > Version.MAX_CLOCK_SKEW_MS ? correctionMs : 0;
   }
 
   private long getMonotonicMillis() {

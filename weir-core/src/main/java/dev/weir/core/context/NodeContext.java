@@ -9,6 +9,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.Version;
 
 /** Everything outside the protocol that a node's components use. */
 public record NodeContext(
@@ -41,6 +42,6 @@ public record NodeContext(
 
   public String describeUnconfirmedClock() {
     return "node %s has reached no peer whose clock is within %d ms of its own"
-        .formatted(selfId(), ClusterClock.MAX_SKEW_MS);
+        .formatted(selfId(), Version.MAX_CLOCK_SKEW_MS);
   }
 }

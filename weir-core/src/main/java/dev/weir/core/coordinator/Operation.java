@@ -4,8 +4,6 @@ import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.ring.Transfer;
-import dev.weir.core.ring.TransferState;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -13,13 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client request in flight: its attempts, its deadline and the quorum rule.
+ * One client request in flight: its attempts, its deadline and its quorum.
  *
  * <p>Invariants: a node has at most one attempt, so none counts twice. The callback runs once.
  */
 abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
-  static final int QUORUM_SIZE = 2;
-
   /** What all operations have in common at their start. */
   record Start<T>(
       Key key, ClusterView view, long nowNanos, long deadlineNanos, ResultCallback<T> callback) {}
@@ -128,36 +124,18 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
     return placement.isOwner(node);
   }
 
-  final @Nullable Transfer getFencedTransfer() {
-    Transfer transfer = placement.transfer();
-    return transfer != null && transfer.state() == TransferState.FENCED ? transfer : null;
-  }
-
-  /**
-   * Returns whether the counted attempts include 2 of the replicas and, in a fenced transfer, 2 of
-   * the next replicas.
-   */
   private boolean hasQuorum(boolean includesPending, long pendingSinceNanos) {
-    Transfer fenced = getFencedTransfer();
-    int replicaCount = 0;
-    int nextReplicaCount = 0;
+    int ownerMask = 0;
     for (int i = 0; i < attempts.size(); i++) {
       Attempt attempt = attempts.get(i);
       if (attempt.result == Attempt.Result.COUNTED
           || (includesPending
               && attempt.isPending()
               && attempt.getSentNanos() - pendingSinceNanos >= 0)) {
-        NodeId node = attempt.peer.getId();
-        boolean isReplica = placement.isReplica(node);
-        replicaCount += isReplica ? 1 : 0;
-        boolean isNextReplica =
-            fenced == null
-                ? isReplica
-                : node.equals(fenced.target()) || (isReplica && !node.equals(fenced.source()));
-        nextReplicaCount += isNextReplica ? 1 : 0;
+        ownerMask |= placement.getOwnerBit(attempt.peer.getId());
       }
     }
-    return replicaCount >= QUORUM_SIZE && nextReplicaCount >= QUORUM_SIZE;
+    return placement.isQuorum(ownerMask);
   }
 
   final boolean hasQuorum() {

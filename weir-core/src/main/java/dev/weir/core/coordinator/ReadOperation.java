@@ -1,5 +1,6 @@
 package dev.weir.core.coordinator;
 
+import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.health.Peer;
@@ -9,7 +10,6 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Transfer;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
@@ -245,8 +245,9 @@ final class ReadOperation extends Operation<ReadResult> {
         bestCost = cost;
       }
     }
-    Transfer fenced = getFencedTransfer();
-    return best != null || fenced == null ? best : findAvailablePeer(fenced.target());
+    return best != null || !placement.isFenced()
+        ? best
+        : findAvailablePeer(placement.requireTransfer().target());
   }
 
   /** The oldest unanswered request shows a stall long before the peer is cooled down. */

@@ -1,5 +1,7 @@
 package dev.weir.core.coordinator;
 
+import static dev.weir.core.ring.Placement.QUORUM_SIZE;
+
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.net.NodeId;

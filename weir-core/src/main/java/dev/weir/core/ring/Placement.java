@@ -20,6 +20,9 @@ public record Placement(
     List<NodeId> fallbacks,
     @Nullable Transfer transfer) {
   public static final int REPLICA_COUNT = 3;
+  public static final int QUORUM_SIZE = REPLICA_COUNT / 2 + 1;
+
+  private static final int TARGET_BIT = 1 << REPLICA_COUNT;
 
   public Placement {
     replicas = List.copyOf(replicas);
@@ -42,6 +45,32 @@ public record Placement(
   /** Returns whether {@code node} is a replica or the transfer target. Any other holds hints. */
   public boolean isOwner(NodeId node) {
     return isReplica(node) || isTransferTarget(node);
+  }
+
+  public boolean isFenced() {
+    return transfer != null && transfer.state() == TransferState.FENCED;
+  }
+
+  /**
+   * Returns the bit of {@code node} in a mask for {@link #isQuorum}, or 0 unless it is an owner.
+   */
+  public int getOwnerBit(NodeId node) {
+    int index = replicas.indexOf(node);
+    if (index >= 0) {
+      return 1 << index;
+    }
+    return isTransferTarget(node) ? TARGET_BIT : 0;
+  }
+
+  /**
+   * Returns whether {@code ownerMask} includes 2 of the replicas and, in a fenced transfer, 2 of
+   * the next replicas.
+   */
+  public boolean isQuorum(int ownerMask) {
+    return Integer.bitCount(ownerMask & ~TARGET_BIT) >= QUORUM_SIZE
+        && (!isFenced()
+            || Integer.bitCount(ownerMask & ~getOwnerBit(requireTransfer().source()))
+                >= QUORUM_SIZE);
   }
 
   /** Returns the replica set that holds once the transfer, if there is one, has committed. */

@@ -22,7 +22,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * Two nodes' clocks can differ by this much, so a write can be stamped later than the one that
    * replaces it. The replacement is remembered until the watermark has passed both.
    */
-  public static final long COLLECTION_DELAY_MS = 4_000;
+  public static final long COLLECTION_DELAY_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
 
   /** One list class for the usual sizes keeps the calls on the write path monomorphic. */
   public KeyState {

@@ -26,6 +26,12 @@ public record Version(
 
   public static final long NEVER_EXPIRES = Long.MAX_VALUE;
 
+  /**
+   * How far a clock that stamps versions may be from the cluster's median. It exceeds any network
+   * delay that distorts a clock sample on a usable link.
+   */
+  public static final long MAX_CLOCK_SKEW_MS = 2_000;
+
   /** The ordinal is part of the storage and peer formats. */
   public enum Kind {
     VALUE,

@@ -4,7 +4,6 @@ import static dev.weir.core.version.KeyState.COLLECTION_DELAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.context.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -125,7 +124,7 @@ class KeyStateTest {
 
   @Test
   void deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater() {
-    long valueMs = 100 + 2 * ClusterClock.MAX_SKEW_MS;
+    long valueMs = 100 + 2 * Version.MAX_CLOCK_SKEW_MS;
     KeyState value = createWriterWrite("truck", 1, "deleted", valueMs);
     Dot deleteDot = createWriterWrite("truck", 2, "", 100).versions().get(0).dot();
     KeyState tombstone = KeyState.ofWrite(Version.ofTombstone(deleteDot, 100), VersionVector.EMPTY);
