@@ -72,8 +72,7 @@ class PipelineTest extends SharedCluster {
     for (int index = 0; index < 50_000; index++) {
       outcomes.add(String.valueOf(asList(client.readReply()).get(1)));
     }
-    assertThat(outcomes)
-        .containsExactlyInAnyOrder("null", "-OVERLOADED this node is short of CPU; retry later");
+    assertThat(outcomes).containsExactlyInAnyOrder("null", "-OVERLOADED short of CPU");
   }
 
   /** Makes each of the next {@code passCount} passes take 50 ms. */

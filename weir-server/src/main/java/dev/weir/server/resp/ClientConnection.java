@@ -53,7 +53,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private static final long MAX_UNORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
-  private static final ReplyWriter SHED = new Refusal("this node is short of CPU; retry later");
+
+  /** Brief, because a flood gets a million copies per second. */
+  private static final ReplyWriter SHED = new Refusal("short of CPU");
 
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);

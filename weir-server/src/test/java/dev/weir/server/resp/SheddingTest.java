@@ -24,7 +24,7 @@ class SheddingTest {
   private static final String SET = "*3\r\n$3\r\nset\r\n$1\r\nk\r\n$1\r\nv\r\n";
 
   private static final String PING = "*1\r\n$4\r\nPING\r\n";
-  private static final String SHED = "-OVERLOADED this node is short of CPU; retry later\r\n";
+  private static final String SHED = "-OVERLOADED short of CPU\r\n";
 
   private final NettyEventLoop loop = new NettyEventLoop("test", Settings.DEFAULTS);
   private final ArrayDeque<Runnable> passes = new ArrayDeque<>();
