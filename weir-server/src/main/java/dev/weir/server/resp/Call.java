@@ -16,6 +16,9 @@ final class Call {
   /** When the latest operation of this command started. */
   long startedNanos;
 
+  /** Whether successes of earlier commands do not postpone the deadline. */
+  boolean hasFixedDeadline;
+
   /** Whether this command has blocked an ordered connection for long enough to end backpressure. */
   boolean isStalled;
 

@@ -176,13 +176,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       byte[][] arguments = waitingBarrier.arguments();
       waitingBarrier = null;
-      dispatcher.dispatchCommand(session, Command.findByName(arguments[0]), arguments, nowNanos);
+      dispatcher.dispatchCommand(
+          session,
+          Command.findByName(arguments[0]),
+          arguments,
+          nowNanos,
+          /* hasFixedDeadline= */ false);
       return true;
     }
     Chunk chunk = input.getFirstChunk();
     if (chunk == null) {
       return false;
     }
+    long ageNanos = input.getAgeNanos(nowNanos);
     boolean isExpired = isExpired(nowNanos);
     int skippedCount =
         isExpired && session.isAuthenticated && !decoder.isWithinRequest()
@@ -195,7 +201,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (skippedCount > 0) {
       shedCommands(skippedCount, nowNanos);
     } else if (request instanceof Request.Command parsed) {
-      startCommand(parsed, isExpired, getReceiptNanos(chunk, readyNanos, nowNanos), nowNanos);
+      startCommand(
+          parsed, isExpired, ageNanos, getReceiptNanos(chunk, readyNanos, nowNanos), nowNanos);
     } else {
       turnArgumentCount++;
       if (request instanceof Request.Refused refused) {
@@ -237,7 +244,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void startCommand(
-      Request.Command request, boolean isExpired, long receiptNanos, long nowNanos) {
+      Request.Command request, boolean isExpired, long ageNanos, long receiptNanos, long nowNanos) {
     byte[][] arguments = request.arguments();
     Command command = Command.findByName(arguments[0]);
     boolean accessesData = command != null && command.accessesData();
@@ -251,7 +258,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else if (accessesData && session.isStalled(nowNanos) && !isWithinStalledLimits(1)) {
       replies.refuseCommands(DataCommands.QUEUE_FULL, 1, nowNanos);
     } else {
-      dispatcher.dispatchCommand(session, command, arguments, receiptNanos);
+      // Several turns' waits for the CPU, and then a whole deadline, would exceed 2 s.
+      boolean isLate = ageNanos > Session.STALLED_NANOS && scheduler.isContended(nowNanos);
+      long startNanos = isLate ? Math.min(receiptNanos, nowNanos - ageNanos) : receiptNanos;
+      dispatcher.dispatchCommand(session, command, arguments, startNanos, isLate);
     }
   }
 

@@ -23,12 +23,17 @@ record CommandDispatcher(
 
   /** {@code command} is null if {@code arguments[0]} names none. */
   void dispatchCommand(
-      Session session, @Nullable Command command, byte[][] arguments, long receivedNanos) {
+      Session session,
+      @Nullable Command command,
+      byte[][] arguments,
+      long receivedNanos,
+      boolean hasFixedDeadline) {
     int requestBytes = 0;
     for (byte[] argument : arguments) {
       requestBytes += ARGUMENT_OVERHEAD_BYTES + argument.length;
     }
     Call call = session.replies.startCall(receivedNanos, requestBytes);
+    call.hasFixedDeadline = hasFixedDeadline;
     ReplyWriter reply;
     try {
       if (command == null) {

@@ -76,6 +76,7 @@ final class Session {
    */
   long getDeadlineStartNanos(Call call) {
     return call.unorderedIndex < 0
+            && !call.hasFixedDeadline
             && call.receivedNanos - lastUnavailableNanos > 0
             && progressNanos - call.receivedNanos > 0
         ? progressNanos

@@ -28,6 +28,13 @@ class SessionTest {
   }
 
   @Test
+  void doesNotRenewAFixedDeadline() {
+    head.hasFixedDeadline = true;
+    session.recordQuorum(10, 20);
+    assertThat(session.getDeadlineStartNanos(head)).isEqualTo(1);
+  }
+
+  @Test
   void detectsAStalledCommandWhileOtherKeysSucceed() {
     recordQuorumMs(280, 290);
     assertThat(session.isStalled(MILLISECONDS.toNanos(290))).isFalse();
