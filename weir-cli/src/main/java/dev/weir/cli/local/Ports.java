@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 public final class Ports {
   private static final int PORTS_PER_NODE = 3;
 
-  // Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
-  private static final int FIRST_CANDIDATE_PORT = 27_000;
+  // Below the ephemeral range, also where it is widened to 15,000, so that no outgoing connection
+  // takes a stopped node's port.
+  private static final int FIRST_CANDIDATE_PORT = 12_000;
   private static final int CANDIDATE_BLOCK_COUNT = 40;
 
   /** Not a multiple of the port stride, so that the ports of neighbouring blocks interleave. */
@@ -34,7 +35,7 @@ public final class Ports {
       }
     }
     throw new CommandException(
-        "no free ports for %d nodes from port %d; pass --base-port"
+        "no free ports for %d nodes from port %d"
             .formatted(nodeCount, FIRST_CANDIDATE_PORT));
   }
 
