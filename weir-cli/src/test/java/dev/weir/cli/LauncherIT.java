@@ -1,7 +1,10 @@
 package dev.weir.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.weir.cli.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,34 @@ class LauncherIT {
 
     assertThat(result.stderr()).isEmpty();
     assertThat(result.stdout()).matches("weir \\d+\\.\\d+\\.\\d+.*\n");
+  }
+
+  @Test
+  void runsOnlyOptimizingCompilerWithIdlePolicy() {
+    assumeTrue(Programs.isInstalled("chrt") && Programs.isInstalled("ps"));
+    String script =
+        """
+        "$0" server --data-dir "$1" --name a --listen 127.0.0.1:$2 >"$1.log" 2>&1 &
+        until grep -q listening "$1.log" && ps -L -o class= -p $! | grep -q IDL; do
+          [ $((attempt += 1)) -lt 300 ] || break
+          sleep 0.1
+        done
+        ps -L -o class=,comm= -p $!
+        kill $!
+        wait
+        """;
+    String dataDirectory = directory.resolve("data").toString();
+    String port = Integer.toString(Ports.findBasePort(1));
+
+    Programs.Result result =
+        Programs.runProgram(
+            Map.of(),
+            List.of("bash", "-c", script, Programs.LAUNCHER.toString(), dataDirectory, port));
+
+    assertThat(result.stdout().lines().filter(line -> line.contains("IDL")))
+        .as(result.stdout())
+        .singleElement(STRING)
+        .contains("C2 Compiler");
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.SocketTransport;
 import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.process.CompilerPriority;
 import dev.weir.storage.DataDirectory;
 import dev.weir.storage.FileBlobStore;
 import dev.weir.storage.LogStore;
@@ -144,6 +145,7 @@ public final class WeirServer implements AutoCloseable {
   public static int run(ServerOptions options) {
     // Netty's sampling records a stack trace for some buffers, on the event loop.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    CompilerPriority.setIdlePolicy();
     WeirServer server = start(options);
     String aotCache = System.getProperty("weir.aot_cache");
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {

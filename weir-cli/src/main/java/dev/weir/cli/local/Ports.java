@@ -35,8 +35,7 @@ public final class Ports {
       }
     }
     throw new CommandException(
-        "no free ports for %d nodes from port %d"
-            .formatted(nodeCount, FIRST_CANDIDATE_PORT));
+        "no free ports for %d nodes from port %d".formatted(nodeCount, FIRST_CANDIDATE_PORT));
   }
 
   /** Returns the first used port of the node with {@code clientPort}. */
