@@ -75,6 +75,21 @@ class HttpApiTest extends SharedCluster {
     assertThat(client.call("GET", "bad")).isNull();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET /v1/status?node=n1, node",
+    "GET /v1/locate?key=a&slot=1, slot",
+    "GET /v1/backup/page?cluster_id=0&partition=0&aftr=00, aftr",
+    "POST /v1/restore/page?cluster_id=0&partition=0&dry_run, dry_run",
+    "POST /v1/repair/start?ful, ful"
+  })
+  void refusesUnknownOperatorParameter(String target, String name) throws IOException {
+    var reply = http.send(target, "");
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("unknown parameter '" + name + "'");
+  }
+
   @Test
   void refusesAnOversizedBodyInEveryFraming() throws IOException {
     String value = "v".repeat(Limits.MAX_VALUE_BYTES);

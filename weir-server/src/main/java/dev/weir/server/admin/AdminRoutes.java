@@ -57,6 +57,7 @@ public final class AdminRoutes {
         call -> completedFuture(RingReplies.describeRing(node.getTopology().getView())));
     router.addQuery(
         "/v1/locate",
+        Set.of("key"),
         call -> completedFuture(RingReplies.locateKey(requireView(), call.requireBytes("key"))));
   }
 

@@ -18,6 +18,7 @@ import dev.weir.server.http.HttpReply;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -43,9 +44,14 @@ final class BackupRoutes {
     router.addQuery(
         "/v1/backup/layout",
         call -> CompletableFuture.completedFuture(describeLayout(views.get())));
-    router.addBulkRoute("GET", "/v1/backup/page", 0, this::readPage);
     router.addBulkRoute(
-        "POST", "/v1/restore/page", BackupPage.MAX_ENCODED_BYTES, this::restorePage);
+        "GET", "/v1/backup/page", Set.of("cluster_id", "partition", "after"), 0, this::readPage);
+    router.addBulkRoute(
+        "POST",
+        "/v1/restore/page",
+        Set.of("cluster_id", "partition"),
+        BackupPage.MAX_ENCODED_BYTES,
+        this::restorePage);
   }
 
   private CompletableFuture<HttpReply> readPage(HttpCall call) {

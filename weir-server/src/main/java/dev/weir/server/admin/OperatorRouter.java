@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +22,11 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Registers operator routes with their shared rules: credentials, errors and the action log. */
+/**
+ * Registers operator routes with their shared rules: credentials, errors and the action log. A
+ * parameter outside a route's {@code parameterNames} is refused, so that a misspelled or
+ * unsupported {@code dry_run} cannot make a real change.
+ */
 final class OperatorRouter {
   private static final Logger LOG = LoggerFactory.getLogger("operator");
   private static final long BULK_LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -38,17 +41,22 @@ final class OperatorRouter {
   }
 
   void addQuery(String path, Handler handler) {
-    router.addRoute("GET", path, Access.OPERATOR, call -> callHandler(call, handler));
+    addQuery(path, Set.of(), handler);
   }
 
-  /**
-   * Adds a logged action. Any parameter outside {@code parameterNames} is refused, so that a
-   * misspelled {@code dry_run} cannot make a real change.
-   */
+  void addQuery(String path, Set<String> parameterNames, Handler handler) {
+    router.addRoute(
+        "GET", path, Access.OPERATOR, call -> callHandler(call, parameterNames, handler));
+  }
+
+  /** Adds a logged action. */
   void addAction(String path, Set<String> parameterNames, Handler handler) {
     Handler checkedHandler =
         call -> {
-          checkParameterNames(call, parameterNames);
+          if (call.body().length > 0) {
+            throw HttpError.createBadRequest(
+                "parameters belong in the query string, not in the body");
+          }
           return handler.apply(call);
         };
     router.addRoute(
@@ -58,7 +66,7 @@ final class OperatorRouter {
         call -> {
           String action = describeAction(path, call);
           LOG.info("{} requested by {}", action, call.remoteAddress());
-          return callHandler(call, checkedHandler)
+          return callHandler(call, parameterNames, checkedHandler)
               .whenComplete(
                   (reply, failure) ->
                       LOG.info(
@@ -72,7 +80,8 @@ final class OperatorRouter {
    * Adds a route that moves stored data, and whose handler builds the reply. One command makes
    * millions of such requests, so each remote host is logged once a minute.
    */
-  void addBulkRoute(String method, String path, int maxBodyBytes, Route route) {
+  void addBulkRoute(
+      String method, String path, Set<String> parameterNames, int maxBodyBytes, Route route) {
     Map<String, Long> logTimesNanos = new HashMap<>();
     router.addRoute(
         method,
@@ -86,7 +95,7 @@ final class OperatorRouter {
           if (logTimesNanos.putIfAbsent(host, nowNanos) == null) {
             LOG.info("{} requested by {}", path, call.remoteAddress());
           }
-          return callRoute(call, route);
+          return callRoute(call, parameterNames, route);
         });
   }
 
@@ -108,26 +117,22 @@ final class OperatorRouter {
     }
   }
 
-  private static void checkParameterNames(HttpCall call, Set<String> parameterNames) {
-    for (String name : call.parameters().keySet()) {
-      if (!parameterNames.contains(name)) {
-        throw HttpError.createBadRequest(
-            "unknown parameter '%s'; expected %s".formatted(name, new TreeSet<>(parameterNames)));
-      }
-    }
-    if (call.body().length > 0) {
-      throw HttpError.createBadRequest("parameters belong in the query string, not in the body");
-    }
-  }
-
-  private static CompletableFuture<HttpReply> callHandler(HttpCall call, Handler handler) {
+  private static CompletableFuture<HttpReply> callHandler(
+      HttpCall call, Set<String> parameterNames, Handler handler) {
     return callRoute(
-        call, argument -> handler.apply(argument).thenApply(body -> HttpReply.ofJson(200, body)));
+        call,
+        parameterNames,
+        argument -> handler.apply(argument).thenApply(body -> HttpReply.ofJson(200, body)));
   }
 
-  private static CompletableFuture<HttpReply> callRoute(HttpCall call, Route route) {
+  private static CompletableFuture<HttpReply> callRoute(
+      HttpCall call, Set<String> parameterNames, Route route) {
     return CompletableFuture.completedFuture(call)
-        .thenCompose(route::handle)
+        .thenCompose(
+            argument -> {
+              argument.checkParameterNames(parameterNames);
+              return route.handle(argument);
+            })
         .exceptionally(
             failure -> {
               throw new CompletionException(toHttpError(OperationException.unwrap(failure)));

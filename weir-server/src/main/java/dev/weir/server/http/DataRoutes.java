@@ -14,6 +14,7 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.WriteArguments;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> write(
       DataService service, HttpCall call, byte @Nullable [] value) {
-    Key key = admitCall(service, call, List.of("writer", "seq", "context", "ttl"));
+    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl"));
     Map<String, byte[]> parameters = call.parameters();
     var options =
         new WriteArguments(
@@ -61,7 +62,7 @@ public final class DataRoutes {
   }
 
   private static CompletableFuture<HttpReply> read(DataService service, HttpCall call) {
-    Key key = admitCall(service, call, List.of("stale"));
+    Key key = admitCall(service, call, Set.of("key", "stale"));
     var reply = new CompletableFuture<HttpReply>();
     service.read(
         key,
@@ -71,14 +72,8 @@ public final class DataRoutes {
     return reply;
   }
 
-  /** A misspelled {@code ttl} or {@code context} must not be ignored. */
-  private static Key admitCall(DataService service, HttpCall call, List<String> parameterNames) {
-    for (String name : call.parameters().keySet()) {
-      if (!name.equals("key") && !parameterNames.contains(name)) {
-        throw HttpError.createBadRequest(
-            "unknown parameter '" + name + "'; expected one of " + parameterNames);
-      }
-    }
+  private static Key admitCall(DataService service, HttpCall call, Set<String> parameterNames) {
+    call.checkParameterNames(parameterNames);
     service.admitRequest(call.receivedNanos());
     return new Key(call.requireBytes("key"));
   }

@@ -3,6 +3,8 @@ package dev.weir.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record HttpCall(
     Map<String, byte[]> parameters, byte[] body, String remoteAddress, long receivedNanos) {
+
+  /** Refuses a parameter outside {@code knownNames}, so that a misspelled one is not ignored. */
+  public void checkParameterNames(Set<String> knownNames) {
+    for (String name : parameters.keySet()) {
+      if (!knownNames.contains(name)) {
+        throw HttpError.createBadRequest(
+            "unknown parameter '%s'; expected %s".formatted(name, new TreeSet<>(knownNames)));
+      }
+    }
+  }
 
   public @Nullable String getParameter(String name) {
     byte[] value = parameters.get(name);
