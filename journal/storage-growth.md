@@ -121,7 +121,7 @@ Two of three restarts with 2 million keys, and one of three with 20 million, too
 no dominant part: 30% reads, 24% copies of staged values, and the rest in code not yet compiled. Compaction is now
 throttled during the replay; that was not measured by itself.
 
-A profile of a whole start on 2 cores, with a tail of about 230,000 small writes and a small index, shows both cores busy throughout.
+A profile of a whole start on 2 cores, with a tail of about 50,000 small writes and 0.5 million keys, shows both cores busy throughout.
 
 | Part | Share of the samples |
 |---|---|
