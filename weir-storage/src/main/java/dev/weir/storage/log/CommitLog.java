@@ -138,10 +138,6 @@ public final class CommitLog {
         appender.getCommitAddress(), writer.getLastSequence() + (recordCount == 0 ? 1 : 0));
   }
 
-  public CommitWriter getWriter() {
-    return writer;
-  }
-
   /** Returns the bytes sealed since this object was created. */
   public long getAppendedBytes() {
     return appendedBytes;

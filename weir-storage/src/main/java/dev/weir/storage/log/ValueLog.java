@@ -99,8 +99,4 @@ public final class ValueLog {
   public int getNextSegmentId() {
     return nextSegmentId;
   }
-
-  public CommitWriter getWriter() {
-    return writer;
-  }
 }
