@@ -63,16 +63,49 @@ are now charged the 300 ms of the detection.
 
 Bounded latency costs goodput here, because these clients retry at once. The promise was put first.
 
-Two misses remain. In a node's first burst, only the first pipeline of about 700 connections is late. I guessed slow accepts,
-but 256 accepts per pass changed nothing; compiling the shedding path is the next, untested guess. At 2,000 × 512 the input
-limit is reached, and a connection then reads 4 KiB per turn. I guessed that the new timestamp of each read was the cause, but
-carrying the first one forward changed nothing either. Both changes were reverted. The kernel's counters showed no drops.
+Two misses remained: a node's first burst, and 2,000 × 512. Both first guesses were right, and both first experiments said otherwise.
+
+- Slow accepts. Setting 256 accepts per pass changed nothing, so the next guess was the compilation of the shedding path, which was
+  wrong. Netty 4.2's epoll transport accepts again only if "bytes read" equals "bytes attempted", and passes the new file descriptor
+  and 1. So it accepted one connection per pass at any setting. An idle, warm node keeps up with the client's connects, and hides it.
+- A new timestamp for each read of 4 KiB. The first attempt to carry the time forward changed nothing; why is not known. The time now
+  passes from one chunk to the next when the first is parsed, if its read was full or it ends inside a request.
+
+The steps, with the new `benchmarks/flood`; one run each, slowest reply in seconds:
+
+| Build | 1,000 × 256, first burst | 2,000 × 512 | 9,000 × 32 | 1,000 × 256 of 1 KB |
+|---|---|---|---|---|
+| Before | 4.96 | 7.83 | 1.54 | |
+| Skip without parsing, copy refusals in blocks, shed from the timer and not only in a turn, carry the time forward at each read | 5.12 | 3.59 | 0.96 | 1.96 |
+| 128 accepts per pass | 1.25 (2,000 × 512, cold) | 1.16 | 0.96 | 2.17 |
+| Carry the time forward at the parse, also after a shed chunk | | 0.99, 1.06 | 0.98 | 1.01, 1.49 (cold) |
+
+The parts of the second row were not timed apart. In the profiles, `RequestDecoder` took 22% of the loop at 0.7 million refusals/s
+before. The skipper took 9% at 1.2 million, and 4 to 6% once its position was a local variable. With this generator the old build
+accepted 49,000 to 96,000 writes/s in one run, so the gain is latency: the node refuses 1.8 times as much at about the same goodput.
+
+| Further option | Status |
+|---|---|
+| Shed after 1,000 ms, with turns of 512 arguments | 68 and 75% of the peak at 2,000 × 512, against 68 and 72%; 80 against 62% at 9,000 × 32, in one run each. The 1 KB row took 2.09 s against 1.01, and a command that runs has 250 ms less of its deadline. Rejected. |
+| Stop serving at 750 ms, but delay the error to 1.4 s | Reasoned only. It would cut the refusals' share of the loop from about 22 to 13%, still short of the target, and leave no margin for a cold node. |
+| Shed a backlog inside the socket's read handler | Built, and replaced unmeasured: endless pipelines on 1,000 connections could make one pass read 1 GB. Shedding now gets half of the loop at most. |
+| Hold the turns while admission is full | Not built. The shed counter matched the client's refusals, so admission refused next to nothing. |
+| A refusal of 26 bytes instead of 52 | Kept. The expected 3% is below the noise. |
+
+Freezing the other two nodes during 200 × 1,000 gave an error after 2.04 s: a command waited several turns, and its connection's
+successes renewed its deadline. On a contended node a wait over 300 ms now counts, which gave 1.65 to 1.79 s.
 
 ## A node frozen or killed under load
 
 The failover costs 53 to 73 ms. Some runs have one later delay of 130 to 190 ms, and the old build had one too. In one such
 run, neither survivor had a safepoint of 30 ms, and a separate synced write to the same disk had no delay at that moment.
-Checkpoints were not ruled out. The cause is not known.
+Checkpoints were not ruled out.
+
+Four later runs had a `PING` to each survivor and a synced write every 10 ms, and two of them a CPU profile. Two had a second with a
+p99.9 over 100 ms after the freeze (107 and 112 ms), and none after the kill. Both coincide with late `PING` replies from the survivors,
+so the cause is not in the client, which was left unchanged. In the profiled one, the survivors paused six times for 29 to 40 ms, from
+2.5 to 3.2 s after the freeze. The leader ran `PlacementSolver` on its loop, with class loading; then both started repair syncs, while C2
+and a young collection took CPU from the loop. No safepoint reached 30 ms. Not tried: the solver on a worker thread.
 
 ## Large reads
 
