@@ -127,7 +127,8 @@ No quorum read lacked an acknowledged write, or had a stale or invented value. P
 **A restarted writer was refused after Weir had accepted it.** In 4 cases, a quorum read showed the lower sequence, and the writer's next one got `SUPERSEDED`.
 Three came while a disk was rolled back and another node was paused; those writes appeared in later reads. The fourth came 1 s after the restart, in the run with partitions.
 The likely cause, from the code: a replica with an older watermark still has the tombstone and refuses, and the coordinator reports that when the other two cannot form a quorum.
-It was not fixed. It needs a sequence that falls, which the data model forbids, and the write is not acknowledged. 2e78a68 does not touch it, so the two local passes on that build do not show a fix.
+2e78a68 does not touch it, so the two local passes on that build do not show a fix. It was [reproduced and fixed later](watermark.md#when-a-refusal-is-conclusive).
+At 04e1063, the local scenario passed every check with seeds 1, 11, 2701 and 2702, which had 460, 409, 360 and 364 restarted writers. Two runs shared the 8 cores at a time.
 
 **Promise 4 was missed again at 20,000 writes/s.** The sick node's clients moved to other nodes. Two coordinators then took 270,000 and 292,000 writes, with a p99 of
 69 and 113 ms; three took about 210,000, with 41 to 43 ms. The p99 was over 50 ms in 23 of the 31 intervals of 2 s, so this is not only the start of the fault.
