@@ -14,7 +14,16 @@ import org.jspecify.annotations.Nullable;
  * keys on the convergence node, and leaves the rest to {@link SequenceSweep}.
  */
 final class ConvergenceSweep extends Sweep {
+  private static final int REPLICA_COUNT = 3;
+
+  /** This many copies behind show that a repair is still running. */
+  private static final int PAUSE_UNCONFIRMED_COUNT = 128;
+
+  /** After a pause, the scan must still end by this share of the timeout. */
+  private static final double DEADLINE_SHARE = 0.8;
+
   private final ReplicaTracker replicas;
+  private final double pauseEndSeconds;
   private final int sampledStratumCount;
 
   /** The nodes whose copies are also read outside the sample of vehicles: at most one. */
@@ -29,6 +38,14 @@ final class ConvergenceSweep extends Sweep {
     fullyCheckedNames =
         config.convergenceNode == null ? List.of() : List.of(config.convergenceNode);
     this.replicas = replicas;
+    double maxProbeCount =
+        (double) endIndex
+            * REPLICA_COUNT
+            * sampledStratumCount
+            / AcknowledgedWriteCursor.STRATUM_COUNT;
+    pauseEndSeconds =
+        DEADLINE_SHARE * config.convergenceTimeoutSeconds
+            - maxProbeCount / (readRate * config.getLaneShare());
   }
 
   @Override
@@ -97,6 +114,12 @@ final class ConvergenceSweep extends Sweep {
   @Override
   boolean hasPendingMismatches() {
     return replicas.hasPendingMismatches();
+  }
+
+  /** The scan's reads would take CPU time from the repair that it measures. */
+  @Override
+  boolean shouldPauseScan(long unconfirmedCount, double elapsedSeconds) {
+    return unconfirmedCount >= PAUSE_UNCONFIRMED_COUNT && elapsedSeconds < pauseEndSeconds;
   }
 
   @Override

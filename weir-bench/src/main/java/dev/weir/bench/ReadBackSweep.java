@@ -71,6 +71,11 @@ final class ReadBackSweep extends Sweep {
   }
 
   @Override
+  boolean shouldPauseScan(long unconfirmedCount, double elapsedSeconds) {
+    return false;
+  }
+
+  @Override
   boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds) {
     return elapsedSeconds > timeoutSeconds
         && elapsedSeconds - lastConfirmationSeconds > Math.min(MAX_IDLE_SECONDS, timeoutSeconds);

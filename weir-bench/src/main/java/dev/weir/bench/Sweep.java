@@ -22,7 +22,14 @@ abstract class Sweep implements LaneCheck {
   private static final long RETRY_INTERVAL_NANOS = 100_000_000;
 
   /** Each failed retry delays the others, which would compete with the repair that they await. */
-  private static final long RETRY_BACKOFF_NANOS = 500_000;
+  private static final long RETRY_BACKOFF_NANOS = 5_000_000;
+
+  private static final long MAX_RETRY_DELAY_NANOS = 500_000_000;
+
+  /** Probes leave in bursts, because a packet costs a node more than a read does. */
+  private static final double BURST_INTERVAL_SECONDS = 0.02;
+
+  private static final int MAX_BURST_COUNT = 256;
 
   final History history;
   final Store store;
@@ -33,6 +40,7 @@ abstract class Sweep implements LaneCheck {
   private final long startNanos;
   private final double probesPerNano;
   private final int maxInFlightCount;
+  private final double burstCount;
   private final Long2ObjectMap<String> examples = new Long2ObjectLinkedOpenHashMap<>();
 
   /** Null between passes. */
@@ -59,6 +67,8 @@ abstract class Sweep implements LaneCheck {
     endIndex = history.log.getSize();
     probesPerNano = probeRate / 1e9;
     maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
+    burstCount =
+        Math.min(Math.min(MAX_BURST_COUNT, maxInFlightCount), probeRate * BURST_INTERVAL_SECONDS);
     lastPollNanos = System.nanoTime();
     lastRetryRoundNanos = lastPollNanos;
     nextRetryNanos = lastPollNanos;
@@ -85,6 +95,9 @@ abstract class Sweep implements LaneCheck {
 
   /** Called at first, and whenever every probe is confirmed. Null means that no pass is needed. */
   abstract @Nullable AcknowledgedWriteCursor beginPass();
+
+  /** Returns whether only retries are sent for now. */
+  abstract boolean shouldPauseScan(long unconfirmedCount, double elapsedSeconds);
 
   abstract boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds);
 
@@ -121,14 +134,14 @@ abstract class Sweep implements LaneCheck {
       nextRetries = emptyQueue;
       lastRetryRoundNanos = nowNanos;
     }
-    if (cursor != null) {
-      sendProbes(cursor);
+    if (cursor != null && probeBudget >= burstCount) {
+      sendProbes(cursor, !shouldPauseScan(unconfirmedCount, elapsedSeconds));
     }
   }
 
   /** Alternates between new keys and retries, so that neither starves the other. */
-  private void sendProbes(AcknowledgedWriteCursor writes) {
-    boolean scanning = true;
+  private void sendProbes(AcknowledgedWriteCursor writes, boolean mayScan) {
+    boolean scanning = mayScan;
     for (int step = 0; step < MAX_IN_FLIGHT_COUNT; step++) {
       if (probeBudget < 1 || inFlightCount >= maxInFlightCount) {
         return;
@@ -196,7 +209,9 @@ abstract class Sweep implements LaneCheck {
       unconfirmedCount++;
       nextRetries.enqueue(probe);
       if (retry) {
-        nextRetryNanos = Math.max(nextRetryNanos, System.nanoTime()) + RETRY_BACKOFF_NANOS;
+        long nowNanos = System.nanoTime();
+        long delayNanos = Math.max(0, nextRetryNanos - nowNanos) + RETRY_BACKOFF_NANOS;
+        nextRetryNanos = nowNanos + Math.min(MAX_RETRY_DELAY_NANOS, delayNanos);
       }
       if (examples.size() < SweepResult.MAX_EXAMPLE_COUNT) {
         examples.put(

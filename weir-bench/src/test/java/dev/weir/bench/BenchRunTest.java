@@ -151,6 +151,25 @@ class BenchRunTest {
   }
 
   @Test
+  void convergenceScanPausesWhileManyCopiesAreBehind() {
+    config.workload = BenchConfig.Workload.HISTORY;
+    config.sharedShare = 0;
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(12_000);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitForWrites(8000);
+      // The whole scan takes 36,000 reads.
+      assertThat(store.localReadCount.get()).isLessThan(18_000);
+
+      store.isolatedNode = "";
+      store.repairReplicas();
+      assertThat(verdict.join().status()).isEqualTo(PASS);
+      assertThat(store.localReadCount.get()).isGreaterThan(30_000);
+    }
+  }
+
+  @Test
   void convergenceNodeIsCheckedOutsideTheSample() {
     config.workload = BenchConfig.Workload.HISTORY;
     config.sharedShare = 0;

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
@@ -18,8 +19,11 @@ final class RepairWrites {
   /** About 0.5 ms on the event loop. */
   private static final long MAX_BATCH_BYTES = 256 << 10;
 
-  /** Together they add about 0.5 ms to a commit. */
-  private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
+  /** Together they add about 1 ms to a commit. */
+  private static final int MAX_UNSYNCED_BATCH_COUNT = 8;
+
+  /** Beyond this much behind lookups, the next batch waits for those of the last. */
+  private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES / 2;
 
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 256;
@@ -48,6 +52,7 @@ final class RepairWrites {
   private final ArrayDeque<Long> unsyncedSequences = new ArrayDeque<>();
 
   private long queuedBytes;
+  private long lookupBytes;
   private boolean isRunning;
 
   RepairWrites(StoreResources resources, KeyIndex index, DeltaWriter writer) {
@@ -71,30 +76,55 @@ final class RepairWrites {
     }
   }
 
+  /**
+   * The writes whose key needs a lookup are applied later, so that a few false positives of the key
+   * filter do not hold up the queue. Deltas commute.
+   */
   private void runBatch() {
-    var batch = new ArrayList<Write>();
-    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
-      batchBytes += queue.getFirst().byteCount;
-      batch.add(queue.remove());
-    }
-    isRunning = !batch.isEmpty();
+    isRunning = !queue.isEmpty();
     if (!isRunning) {
       return;
     }
-    List<PartitionKey> keys = batch.stream().map(write -> write.key).toList();
-    index
-        .visitStates(keys, (keyIndex, current) -> applyQueuedWrite(batch.get(keyIndex), current))
-        .whenComplete(
+    var knownWrites = new ArrayList<Write>();
+    var unknownWrites = new ArrayList<Write>();
+    long unknownBytes = 0;
+    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+      Write write = queue.remove();
+      batchBytes += write.byteCount;
+      if (index.getKnownState(write.key) != null) {
+        knownWrites.add(write);
+      } else {
+        unknownWrites.add(write);
+        unknownBytes += write.byteCount;
+      }
+    }
+    lookupBytes += unknownBytes;
+    long releasedBytes = unknownBytes;
+    CompletableFuture<Void> lookups =
+        applyWrites(unknownWrites).thenRun(() -> lookupBytes -= releasedBytes);
+    CompletableFuture<Void> applied = applyWrites(knownWrites);
+    Futures.detachFuture(resources.loop, lookups);
+    Futures.detachFuture(
+        resources.loop,
+        (lookupBytes > MAX_LOOKUP_BYTES ? lookups : applied).thenRun(this::scheduleNextBatch));
+  }
+
+  /** Completes normally, also if the writes are refused. */
+  private CompletableFuture<Void> applyWrites(List<Write> writes) {
+    List<PartitionKey> keys = writes.stream().map(write -> write.key).toList();
+    return index
+        .visitStates(keys, (keyIndex, current) -> applyQueuedWrite(writes.get(keyIndex), current))
+        .handle(
             (unused, failure) -> {
               if (failure != null) {
                 resources.translateFailure(failure);
-                batch.forEach(write -> writer.refuseWrite(write.callback));
+                writes.forEach(write -> writer.refuseWrite(write.callback));
               }
-              for (Write write : batch) {
+              for (Write write : writes) {
                 queuedBytes -= write.byteCount;
                 unfinishedWrites.finishOperation(write);
               }
-              scheduleNextBatch();
+              return null;
             });
   }
 

@@ -218,6 +218,29 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
+  void repairsNewKeysWhileAnotherKeysLookupIsBlocked() throws IOException {
+    fixture.apply(KEY, createPut("writer", 1));
+    emptyCaches();
+    assertThat(fixture.countFilterMatches(3000, 3010)).isZero();
+    var release = blockThreads(fixture.store.resources.backgroundReaders);
+    var existing = fixture.startApply(0, KEY, createPut("writer", 2), Origin.REPAIR);
+    CompletableFuture<Void> sync = fixture.loop.get(fixture.store::sync);
+    for (int number = 3000; number < 3010; number++) {
+      var result =
+          fixture.startApply(0, StoreFixture.getKey(number), createFirstPut(number), Origin.REPAIR);
+      assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE);
+    }
+    assertThat(existing).isNotDone();
+    assertThat(sync).isNotDone();
+
+    release.complete(null);
+    fixture.loop.await(sync);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY)).isEqualTo(createPut("writer", 2));
+    fixture.verifyKeys(3000, 3010, StoreTestBase::createFirstPut);
+  }
+
+  @Test
   void syncCoversQueuedRepairsAndAdvancesPosition() throws IOException {
     assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
     for (int number = 0; number < 1000; number++) {

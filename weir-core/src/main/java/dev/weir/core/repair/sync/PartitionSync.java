@@ -7,6 +7,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ public final class PartitionSync {
   private final List<SyncSession> runningSessions = new ArrayList<>();
   private final Map<Integer, Long> fillCounts = new HashMap<>();
 
+  private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
+      new EnumMap<>(WorkClass.class);
+
   /** By partition: when an offer last had a key that this node lacked. */
   private final Map<Integer, Long> offerTimesNanos = new HashMap<>();
 
@@ -87,7 +91,7 @@ public final class PartitionSync {
             EntryFetcher.splitIntoPages(entries),
             2,
             page -> fetchOfferedPage(puller, target, page))
-        .thenCompose(result -> context.scheduler().submit(workClass, 0, context.store()::sync));
+        .thenCompose(result -> syncStore(workClass));
   }
 
   /**
@@ -146,6 +150,27 @@ public final class PartitionSync {
 
   public SyncQueue createQueue() {
     return new SyncQueue(context.loop(), this::isPartitionBusy);
+  }
+
+  /**
+   * Callers share a sync that has not started, so that offers do not fill the scheduler's slots.
+   */
+  private CompletableFuture<Void> syncStore(WorkClass workClass) {
+    CompletableFuture<Void> queued = queuedSyncs.get(workClass);
+    if (queued == null) {
+      queued =
+          context
+              .scheduler()
+              .submit(
+                  workClass,
+                  0,
+                  () -> {
+                    queuedSyncs.remove(workClass);
+                    return context.store().sync();
+                  });
+      queuedSyncs.put(workClass, queued);
+    }
+    return queued;
   }
 
   private CompletableFuture<Void> fetchOfferedPage(
