@@ -65,3 +65,4 @@
 - Promise check, 4 cases: a restarted writer got `SUPERSEDED` after an `OK`, and the write appeared later. A replica with an older watermark, or a rolled-back disk, still held the high sequence, and the other two formed no quorum within 200 ms. Fix: a refusal says whether its cause can have been collected elsewhere; if so, it takes all three replicas, and otherwise the answer is `UNAVAILABLE` (`CollectionLagTest.refusalByLaggingReplicaIsNotReportedWhenNoQuorumForms`, `refusalByRolledBackReplicaIsNotReported`).
 - Random simulation, 1 of 2,000 seeds: a replica kept replaced values for good. It still held a tombstone that its source had collected, beside a value of the same writer and sequence. It took the source's vector entry for an old write that replaced the tombstone, and so dropped the context of a new write. Fix: that check ignores deleted and expired versions below the watermark (`CollectionLagTest.repairKeepsContextDespiteTombstoneThatOnlyTheSourceHasCollected`).
 - Review: operator queries and the backup and restore pages ignored unknown parameters, so `POST /v1/restore/page?dry_run` restored the page. Fix: every operator route lists its parameters (`HttpApiTest.refusesUnknownOperatorParameter`).
+- Review of `weir bench`: a former replica that had deleted its copies failed promise 3 until the next refresh of the ring. Fix: a mismatch counts only after a lookup shows that the node is still a replica (`BenchRunTest.formerReplicaThatDeletedItsCopiesDoesNotFailConvergence`).

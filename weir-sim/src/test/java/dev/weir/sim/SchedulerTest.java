@@ -186,6 +186,23 @@ class SchedulerTest {
     assertThat(completedBytes.get(workClass)).isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
   }
 
+  /** The loop runs once in 61 ms, so the foreground rate is 10 MiB/s. */
+  @ParameterizedTest
+  @CsvSource({"true, 0, 25, 55", "false, 0, 7, 9", "true, 500, 0, 1"})
+  void keepsMultipleOfWriteRateOnlyWhileFarBehindOnHealthyDisk(
+      boolean isFarBehind, long syncAgeMs, long minMib, long maxMib) {
+    startScheduler(Map.of());
+    scheduler.setFarBehind(isFarBehind);
+    pendingSyncMs = syncAgeMs;
+    loop.scheduleRepeating(10, () -> scheduler.recordForegroundWrite(61 * CLIENT_WRITE_BYTES, 1));
+    startLoopLag();
+    startBackgroundWork(WorkClass.HANDOFF);
+    measureFor(Duration.ofSeconds(3));
+    measureFor(Duration.ofSeconds(10));
+    assertThat(completedBytes.get(WorkClass.HANDOFF))
+        .isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
+  }
+
   @Test
   void smallHandoffStepsDoNotStarveCatchUpWhileLoopLags() {
     startScheduler(Map.of());

@@ -31,6 +31,9 @@ final class RateController {
   /** A longer gap between two dispatches is a pause, and earns no larger burst. */
   private static final double MAX_PASS_SECONDS = 0.1;
 
+  /** The least rate of recovery on a node that is far behind, per foreground byte. */
+  private static final double FAR_BEHIND_RATE_MULTIPLE = 5;
+
   /** A write waits for the event loop before its commit starts, and again after its sync. */
   private static final int LOOP_WAITS_PER_WRITE = 2;
 
@@ -45,6 +48,9 @@ final class RateController {
     private final double clientRateMultiple;
     private final double floorFactor;
     private int slowIntervalCount;
+
+    /** The least rate unless the disk is slow, per foreground byte. */
+    double guaranteedRateMultiple;
 
     /**
      * Creates a limit that tolerates the greater of both latencies.
@@ -71,7 +77,12 @@ final class RateController {
           overLimitIntervalCount > 0
               || delayNanos > Math.max(toleratedNanos, toleratedRatio * baselineNanos);
       slowIntervalCount = countInterval(slowIntervalCount, isSlow);
-      double lowestBytesPerSecond = floorBytesPerSecond * (isDiskSlow() ? 1 : floorFactor);
+      double lowestBytesPerSecond =
+          isDiskSlow()
+              ? floorBytesPerSecond
+              : Math.max(
+                  floorBytesPerSecond * floorFactor,
+                  guaranteedRateMultiple * meanClientBytesPerSecond);
       double minBytesPerSecond =
           Math.max(lowestBytesPerSecond, clientRateMultiple * meanClientBytesPerSecond);
       // The lowest rate keeps its tokens for one pass of the loop, which is twice the mean lag.
@@ -114,6 +125,14 @@ final class RateController {
     this.loopLag = new LatencySignal(1_000_000, limitNanos);
     this.recovery = new UrgentLimit(2, limitNanos * 0.5, 3, RECOVERY_FLOOR_FACTOR);
     this.transfer = new UrgentLimit(1.5, limitNanos * 0.35, 1, 1);
+  }
+
+  boolean isFarBehind() {
+    return recovery.guaranteedRateMultiple > 0;
+  }
+
+  void setFarBehind(boolean isFarBehind) {
+    recovery.guaranteedRateMultiple = isFarBehind ? FAR_BEHIND_RATE_MULTIPLE : 0;
   }
 
   RateLimit getLimit(Urgency urgency) {

@@ -211,6 +211,18 @@ public final class Scheduler {
     return getQueue(workClass).getState(loop.getNanos());
   }
 
+  /**
+   * While set, recovery does not yield to a shortage of CPU time. The caller knows that this node
+   * lacks many writes, and that the other replicas form quorums without it.
+   */
+  public void setFarBehind(boolean isFarBehind) {
+    controller.setFarBehind(isFarBehind);
+  }
+
+  public boolean isFarBehind() {
+    return controller.isFarBehind();
+  }
+
   public SchedulerStatus getStatus() {
     return new SchedulerStatus(
         mode,

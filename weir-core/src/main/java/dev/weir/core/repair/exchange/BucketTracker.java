@@ -66,6 +66,7 @@ final class BucketTracker {
   /** By bucket start: the last change that a completed pull covered. */
   private final Map<Long, Long> pulledSequences = new HashMap<>();
 
+  private long missingVersionCount;
   private boolean isPulling;
   private boolean wasPullSkipped;
   private int reconfirmationRoundCount;
@@ -84,6 +85,11 @@ final class BucketTracker {
     return confirmedBuckets;
   }
 
+  /** Returns how many versions the peer had beyond this node's in the latest round. */
+  long getMissingVersionCount() {
+    return missingVersionCount;
+  }
+
   /** Returns whether a difference is confirmed, or is being confirmed again. */
   boolean isBehind() {
     return !confirmedBuckets.isEmpty() || reconfirmationRoundCount > 0;
@@ -97,12 +103,14 @@ final class BucketTracker {
     long resolvedSequence = position.changeSequence();
     Map<Long, Mismatch> nextMismatches = new HashMap<>();
     List<BucketDigest> confirmed = new ArrayList<>();
+    missingVersionCount = 0;
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
       if (difference.hasEqualAdditions()
           || pulledSequences.getOrDefault(bucket.startMs(), 0L) >= bucket.changeSequence()) {
         continue;
       }
+      missingVersionCount += Math.max(0, difference.missingVersionCount());
       resolvedSequence = Math.min(resolvedSequence, bucket.changeSequence() - 1);
       Mismatch mismatch =
           mismatches.getOrDefault(bucket.startMs(), NO_MISMATCH).addRound(difference);
