@@ -19,11 +19,19 @@ final class RepairWrites {
   /** About 0.5 ms on the event loop. */
   private static final long MAX_BATCH_BYTES = 256 << 10;
 
-  /** Together they add about 1 ms to a commit. */
-  private static final int MAX_UNSYNCED_BATCH_COUNT = 8;
+  /** Together they add about 0.5 ms to a commit. */
+  private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
 
-  /** Beyond this much behind lookups, the next batch waits for those of the last. */
-  private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES / 2;
+  /**
+   * More than the scheduler's shared slots hold, so the node is far behind. A busy loop runs about
+   * one batch per pass, so the batches then grow.
+   */
+  private static final long LONG_QUEUE_BYTES = 3 << 20;
+
+  private static final long LONG_QUEUE_BATCH_BYTES = 1 << 20;
+
+  /** With this many bytes waiting for lookups, the next batch waits for those of the last. */
+  private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES;
 
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 256;
@@ -88,7 +96,8 @@ final class RepairWrites {
     var knownWrites = new ArrayList<Write>();
     var unknownWrites = new ArrayList<Write>();
     long unknownBytes = 0;
-    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
+    long maxBytes = queuedBytes > LONG_QUEUE_BYTES ? LONG_QUEUE_BATCH_BYTES : MAX_BATCH_BYTES;
+    for (long batchBytes = 0; batchBytes < maxBytes && !queue.isEmpty(); ) {
       Write write = queue.remove();
       batchBytes += write.byteCount;
       if (index.getKnownState(write.key) != null) {
@@ -106,7 +115,7 @@ final class RepairWrites {
     Futures.detachFuture(resources.loop, lookups);
     Futures.detachFuture(
         resources.loop,
-        (lookupBytes > MAX_LOOKUP_BYTES ? lookups : applied).thenRun(this::scheduleNextBatch));
+        (lookupBytes >= MAX_LOOKUP_BYTES ? lookups : applied).thenRun(this::scheduleNextBatch));
   }
 
   /** Completes normally, also if the writes are refused. */

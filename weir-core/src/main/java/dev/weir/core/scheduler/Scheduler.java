@@ -60,6 +60,11 @@ public final class Scheduler {
    */
   private static final long RECOVERY_BATCH_BYTES = 256 << 10;
 
+  /** The same two limits on a node that is far behind, where each pass must admit several pages. */
+  private static final long FAR_BEHIND_TASK_BYTES = 1 << 20;
+
+  private static final long FAR_BEHIND_RUNNING_BYTES = 8 << 20;
+
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
 
@@ -272,13 +277,14 @@ public final class Scheduler {
     refillBuckets();
     ClassQueue queue = selectQueue();
     long batchBytes = 0;
+    long maxBatchBytes = isFarBehind() ? FAR_BEHIND_TASK_BYTES : RECOVERY_BATCH_BYTES;
     while (queue != null) {
       Step<?> step = queue.steps.remove();
       if (!step.result().isCancelled()) {
         startStep(queue, step);
       }
       batchBytes += step.costBytes();
-      if (!queue.workClass.isRecovery() || batchBytes >= RECOVERY_BATCH_BYTES) {
+      if (!queue.workClass.isRecovery() || batchBytes >= maxBatchBytes) {
         break;
       }
       queue = selectQueue();
@@ -311,8 +317,9 @@ public final class Scheduler {
   }
 
   private boolean hasSharedSlot(ClassQueue queue) {
+    long maxBytes = isFarBehind() ? FAR_BEHIND_RUNNING_BYTES : RECOVERY_BATCH_BYTES;
     return runningCount < SHARED_SLOT_COUNT
-        || (queue.workClass.isRecovery() && runningBytes < RECOVERY_BATCH_BYTES);
+        || (queue.workClass.isRecovery() && runningBytes < maxBytes);
   }
 
   private @Nullable ClassQueue findMostUrgentQueue() {

@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
@@ -58,7 +57,6 @@ final class EntryFetcher {
   private static final long CLAIM_TIMEOUT_MS = 3_000;
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
-  private static final int MAX_SLOTLESS_STEP_COUNT = 8;
 
   private final RepairContext context;
   private final Store store;
@@ -67,7 +65,6 @@ final class EntryFetcher {
   private final Map<Key, CompletableFuture<Void>> claims = new HashMap<>();
 
   private boolean isBackingOff;
-  private int slotlessStepCount;
 
   EntryFetcher(RepairContext context) {
     this.context = context;
@@ -309,35 +306,13 @@ final class EntryFetcher {
     }
     var filter =
         new SealFilter(context, target.partitionIndex(), sourceId, response.completeTimeMs());
-    return submitApplyStep(
-            target,
-            computeCost(deltas),
-            () -> filter.applyAdmitted(deltas, admitted -> storeDeltas(target, admitted)))
-        .thenRun(() -> context.counters().keysRepaired += deltas.size());
-  }
-
-  /**
-   * The first few steps of recovery give their scheduler slots back before their writes are
-   * durable. The slots would otherwise limit the rate to a few pages per commit latency.
-   */
-  private CompletableFuture<Void> submitApplyStep(
-      Target target, long costBytes, Supplier<CompletableFuture<Void>> apply) {
     return context
         .scheduler()
         .submit(
             target.workClass(),
-            costBytes,
-            () -> {
-              CompletableFuture<Void> durable = apply.get();
-              if (!target.workClass().isRecovery()
-                  || slotlessStepCount == MAX_SLOTLESS_STEP_COUNT) {
-                return durable.thenApply(result -> durable);
-              }
-              slotlessStepCount++;
-              return CompletableFuture.completedFuture(
-                  durable.whenComplete((result, failure) -> slotlessStepCount--));
-            })
-        .thenCompose(durable -> durable);
+            computeCost(deltas),
+            () -> filter.applyAdmitted(deltas, admitted -> storeDeltas(target, admitted)))
+        .thenRun(() -> context.counters().keysRepaired += deltas.size());
   }
 
   private static long computeCost(List<KeyEntry> entries) {
