@@ -66,3 +66,4 @@
 - Random simulation, 1 of 2,000 seeds: a replica kept replaced values for good. It still held a tombstone that its source had collected, beside a value of the same writer and sequence. It took the source's vector entry for an old write that replaced the tombstone, and so dropped the context of a new write. Fix: that check ignores deleted and expired versions below the watermark (`CollectionLagTest.repairKeepsContextDespiteTombstoneThatOnlyTheSourceHasCollected`).
 - Review: operator queries and the backup and restore pages ignored unknown parameters, so `POST /v1/restore/page?dry_run` restored the page. Fix: every operator route lists its parameters (`HttpApiTest.refusesUnknownOperatorParameter`).
 - Review of `weir bench`: a former replica that had deleted its copies failed promise 3 until the next refresh of the ring. Fix: a mismatch counts only after a lookup shows that the node is still a replica (`BenchRunTest.formerReplicaThatDeletedItsCopiesDoesNotFailConvergence`).
+- Random simulation, 1 of 10,000 seeds: the metadata log had no leader for good. A restored disk gave two of four voters a higher term, the other two had the longer log, and each pair refused the other's pre-votes. Fix: a voter adopts the term of such a refusal (`MetadataLogTest.electsLeaderAfterRestoredDiskBringsHigherTerm`).

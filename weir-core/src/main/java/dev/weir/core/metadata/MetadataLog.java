@@ -19,6 +19,7 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.statemachine.StateMachine;
@@ -139,8 +140,28 @@ final class MetadataLog {
       if (fences.recordReceivedFence(envelope.fenceId())) {
         stepDown();
       }
+      if (envelope.message() instanceof PreVoteResponse response
+          && response.getTerm() > getTerm() + 1) {
+        adoptTerm(response);
+      }
       raft.handle(envelope.message());
     }
+  }
+
+  /**
+   * MicroRaft ignores the term of a refused pre-vote, so voters with a higher term and voters with
+   * a longer log would refuse each other for good. A vote request raises the term in any role, and
+   * one with an empty log gets no vote that the sender's real log would not.
+   */
+  private void adoptTerm(PreVoteResponse response) {
+    raft.handle(
+        new DefaultRaftModelFactory()
+            .createVoteRequestBuilder()
+            .setGroupId(GROUP_ID)
+            .setSender(response.getSender())
+            .setTerm(response.getTerm())
+            .setSticky(false)
+            .build());
   }
 
   /**

@@ -1,9 +1,12 @@
 package dev.weir.sim.membership;
 
 import static dev.weir.core.metadata.ClusterOperationException.Code.NO_QUORUM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -18,6 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataLogTest {
+  private static final int RAFT_MESSAGE_ID = 25;
+  private static final String LOG_BLOB_NAME = "metadata-log-1";
+
   @ParameterizedTest
   @CsvSource({"3, 3", "4, 3", "5, 5", "9, 5"})
   void choosesThreeOrFiveVoters(int nodeCount, int expectedVoterCount) {
@@ -146,6 +152,40 @@ class MetadataLogTest {
     assertThat(leader.getView().getEpoch()).as("epoch of the minority").isEqualTo(epoch);
     assertThat(cluster.callNode(wiped, node -> node.getOperations().hangTransfers(null, 7)).epoch())
         .isEqualTo(epoch + 1);
+  }
+
+  /** Two voters have the higher term, two others the longer log, and a majority needs both. */
+  @Test
+  void electsLeaderAfterRestoredDiskBringsHigherTerm() {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    SimulatedHost leader = driver.waitForLeader();
+    List<SimulatedHost> followers = driver.getVoters().stream().filter(it -> it != leader).toList();
+    List<SimulatedHost> restoredVoters = followers.subList(0, 2);
+    driver
+        .cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != RAFT_MESSAGE_ID || !restoredVoters.contains(driver.cluster.getHost(sender)));
+    for (SimulatedHost restored : restoredVoters) {
+      BlobStore blobs = restored.getNode().getContext().blobs();
+      // The blob has a binary length prefix, so the edit must keep its size.
+      String state = new String(requireNonNull(blobs.get(LOG_BLOB_NAME)), ISO_8859_1);
+      String edited = state.replaceFirst("\"term\":\\d,", "\"term\":9,");
+      assertThat(edited).isNotEqualTo(state);
+      driver.cluster.callNode(
+          restored, node -> blobs.put(LOG_BLOB_NAME, edited.getBytes(ISO_8859_1)));
+      restored.crash();
+      restored.start();
+      driver.cluster.runFor(Duration.ofSeconds(2));
+    }
+    driver.advanceEpoch();
+    leader.crash();
+    driver.cluster.getNetwork().heal();
+    driver.cluster.runFor(Duration.ofSeconds(10));
+
+    long epoch = driver.cluster.getView().getEpoch();
+    assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
   }
 
   private static void partitionNetwork(SimulatedCluster cluster, List<SimulatedHost> side) {
