@@ -95,6 +95,13 @@ accepted 49,000 to 96,000 writes/s in one run, so the gain is latency: the node 
 Freezing the other two nodes during 200 × 1,000 gave an error after 2.04 s: a command waited several turns, and its connection's
 successes renewed its deadline. On a contended node a wait over 300 ms now counts, which gave 1.65 to 1.79 s.
 
+Without overload, three alternating pairs showed no difference beyond the noise. The Java client's closed loop of 1 KB took 35.3, 34.6 and
+41.7 µs of server CPU per write before, and 31.5, 35.7 and 46.3 after. At 50 × 32 the loop took 10.7, 13.5 and 10.2 µs, and then 8.6, 11.7
+and 12.2. One run of the Java client at 700,000 writes/s accepted 108% of its peak, with a slowest reply of 1.21 s.
+
+The 2.10 s at 1,000 × 256 of 1 KB, and the 6.0 s at 2,000 × 512, each happened once and are not explained. A further run of both had no TCP
+timeouts, drops or memory pressure.
+
 ## A node frozen or killed under load
 
 The failover costs 53 to 73 ms. Some runs have one later delay of 130 to 190 ms, and the old build had one too. In one such
