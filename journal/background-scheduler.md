@@ -111,3 +111,39 @@ for reasons that this test does not measure: 32 MiB/s suits only some disks, and
 Separate connections for background traffic showed no gain on loopback: with `benchmarks/shared-connection.patch`, the p99 was
 20 to 48 ms in five faults, like that of the other configurations. They stay for links with limited bandwidth, where a client write would queue
 behind up to 4 MiB of repair data. That case is only reasoned about.
+
+## Recovery on a node that is short of CPU time
+
+After a restart of all nodes and a forced removal, the new replicas [took 91 s](promise-check.md#why-the-forced-removal-is-slow) for 42 MB
+a node. The scenario in [repair.md](../docs/repair.md#after-a-forced-removal) reproduced it with SIGKILL and a dropped page cache in place of
+the power loss. The time runs from the command until the node has left `weir status`. Rows are cumulative, and the builds alternated for the first four runs.
+
+| Build | Time | Most transfers open | Most stalled | Writes refused |
+|---|---|---|---|---|
+| Before | 77, 67 s | 72, 51 | 30, 17 | 4.3, 2.2% |
+| Such transfers are catch-up, recovery keeps 8 MiB/s, and a throttled transfer is not idle (26a7b20) | 73 s | 24 | 0 | 4.7% |
+| Small recovery steps start in batches, and their tokens last for a pass of the loop (cc7084b) | 36, 48, 49 s | 24 | 0 | 3.8, 5.0, 3.4% |
+
+The three changes of the second row were not measured separately. The refusals come mostly in the first 10 s, from cold JVMs; with these few runs a small rise cannot be excluded.
+The benchmark's promises 1, 2 and 5 passed in all six runs. Its promise 3 check keeps asking the removed node, so it cannot pass: the times show when the
+transfers committed, not a read of every copy.
+
+**The wrong guess was that the rate limit held the work back.** Per-second samples of the slowest node showed a recovery limit that was often 70 MB/s, up to 320 queued
+handoff steps, and 0.4 MB/s of catch-up. A pass of the loop took 10 to 40 ms, a step holds one of 8 slots for at least a pass, and each task started one step.
+That admits a few hundred steps a second. Handoff comes first and has steps of 4 KiB, so it took them all. Recovery steps may now exceed the
+slots and share a task, up to 256 KiB in all, which is less than one full fetch. The same node then moved 8 to 10 MB/s at a lag of 20 to 50 ms.
+
+- **A slow disk is told from a lack of CPU time by subtracting the loop lag**, twice, from the write latency and from the age of the pending sync.
+  That age alone does not do: it ends on the loop, and was 45 ms on a healthy disk at a lag of 45 ms.
+- **The minimum is 16 times the floor, not a multiple of the write rate.** Under overload that multiple would take a large share of the CPU from clients.
+  This was only reasoned about, and goodput under overload was not measured again.
+- **The transfers use the catch-up class, not a new one below it.** They share its windows and key claims, so a class that catch-up starves would block catch-up.
+- **The target asks both schedulers once a second whether they throttle.** A longer stall timeout would only move the limit, and a page of keys can take any time at the floor.
+  A throttled end counts only if the source answers and neither end has a step overdue by 2 s, or a busy target would hide a stalled source.
+
+The triple fault did not get worse. Six such machines and a spare ran 20,000 overwrites/s, with a disk 50 ms slower for 60 s, two runs each. Every write was accepted.
+
+| Build | Healthy p99 | Fault p99 | p99 of the 20 s after healing | Copies confirmed after |
+|---|---|---|---|---|
+| Before | 24.6, 24.1 ms | 47.4, 34.8 ms | 64.5, 54.0 ms | 10.8, 11.2 s |
+| cc7084b | 22.9, 22.9 ms | 35.8, 36.1 ms | 59.9, 64.3 ms | 10.7, 14.0 s |

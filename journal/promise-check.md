@@ -164,8 +164,7 @@ The bytes are what the scheduler charged, as source and as target.
 - An idle transfer gives up its slot, so up to 67 were open and shared the floor. That explains `TRANSFER_STALLED`, on up to 32 at once, and its advice to abort or force does not help. Seven reached the 30 s timeout and were planned again.
 - The survivors had 8 divergent time buckets at 61 s and none at 67 s. Current writes can cause those too, so this does not show that they met the 60 s.
 
-Not built: running the transfers that replace a banned node as recovery work, or with a higher floor. They restore a missing third copy, but yield like a planned move.
-Recovery work also falls to the floor above 20 ms, so the first alone might not be enough.
+Since fixed. The floor was only part of the cause: see [the scheduler's journal](background-scheduler.md#recovery-on-a-node-that-is-short-of-cpu-time).
 
 ### Review of the two collection fixes
 
