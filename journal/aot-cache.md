@@ -6,7 +6,7 @@ Nine of 36 fault scenarios missed the 50 ms limit, each for a few seconds as a f
 [JVM options tried before](write-path-speed.md#latency-when-a-fault-begins-and-ends) either did nothing or cost a fifth of the peak.
 
 A compilation log (`-Xlog:jit+compilation=debug,deoptimization=debug`) and each thread's run and wait time (`/proc/PID/task/TID/schedstat`) showed the cause.
-In the 5 s after a partition healed, one node hit about 90 uncommon traps and started about 140 C2 compilations. Most traps were in shared code: Netty's decoder
+In the 5 s after a partition healed, one node hit at least 90 uncommon traps and started about 140 C2 compilations. Most traps were in shared code: Netty's decoder
 and handler chain, `HashMap`, `CompletableFuture`, and the store's write path. Six nodes then used 3 to 4.6 cores for C2, and on 8 cores nothing was idle.
 No single method dominated, so `dontinline` lists could not help.
 
@@ -48,7 +48,7 @@ Short time slices and idle background readers showed no gain of their own, and n
 | 10 to 45 | 227, 236, 215 | 237, 253, 232 | 43, 49, 49 | 43, 42, 45 |
 | 45 to 60 | 245, 262, 252 | 233, 228, 235 | 45, 44, 40 | 45, 49, 47 |
 
-The warm peak is 8% lower, because the code is compiled for more cases. Turning off uncommon traps had cost 21%, and `FreqInlineSize=100` 7 to 20%, each for a smaller gain.
+The warm peak is 8% lower, because the code is compiled for more cases. Turning off uncommon traps had cost 21%, and `FreqInlineSize=100` 7 to 20%.
 The p99 under faults is the main measure, so the cache is used whenever it exists. A node without the file runs as before.
 
 The idle policy could starve the compiler on a saturated node. In four side-by-side pairs of saturated 2-core nodes, the first 10 s were slower in three, by 11 to 23%, and the next 40 s faster in all.

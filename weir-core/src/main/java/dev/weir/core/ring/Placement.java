@@ -30,7 +30,7 @@ public record Placement(
   }
 
   public boolean isReplica(NodeId node) {
-    return replicas.contains(node);
+    return findReplicaIndex(node) >= 0;
   }
 
   public boolean isTransferTarget(NodeId node) {
@@ -55,7 +55,7 @@ public record Placement(
    * Returns the bit of {@code node} in a mask for {@link #isQuorum}, or 0 unless it is an owner.
    */
   public int getOwnerBit(NodeId node) {
-    int index = replicas.indexOf(node);
+    int index = findReplicaIndex(node);
     if (index >= 0) {
       return 1 << index;
     }
@@ -82,5 +82,15 @@ public record Placement(
     return replicas.stream()
         .map(replica -> replica.equals(current.source()) ? current.target() : replica)
         .toList();
+  }
+
+  /** Not {@code List.indexOf}, whose one call of {@code equals} serves all types and is virtual. */
+  private int findReplicaIndex(NodeId node) {
+    for (int index = 0; index < replicas.size(); index++) {
+      if (replicas.get(index).name().equals(node.name())) {
+        return index;
+      }
+    }
+    return -1;
   }
 }

@@ -97,7 +97,7 @@ public final class PartitionSummary {
     for (int i = 0; i < oldState.versions().size(); i++) {
       Version version = oldState.versions().get(i);
       Bucket bucket = buckets.get(Rows.getBucket(version.timestampMs()));
-      if (bucket != null && !newState.versions().contains(version)) {
+      if (bucket != null && !version.equals(newState.findVersion(version.dot()))) {
         bucket.liveCount--;
       }
     }
@@ -105,7 +105,7 @@ public final class PartitionSummary {
     for (int i = 0; i < newState.versions().size(); i++) {
       Version version = newState.versions().get(i);
       long number = Rows.getBucket(version.timestampMs());
-      if (number >= firstListedBucket && !oldState.versions().contains(version)) {
+      if (number >= firstListedBucket && !version.equals(oldState.findVersion(version.dot()))) {
         Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
         bucket.liveCount++;
         bucket.addedCount++;
