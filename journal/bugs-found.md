@@ -60,7 +60,7 @@
 - Flood of plain RESP pipelines: a busy node accepted one connection per loop pass, so the first replies to 1,000 new connections took 5 s. Fix: 128 per pass (`ListenerTest`).
 - The same flood: with the input buffers full, each read of 4 KiB started a new wait, so nothing was shed and replies took 8 to 13 s. Fix: the rest of a pipeline keeps the age of its start (`InputQueueTest`, `SheddingTest`).
 - The same flood with two nodes frozen: a command waited several turns for the CPU and then got a whole deadline, 2.04 s in all. Fix: on a contended node a wait over 300 ms counts (`SessionTest.doesNotRenewAFixedDeadline`).
-- Promise check: the clients of a cooled node all moved to the second replicas of its partitions, so one coordinator took 48% more writes and its p99 doubled. Fix: each range goes to the replica that is first in the fewest (`SlotMapTest`).
+- Promise check: the clients of a cooled node all moved to the second replicas of its partitions, so one coordinator took 48% more writes. Fix: each range goes to the replica that is first in the fewest (`SlotMapTest`).
 - `CausalityIT`, once: a node that had just started with an empty directory answered `UNAVAILABLE` after 501 ms in a healthy cluster. The test had dropped the error text; the simulator shows two causes. A request waited only a quarter of its timeout for the clock, and not at all for the ring. Fix: it waits for both until its deadline, and the clock is sampled while the ring is fetched (`StartupTest`).
 - Promise check, 4 cases: a restarted writer got `SUPERSEDED` after an `OK`, and the write appeared later. A replica with an older watermark, or a rolled-back disk, still held the high sequence, and the other two formed no quorum within 200 ms. Fix: a refusal says whether its cause can have been collected elsewhere; if so, it takes all three replicas, and otherwise the answer is `UNAVAILABLE` (`CollectionLagTest.refusalByLaggingReplicaIsNotReportedWhenNoQuorumForms`, `refusalByRolledBackReplicaIsNotReported`).
 - Random simulation, 1 of 2,000 seeds: a replica kept replaced values for good. It still held a tombstone that its source had collected, beside a value of the same writer and sequence. It took the source's vector entry for an old write that replaced the tombstone, and so dropped the context of a new write. Fix: that check ignores deleted and expired versions below the watermark (`CollectionLagTest.repairKeepsContextDespiteTombstoneThatOnlyTheSourceHasCollected`).

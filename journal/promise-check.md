@@ -179,6 +179,71 @@ is collected. The data model already allows that for an old write that is sent a
 To see whether the shifted test boundaries still test anything, 11 rules of collection, repair and replay were each disabled or reverted. Ten then failed at least one test.
 Reverting the merge of 5b2f1b5 failed none, because that commit's other rule hides it in `CollectionLagTest`. `KeyStateTest.lowerSequenceDoesNotRenewVectorEntryInEitherOrder` now fails on it.
 
+## A faster read-back
+
+The first reader visited all nodes in one pass, in threads, and read wrong copies again afterwards. Now each node has its own queue, with the oldest writes
+first and an eighth of each batch for repeated reads. A batch is parsed from memory, and child processes, the generators too, run without Python's cycle collector.
+`--doctor` reported all 16 edits to a local record without a backup.
+
+Promise 3 then passed in four of four triple faults on machines, with 2.6 to 2.7 million copies: the last was read after 51.6, 55.4, 57.5 and 59.1 s.
+The guess that Python set the rate was wrong, or is wrong now: each of the 5 readers used 0.35 cores, and 3.5 of the client's 8 cores were idle. The rate
+barely rose, so the gain is from the order. The margin is small, and these times are only upper bounds on convergence.
+
+## The triple fault with RESP clients
+
+**Promise 4 is still missed on these machines.** Spreading the sick node's clients evened the load, but these runs show no gain in p99: the best one had the old slot table.
+The change stays because it lowers the busiest coordinator's load by 13%, and costs nothing on a healthy cluster.
+There are 6 servers and a spare, of 2 cores each, and 5 generators send 20,000 writes/s. The runs are in order.
+
+| Slot table | Build | Baseline p99 ms | Fault p99 ms | Busiest coordinator: writes/s, p99 ms | Worst coordinator: writes/s, p99 ms |
+|---|---|---|---|---|---|
+| Second replica | acaedfa | 32 | **58** | 4,954, 74 | The same |
+| Second replica | 26a7b20 | 50 | **52** | 4,897, 47 | 3,288, 68 |
+| Least loaded | bf851ef | 35 | **85** | 4,361, 56 | 3,815, 124 |
+| Least loaded | bf851ef | 34 | **53** | 4,263, 51 | 3,288 and 4,136, 60 |
+| Least loaded | bf851ef | 33 | **53** | 4,270, 49 | 4,174, 72 |
+| Second replica | bf851ef | 36 | 45 | 4,910, 47 | The same |
+
+The second and last runs had no read-back, and the last reverts only the slot table. The nodes had no ahead-of-time cache. A file copy to the servers may have disturbed the second baseline. Three more runs were cut short by a wrong schedule, and have no result.
+
+### Where the CPU time goes
+
+| Cores on a healthy node | Baseline | Fault |
+|---|---|---|
+| Event loop | 0.26 to 0.44 | 0.35 to 0.44 |
+| Repair scans | 0.02 to 0.04 | 0.10 to 0.14 |
+| C2 compiler | 0.04 to 0.07 | 0.05 to 0.06; 0.16 to 0.30 around the start, in another run |
+| The tunnel's two processes | 0.44 to 0.51 | 0.46 to 0.51 |
+| Kernel workers, for the tunnel and the disk | 0.20 | 0.19 |
+| Stolen by the host | Up to 0.10 | 0.03 to 0.18 |
+| Idle | 0.48 to 0.85 | 0.44 to 0.54 |
+
+- **The sick node's clients moved unevenly.** Its ranges went to their second replicas, so one coordinator got 48% more writes, and in the first run its p99 was 74 ms against 40 to 46 ms for the
+  lightly loaded ones. Each range now goes to its least loaded replica, and the largest increase is 30%. An even spread would give 20%, but one node shares none of those ranges.
+- **The first seconds are the worst.** The p99 of the first 2 s was 54 to 202 ms. In one run, a coordinator's median reached 168 ms 1 s after the start, while C2 was busy.
+- **A slow machine sets the rest.** The worst coordinator often had the least load, and was already the slowest in the baseline. With one replica cooled, a write waits for every delay of the other two.
+- **Packets are at the batching floor.** A node sent about 3,300 packets in 330 passes a second: one for each of 10 connections. Sending took 10 to 12% of the loop's profile, which had no hot spot.
+  Batching was off in about 4% of the samples. Retransmissions were tail loss probes, nearly all spurious.
+- **The client is not the cause.** Each generator used 0.3 cores, and 5 of 8 cores were idle. Collection pauses on the servers took 2 to 20 ms, every 3 s.
+
+### Options
+
+One fault of 130 s, with the new slot table, changed the option every 5 s. Its first 8 s are left out. Each row has 4 or 5 intervals.
+
+| Option | p50 ms | p99 ms | p99 of each interval |
+|---|---|---|---|
+| None | 15.3 | 36.2 | 32 to 44 |
+| Batching interval of 4 ms | 19.7 | 38.8 | 35 to 42 |
+| 2 ms, without trials and on idle nodes too | 14.6 | 34.4 | 29 to 41 |
+| Compiler, scan, checkpoint and compaction threads at nice 19 | 14.4 | 34.0 | 25 to 37 |
+| Routine work at its floor | 13.0 | 33.9 | 25 to 44 |
+| 4 ms, nice 19 and the floor | 18.3 | 30.2 | 28 to 34 |
+
+No single option gained more than the noise, so none was kept. Not tried: moving ranges away from a node that is busy but not cooled, and a shorter hedge delay once the spare copy is durable.
+
+The three runs with the new slot table refused 3,703, 23,269 and 7,106 writes as `OVERLOADED`, and the first and last runs none. In the first two, most came within 12 s of healing, when the read-back,
+catch-up and transfers coincide. The builds also differ in how they shed input and limit recovery work; the cause was not isolated.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
