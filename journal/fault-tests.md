@@ -191,3 +191,18 @@ file handles, 158 and 155 MiB of disk, and 60,372 and 59,191 keys.
 
 The sweep in the warm-up is removed, and the first 6 s after healing are a phase of their own, as long as the peak that was first seen there.
 The sweep is still spread over 35 s. The whole set has not run in this form. The half/half scenario has, once, on 18 cores, and passed with a p99 of 24.6 ms in that phase.
+
+## Independent review of the test changes after `acaedfa`
+
+A model that wrote none of these changes read their diffs. It did not run the old variants, or the new tests without their fixes.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `063236e`, `ReadQuorumTest` | Stricter | It required `OVERLOADED` of one read, and now of 23. The limit of 13 finished reads is the same. |
+| `063236e`, `ExchangeTest` | **Eased**, now bounded | The 30 s without a listing start 12 s later, and nothing checked those 12 s. They must now list fewer than the 2,000 keys of one replica; the test's seed lists 10. |
+| `weir train` before the timed scenarios | Same limits, less coverage | Limits, rates and faults are the same, and the installation guide has the step. But no scenario now times a JDK 25 node without the cache, the configuration in which 9 of 36 missed 50 ms. A pass says nothing about it. |
+| `f012bf7`, sequences on the convergence node | As strict for missing writes, **eased** for values | Outside the sample it compares a key's highest sequence, so a wrong value or a leftover sibling there passes. The sample and the shared keys are still read in full. Not restored: 2 million value reads competed with the catch-up. The fault scenarios do not use this option. |
+| `f012bf7`, a mismatch counts only on a current replica | A correction | The new replica's copy is read in a further pass, and a failed lookup counts the mismatch. Its test rejects only `FAIL`, so `INCONCLUSIVE` passes it. |
+| `3f7ec46`, the paused scan and slower retries | As strict for convergence, less load | `PASS` still needs every copy confirmed within the limit. A node that catches up gets fewer reads, so its times and latencies are not comparable with earlier runs. "Last seen behind" is a weaker lower bound. |
+| `cff52b2`, the promise check's reader | As strict | Every copy is still read, and again until it is final or the deadline passes. Only the order and the pace changed. |
+| `PipelineTest`, `KeyStateTest`, `Keys`, `Programs`, the simulator's `Workload` | As strict | A new error text, a moved constant and refactorings. |

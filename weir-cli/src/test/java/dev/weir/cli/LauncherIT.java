@@ -67,6 +67,17 @@ class LauncherIT {
   }
 
   @Test
+  void trainsNoCacheWithAnotherCollector() {
+    Programs.Result result =
+        Programs.runProgram(
+            Map.of("WEIR_JAVA_OPTS", "-XX:+UseSerialGC"),
+            List.of(Programs.LAUNCHER.toString(), "train", "--dir", directory + "/missing"));
+
+    assertThat(result.stdout()).startsWith("Nothing to do").contains("WEIR_JAVA_OPTS");
+    assertThat(result.exitStatus()).isZero();
+  }
+
+  @Test
   void namesUnusableJavaHome() {
     Programs.Result result =
         Programs.runProgram(

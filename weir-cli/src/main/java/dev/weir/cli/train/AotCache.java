@@ -21,7 +21,7 @@ import java.util.Optional;
  * @param file named by {@code bin/weir} after the JDK and the jars, so it is current if it exists
  */
 public record AotCache(Path file) {
-  /** Empty on a JDK that has no such cache. */
+  /** Empty if the JDK, the footprint or the collector uses no such cache. */
   public static Optional<AotCache> findForLauncher() {
     return Optional.ofNullable(System.getProperty("weir.aot_cache"))
         .map(name -> new AotCache(Path.of(name)));

@@ -30,7 +30,10 @@ public final class TrainCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Optional<AotCache> cache = AotCache.findForLauncher();
     if (cache.isEmpty()) {
-      out.println("Nothing to do: the cache needs JDK 25; this is " + Runtime.version().feature());
+      out.println(
+          "Nothing to do: the cache needs JDK 25, the default WEIR_FOOTPRINT and no collector in"
+              + " WEIR_JAVA_OPTS; this is JDK "
+              + Runtime.version().feature());
     } else if (cache.get().exists()) {
       out.println(cache.get().file() + " is current");
     } else {

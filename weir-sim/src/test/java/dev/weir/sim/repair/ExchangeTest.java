@@ -110,8 +110,12 @@ class ExchangeTest {
     fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
     // That sync can skip versions in flight. Their buckets are pulled after 8 rounds, plus up to 12
     // in which overwrites explain the difference.
-    fixture.runSeconds(22);
+    fixture.runSeconds(10);
+    long earlyKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
+    fixture.runSeconds(12);
     long initialKeyCount = fixture.sumStatus(RepairStatus::keysScanned);
+    // Those late pulls list fewer keys than one replica holds.
+    assertThat(initialKeyCount - earlyKeyCount).isLessThan(2_000);
     long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);
 
