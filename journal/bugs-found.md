@@ -69,3 +69,4 @@
 - Random simulation, 1 of 10,000 seeds: the metadata log had no leader for good. A restored disk gave two of four voters a higher term, the other two had the longer log, and each pair refused the other's pre-votes. Fix: a voter adopts the term of such a refusal (`MetadataLogTest.electsLeaderAfterRestoredDiskBringsHigherTerm`).
 - Measuring that fix: on a lagging loop, small handoff steps filled all scheduler slots, and catch-up moved 0.4 MB/s under a limit of 70. Fix: small recovery steps start in batches (`SchedulerTest.smallHandoffStepsDoNotStarveCatchUpWhileLoopLags`).
 - Review: `weir train` with another collector in `WEIR_JAVA_OPTS` recorded under that collector, and gave the file the usual name. G1 rejects a cache from ZGC, and `weir train` would then call it current. Fix: the launcher names no cache if a collector is given (`LauncherIT.trainsNoCacheWithAnotherCollector`).
+- Review: a throttled transfer to a full disk kept its slot for good. Each retry waited for the scheduler, which reset the idle time, and then failed. Fix: after a failure, only progress resets it (`ThrottledTransferTest.throttledRetriesDoNotHideFullTarget`).

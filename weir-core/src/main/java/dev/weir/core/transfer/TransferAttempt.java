@@ -103,6 +103,10 @@ final class TransferAttempt {
 
   private final Map<NodeId, Long> scannedKeyCounts = new HashMap<>();
   private long lastProgressNanos;
+
+  /** Retries that wait for a scheduler and then fail again must not keep the transfer's slot. */
+  private boolean hasFailedSinceProgress;
+
   private boolean syncing = true;
   private boolean cancelled;
 
@@ -266,6 +270,7 @@ final class TransferAttempt {
           if (syncing) {
             LOGGER.debug("transfer id={}: {}", task.transfer().id(), failure.getMessage());
             topology.onEpochMismatch(source);
+            hasFailedSinceProgress = true;
             onFailure.run();
           }
         });
@@ -289,6 +294,7 @@ final class TransferAttempt {
     QueueState local = scheduler.getQueueState(task.workClass());
     QueueState remote = sourceReport.queueStates().get(task.workClass());
     if (syncing
+        && !hasFailedSinceProgress
         && (local == QueueState.THROTTLED || remote == QueueState.THROTTLED)
         && local != QueueState.BLOCKED
         && remote != QueueState.BLOCKED) {
@@ -307,6 +313,7 @@ final class TransferAttempt {
     scannedKeyCounts.put(source, progress.scannedKeyCount());
     if (!quorum.hasSynced(source)) {
       history.copiedKeyCount += newKeyCount;
+      hasFailedSinceProgress = false;
       lastProgressNanos = loop.getNanos();
     }
     if (task.hung() && 2 * progress.scannedKeyCount() >= progress.expectedKeyCount()) {

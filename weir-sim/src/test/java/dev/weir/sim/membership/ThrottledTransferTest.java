@@ -91,6 +91,17 @@ class ThrottledTransferTest {
   }
 
   @Test
+  void throttledRetriesDoNotHideFullTarget() {
+    startThrottledCluster();
+    driver.joinNewHost().getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    long transferId = listTransfers().get(0).id();
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(listTransfers()).isNotEmpty().noneMatch(it -> it.id() == transferId);
+  }
+
+  @Test
   void throttledTargetDoesNotHideStalledSource() {
     startThrottledCluster();
     driver.joinNewHost();
