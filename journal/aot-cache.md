@@ -70,3 +70,9 @@ Two things failed on the way:
 
 The class path is sorted because the JVM compares its order, which for `lib/*` is that of the file system. Cached call adapters are off, because they are
 machine code for the training host's CPU. Not trained: TLS, the HTTP data API, backups and large values; their first use still deoptimizes.
+
+## What remains
+
+The first healing of a cluster is still its slowest. With three overlapping faults repeated six times, the p99 of the 150 ms after each healing was 37, 26, 18, 16, 13 and 10 ms.
+Wrong guess: the JVM compiles a class's cached methods only once it is initialized, so initializing all of Weir's classes at start-up would help. Together with longer pauses in the
+training, it gave 11 and 12 ms for the first healing against 15 and 16, and 34 and 36 ms for the second against 12 and 11. It was dropped.
