@@ -244,6 +244,32 @@ No single option gained more than the noise, so none was kept. Not tried: moving
 The three runs with the new slot table refused 3,703, 23,269 and 7,106 writes as `OVERLOADED`, and the first and last runs none. In the first two, most came within 12 s of healing, when the read-back,
 catch-up and transfers coincide. The builds also differ in how they shed input and limit recovery work; the cause was not isolated.
 
+## The fourth check, on 3aeb183
+
+With the ahead-of-time cache, three triple faults passed: p99 46.5, 49.6 and 39.4 ms, against baselines of 34.2, 37.9 and 31.0 ms.
+
+### Refusals after healing
+
+Those runs refused 3,105, 0 and 2,578 writes. The refusals took about 0.53 s, and `weir_client_shed_requests_total` counted all of them: unordered input
+is shed after 500 ms. Input gets 1 ms per loop pass, however long the pass is. Catch-up, transfers and the read-back slowed the refusing nodes from
+about 350 passes a second to about 100. That budget predates the suspected changes to shedding.
+A budget of a quarter of the wait, from 1 to 5 ms, refused none in one run at 92 passes a second (p99 42.7 ms).
+
+### A deleted value came back
+
+The run with TLS had `tombstone.grace_ms=20000`. All three replicas of one key ended with a low sequence that an `OK` delete had replaced.
+
+| Seconds | Event |
+|---|---|
+| 0 | The delete gets `OK`. A one-way partition is in force, and a replica is paused just after. |
+| 1.2 | The writer sends a lower sequence, and times out. Its retry is `HINTED` at 4.2 s. |
+| 13.3 | The paused node resumes, with its peers cooled. The surviving version has this timestamp, so it is the first attempt. |
+| 33 | Another node is killed for 12 s. |
+
+The likely cause, not yet reproduced: a crash may undo `Store.removeIfUnchanged`, but the hint horizon counts a hint as gone once it is removed.
+The killed node's last horizon would be at about 13 s: above the tombstone, and just below the hint. The replicas then collect the tombstone,
+the restart restores the hint, and the seal admits it.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
