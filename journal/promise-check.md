@@ -266,9 +266,13 @@ The run with TLS had `tombstone.grace_ms=20000`. All three replicas of one key e
 | 13.3 | The paused node resumes, with its peers cooled. The surviving version has this timestamp, so it is the first attempt. |
 | 33 | Another node is killed for 12 s. |
 
-The likely cause, not yet reproduced: a crash may undo `Store.removeIfUnchanged`, but the hint horizon counts a hint as gone once it is removed.
+The cause, reproduced in the simulator: a crash may undo `Store.removeIfUnchanged`, but the hint horizon counted a hint as gone once it was removed.
 The killed node's last horizon would be at about 13 s: above the tombstone, and just below the hint. The replicas then collect the tombstone,
 the restart restores the hint, and the seal admits it.
+
+A removed hint now counts until a checkpoint covers its removal, which delays collection by at most one checkpoint interval. Logging each removal would
+add a record for every hint, and a checkpoint in every horizon round would triple the checkpoints. Neither would cover a disk restored from a backup,
+which can bring back such a hint too (reasoned). Collecting a whole grace period below the seal would, at twice the retention; it was not built.
 
 ## Open points
 

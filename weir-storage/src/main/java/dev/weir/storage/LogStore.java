@@ -282,6 +282,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public long getOldestRevocableRemovalMs() {
+    return index.cache.getOldestRemovalMs();
+  }
+
+  @Override
   public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
     return pruneKeys(partitionIndex, keys, Pruning.COLLECTION, watermarkMs);
   }

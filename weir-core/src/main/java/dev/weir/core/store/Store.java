@@ -92,6 +92,12 @@ public interface Store {
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
 
   /**
+   * Returns the least timestamp among the versions whose removal a crash would still undo, or
+   * {@code Long.MAX_VALUE}.
+   */
+  long getOldestRevocableRemovalMs();
+
+  /**
    * Applies {@link KeyState#collect} to each key, and completes when that is durable. Like the
    * store's own collection it is logged, so a replay also merges later deltas into the collected
    * state. {@code watermarkMs} may be another replica's, and exceed the partition's.

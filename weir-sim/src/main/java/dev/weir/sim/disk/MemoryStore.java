@@ -210,10 +210,22 @@ public final class MemoryStore implements Store {
             if (partition.getState(entry.key()).equals(entry.state())) {
               partition.setState(entry.key(), KeyState.EMPTY);
               partition.needsCheckpoint = true;
+              for (Version version : entry.state().versions()) {
+                partition.oldestRemovalMs =
+                    Math.min(partition.oldestRemovalMs, version.timestampMs());
+              }
             }
           }
           return previousCount - partition.states.size();
         });
+  }
+
+  @Override
+  public long getOldestRevocableRemovalMs() {
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.oldestRemovalMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override
@@ -303,6 +315,7 @@ public final class MemoryStore implements Store {
   private void checkpointPartition(int partitionIndex, MemoryPartition partition) {
     if (partition.needsCheckpoint) {
       partition.needsCheckpoint = false;
+      partition.oldestRemovalMs = Long.MAX_VALUE;
       image.partitions.put(partitionIndex, new TreeMap<>(partition.states));
     }
   }

@@ -89,6 +89,33 @@ class WatermarkTest {
     assertThat(cluster.readValues(survivor, KEY)).isEmpty();
   }
 
+  /** The crash comes when the watermark could lie between the delete and the hint. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 15, 18, 21})
+  void hintThatCrashRestoresDoesNotOutliveItsDelete(int crashDelaySeconds) {
+    var slow =
+        new RepairFixture(
+            SimulatedCluster.builder()
+                .nodeCount(5)
+                .partitionCount(8)
+                .setting("tombstone.grace_ms", "20000"));
+    SimulatedHost replica = slow.cluster.getReplicas(KEY).get(0);
+    SimulatedHost holder = slow.cluster.getFallbacks(KEY).get(0);
+    holder.getStore().pauseMaintenance();
+    slow.deleteKey(replica, KEY, 2);
+    slow.runSeconds(18);
+    slow.storeState(KEY, createWrite("writer", 1, slow.getNowMs()), holder);
+    slow.runSeconds(crashDelaySeconds);
+    assertThat(holder.getStore().getKeyCount(slow.getPartitionIndex(KEY))).isZero();
+
+    holder.crash();
+    slow.runSeconds(12);
+    holder.start();
+    slow.runSeconds(10);
+
+    assertThat(slow.cluster.readValues(replica, KEY)).isEmpty();
+  }
+
   @Test
   void waitsForReplicaThatLacksWrite() {
     assertWatermarkWaitsForWrite(RepairFixture.FETCH_MESSAGE_ID, survivor);

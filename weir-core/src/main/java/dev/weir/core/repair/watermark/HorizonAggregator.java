@@ -85,7 +85,8 @@ final class HorizonAggregator {
 
   /**
    * The store sync admits the writes that a stalled disk has been holding in its queue. The grace
-   * period applies to hints too: one may be a retry, stamped after the delete that replaced it.
+   * period applies to hints too: one may be a retry, stamped after the delete that replaced it. A
+   * delivered hint counts until a crash can no longer bring it back.
    */
   private CompletableFuture<HintHorizon> computeLocalHorizon(ClusterView view) {
     var oldestMs = new AtomicLong(context.node().clock().getMillis());
@@ -105,7 +106,11 @@ final class HorizonAggregator {
                             .readTree(index, HashTree::getOldestTimeMs)
                             .thenAccept(timeMs -> oldestMs.accumulateAndGet(timeMs, Math::min))))
         .thenApply(
-            result -> new HintHorizon(oldestMs.get() - graceMs, view.getEpoch(), view.getEpoch()));
+            result -> {
+              // After the trees, so that a hint that is removed meanwhile counts in one of the two.
+              long timeMs = Math.min(oldestMs.get(), store.getOldestRevocableRemovalMs());
+              return new HintHorizon(timeMs - graceMs, view.getEpoch(), view.getEpoch());
+            });
   }
 
   /** A transfer target is exempt, because no watermark advances during a transfer. */
