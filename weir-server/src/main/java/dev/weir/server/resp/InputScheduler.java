@@ -21,6 +21,11 @@ import java.util.function.LongSupplier;
 final class InputScheduler {
   private static final long PASS_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** Background work lengthens a pass, so the budget grows with the wait, up to this. */
+  private static final long MAX_PASS_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final int WAIT_TO_BUDGET_RATIO = 4;
+
   /** Fewer waiting connections indicate a pause of the process, not a queue. */
   private static final int CONTENDED_CONNECTION_COUNT = 16;
 
@@ -80,8 +85,10 @@ final class InputScheduler {
 
   private void runTurns() {
     long startNanos = shedExpiredInput();
+    long shareNanos = (startNanos - lastRunEndNanos) / WAIT_TO_BUDGET_RATIO;
+    long budgetNanos = Math.max(PASS_BUDGET_NANOS, Math.min(MAX_PASS_BUDGET_NANOS, shareNanos));
     long nowNanos = startNanos;
-    while (!readyConnections.isEmpty() && nowNanos - startNanos < PASS_BUDGET_NANOS) {
+    while (!readyConnections.isEmpty() && nowNanos - startNanos < budgetNanos) {
       readyConnections.remove().runTurn(nowNanos);
       nowNanos = getNanos();
     }

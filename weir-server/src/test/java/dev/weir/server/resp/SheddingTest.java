@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +96,7 @@ class SheddingTest {
 
   @Test
   void shedsAnExpiredPipelineInOrderBeforeItsTurn() {
-    EmbeddedChannel channel = openConnectionBehind(20);
+    EmbeddedChannel channel = openConnectionBehind(40);
     sendBytes(channel, SET.repeat(1_000) + PING + "SET k v\r\n" + SET.substring(0, 9));
     sendBytes(channel, SET.substring(9) + SET + PING);
 
@@ -105,6 +106,24 @@ class SheddingTest {
     assertThat(readReplies(channel))
         .isEqualTo(SHED.repeat(1_000) + "+PONG\r\n" + SHED.repeat(3) + "+PONG\r\n");
     assertThat(scheduler.getShedRequestCount()).isEqualTo(1_003);
+  }
+
+  /** Each turn takes 1 ms of the test's clock. */
+  private long countTurnsInPassAfter(long delayMs) {
+    List<EmbeddedChannel> channels = Stream.generate(this::openConnection).limit(10).toList();
+    runOnLoop(
+        () -> {
+          channels.forEach(
+              channel -> channel.writeInbound(Unpooled.copiedBuffer(PING, ISO_8859_1)));
+          nowNanos += MILLISECONDS.toNanos(delayMs);
+          passes.remove().run();
+        });
+    return channels.stream().filter(channel -> !readReplies(channel).isEmpty()).count();
+  }
+
+  @Test
+  void givesInputABoundedShareOfALongPass() {
+    assertThat(countTurnsInPassAfter(100)).isBetween(2L, 5L);
   }
 
   @Test
@@ -126,7 +145,7 @@ class SheddingTest {
 
   @Test
   void shedsTheRestOfAPipelineThatWaitedInTheSocket() {
-    EmbeddedChannel channel = openConnectionBehind(20);
+    EmbeddedChannel channel = openConnectionBehind(40);
     sendBytes(channel, SET + SET.substring(0, 9));
     runTickAndPassAfter(800);
     assertThat(readReplies(channel)).isEqualTo(SHED);
