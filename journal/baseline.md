@@ -26,7 +26,27 @@ in separate runs on a busy machine. One more demo, on a host that withheld 390 s
 
 ## Against `4c50056`
 
-docs/performance.md has the alternating runs. CPU per overwrite fell by 15%, with ranges that do not overlap. The 7% gain in rate is within the
+With a 30 s fault, `4c50056` had a healthy p99 of 10.8, 11.0 and 11.3 ms and a fault p99 of 17.2, 17.8 and 16.4; the baseline 10.9, 10.6 and 11.6, and 16.6, 16.4 and 17.3.
+Saturated, they took 258, 251 and 248 thousand overwrites/s at 23.6, 23.8 and 24.5 µs, and 203, 244 and 235 thousand at 31.8, 27.2 and 27.9 µs.
+CPU per overwrite fell by 15%, with ranges that do not overlap. The 7% gain in rate is within the
 baseline's spread, and the new-key rate varies twofold in both commits. The demo's latency is unchanged. The baseline refused 805 to 1,109 writes
 per demo outside the healthy and fault phases, and `4c50056` none. **Convergence got slower:** the check ended after 21 to 24 s against 13 to 16, and last saw a copy
 behind at 15 to 18 s against 12 to 15. The newer check confirms about 30% more copies, and repair no longer reads ahead; neither was isolated.
+
+## Against `5bf2344`
+
+`bin/weir demo --warmup-seconds 30 --baseline-seconds 15 --fault-seconds 60` on an idle machine, in this order. `5bf2344` had its ahead-of-time cache.
+All six promises held in each run. A phase's cell is its p99 and p99.9 in ms, and its CPU µs per write.
+
+| Commit | Warm-up | Healthy | Fault | Healed | Destroyed | Sick host's p99 | Last seen behind; check ended, s | Errors |
+|---|---|---|---|---|---|---|---|---|
+| `c573d5e` | 268, 614, 252 | 11.01, 13.18, 98 | 16.13, 25.47, 211 | 19.71, 34.05, 315 | 45.06, 68.10, 273 | 17.54 | 21.0; 22.6 | 401 |
+| `5bf2344` | 34, 158, 186 | 10.75, 12.35, 92 | 15.36, 24.32, 195 | 22.53, 48.90, 294 | 23.42, 36.61, 97 | 16.64 | 5.9; 31.9 | 0 |
+| `c573d5e` | 274, miss, 242 | 11.20, 13.38, 107 | 16.64, 30.34, 209 | 21.38, 37.63, 321 | 42.50, 61.70, 261 | 18.05 | 21.0; 22.8 | 835 |
+| `5bf2344` | 62, 196, 177 | 10.43, 12.03, 81 | 16.26, 24.45, 214 | 24.06, 49.66, 291 | 22.14, 32.13, 109 | 17.41 | 5.9; 32.1 | 0 |
+| `c573d5e` | 217, miss, 246 | 11.01, 13.12, 94 | 16.64, 25.86, 216 | 22.40, 38.14, 320 | 65.28, 87.04, 244 | 18.05 | 21.0; 22.2 | 863 |
+| `5bf2344` | 23, 164, 180 | 11.01, 13.06, 87 | 14.91, 23.81, 188 | 21.63, 37.38, 296 | 22.91, 38.40, 105 | 16.13 | 5.1; 29.0 | 0 |
+
+The clear gains are in the warm-up and after a node is destroyed. The fault p99 is 8% lower by the median, but the ranges overlap. In the fourth run the
+host withheld 8 s of CPU time, against 2 to 3 s in the others. **The healed phase's p99.9 is worse** in two of three runs. "Last seen behind" fell from 21 to 6 s,
+but the newer check pauses its sample while copies are behind and ends 9 s later, so that is no measure of the repair rate alone.
