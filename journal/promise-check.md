@@ -274,6 +274,59 @@ A removed hint now counts until a checkpoint covers its removal, which delays co
 add a record for every hint, and a checkpoint in every horizon round would triple the checkpoints. Neither would cover a disk restored from a backup,
 which can bring back such a hint too (reasoned). Collecting a whole grace period below the seal would, at twice the retention; it was not built.
 
+### Two more runs
+
+- A power loss on all nodes at 20,000 writes/s, with one removed by force, **failed promise 3**: 161,691 of 1,861,878 copies were read late, the last after 73.9 s. It refused 304,538 writes as `OVERLOADED`.
+- The local scenario with a backup passed every check with seed 2801, on 3aeb183 plus the transfer change of 5bf2344.
+
+## The fifth check, on c069cf2
+
+This build has both fixes of the fourth check. Each server trained its own ahead-of-time cache, and none logged it as missing.
+No write was lost, no value was invented and no read was stale. Promises 5 and 6 and `DATA_LOSS` passed in all three runs, and the backup in the first. No triple fault was run.
+
+| Run | Writes/s | Copies | Read after 60 s | Last read after | `OVERLOADED` | Restarted writers |
+|---|---|---|---|---|---|---|
+| TLS, 480 s: 1 power loss, 6 kills, 6 pauses | 6,000 | 2,410,683 | **93,853** | 81.4 s | 0 | 53 |
+| TLS, 190 s: 3 power losses, 3 kills, 3 pauses, 2 partitions | 6,000 | 1,034,274 | 0 | 23.3 s | 0 | 70 |
+| Power loss on all; one node erased and removed by force | 20,000 | 1,684,575 | **43,128** | 65.2 s | 32,598 | 120 |
+
+**The first run did not follow its plan.** The fault injection was interrupted, so the node that lost power stayed down for 406 s, until 31 s before the cutoff, and there was no partition.
+A node that is down holds back collection, so the run says little about the hint fix. The second run added the missing faults. It is short, and the bug appeared
+once in 5 minutes, so the simulator's regression test remains the evidence for that fix. The same interruption ended a first attempt at the third run before its fault, with no result.
+
+**No copy was behind when read after 60 s.** Such a copy is not read again, and would be reported as a lost write. In the first run, all late copies were on one node, and not the one that had been down;
+why it was read slowly was not investigated. In the third run, `weir transfer list` showed transfers 57 s after the removal and none by 65 s, so the removal itself has no margin.
+Its refusals all came within 30 s of the removal, 5,379 of them before it.
+
+### A SUPERSEDED that the checker cannot explain
+
+The first run reported one `false SUPERSEDED`, for a delete that began 0.2 s after a paused node resumed.
+
+| Seconds | Event |
+|---|---|
+| 0 | A writer sends the delete. |
+| 0.455 | Another client's quorum read lacks that writer's value, which only the delete replaces. |
+| 0.460 to 0.480 | That client writes with the read's context, and gets `OK`. |
+| 0.600 | The delete gets `SUPERSEDED`. |
+
+A context holds the whole version vector, so the second write replaced the tombstone, and a replica that got the delete after it had to refuse. The answer is therefore correct.
+This is reasoned from the record and the code, not reproduced. The checker records only a context's values, so its rule never finds a context that replaces a delete. The rule is unchanged.
+
+### The input budget under overload
+
+Three nodes of one core each ran on one virtual machine, with 3aeb183's budget of 1 ms or that of c069cf2. The rows are in order; a third round was not run.
+Each cell has the accepted writes/s and the slowest reply. The last three columns are `benchmarks/flood`.
+
+| Budget | `weir bench`, 700,000 offered | 50 × 32 | 1,000 × 256 | 2,000 × 512 |
+|---|---|---|---|---|
+| New | 66,717; 1.15 s | 33,496; 0.13 s | 31,859; 1.06 s | 14,226; 1.49 s |
+| 1 ms | 102,058; 1.45 s | 39,033; 0.09 s | 33,052; 1.02 s | 30,775; 1.20 s |
+| New | 103,133; 1.10 s | 47,143; 0.08 s | 39,083; 1.16 s | 21,739; 1.98 s |
+| 1 ms | 95,961; 1.13 s | 57,082; 0.09 s | 60,013; 0.92 s | 51,326; 1.14 s |
+
+The machine's speed drifted: the 50 × 32 rate rose with every row. Even relative to that rate, **the new budget was worse at 2,000 × 512** in both rounds:
+42 and 46%, against 79 and 90%. Its slowest reply came within 0.02 s of promise 5's limit.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
