@@ -50,3 +50,19 @@ All six promises held in each run. A phase's cell is its p99 and p99.9 in ms, an
 The clear gains are in the warm-up and after a node is destroyed. The fault p99 is 8% lower by the median, but the ranges overlap. In the fourth run the
 host withheld 8 s of CPU time, against 2 to 3 s in the others. **The healed phase's p99.9 is worse** in two of three runs. "Last seen behind" fell from 21 to 6 s,
 but the newer check pauses its sample while copies are behind and ends 9 s later, so that is no measure of the repair rate alone.
+
+## The peak against `c069cf2`
+
+Overwrites with the command in docs/performance.md, in this order. `c069cf2` had its cache. New keys were not run again.
+
+| Commit | Warm-up: writes/s; p99 ms; µs | Measured writes/s | p99; p99.9 ms | µs per write | Server cores | Refused | CPU time withheld by the host, s |
+|---|---|---|---|---|---|---|---|
+| `c573d5e` | 83,865; 198; 84.6 | 197,099 | 45.6; 61 | 34.3 | 6.8 | 0 | 251 |
+| `c069cf2` | 156,025; 55; 44.8 | 180,999 | 43.3; 350 | 37.6 | 6.8 | 109 | 164 |
+| `c573d5e` | 166,539; 74; 49.1 | 195,410 | 46.9; 72 | 36.9 | 7.2 | 0 | 26 |
+| `c069cf2` | 192,909; 58; 37.0 | 209,643 | 51.7; 104 | 28.9 | 6.1 | 0 | 5 |
+| `c573d5e` | 170,414; 77; 48.1 | 170,702 | 77.3; 367 | 42.0 | 7.2 | 1,151 | 2 |
+| `c069cf2` | 232,395; 47; 29.9 | 235,681 | 50.4; 70 | 26.2 | 6.2 | 0 | 0.3 |
+
+**No run met 25 µs**, which `4c50056` did. The baseline's median also fell, from 235 to 195 thousand writes/s, so this host was slower. The cache costs
+about 8% of the warm peak too (aot-cache.md); the two causes were not separated.
