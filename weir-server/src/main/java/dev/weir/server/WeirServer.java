@@ -1,6 +1,8 @@
 package dev.weir.server;
 
 import dev.weir.core.Node;
+import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.admin.NodeReport;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.OperationException;
@@ -103,6 +105,8 @@ public final class WeirServer implements AutoCloseable {
               started.node.start();
               return started;
             });
+    NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
+    worker.execute(() -> ClusterAdmin.warmUpCodec(report));
     var guard = new RequestGuard(configuration.credentials(), self.host());
     peerListener.startAccepting(network::acceptChannel);
     clientListener.startAccepting(services.respServer::acceptChannel);

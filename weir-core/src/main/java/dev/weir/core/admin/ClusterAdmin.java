@@ -109,6 +109,14 @@ public final class ClusterAdmin {
     fanOut.registerCommand(VERIFY, request -> verifyNode(request.timeoutMs()));
   }
 
+  /**
+   * Encodes and decodes {@code report}, on any thread. The first time takes about 60 ms of
+   * reflection, for which a process's first status request would otherwise block the event loop.
+   */
+  public static void warmUpCodec(NodeReport report) {
+    REPORT.resultCodec().fromBytes(REPORT.resultCodec().toBytes(report));
+  }
+
   /** As {@link ClusterOperations#initCluster}, and then waits until writes reach their replicas. */
   public CompletableFuture<OperationResult> initCluster(
       int expectedNodeCount, int partitionCount, boolean dryRun) {
