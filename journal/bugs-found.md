@@ -72,3 +72,4 @@
 - Review: a throttled transfer to a full disk kept its slot for good. Each retry waited for the scheduler, which reset the idle time, and then failed. Fix: after a failure, only progress resets it (`ThrottledTransferTest.throttledRetriesDoNotHideFullTarget`).
 - Promise check, 1 case: a deleted value came back. A late write with a lower sequence was delivered from a hint and refused, the tombstone was collected, and a crash of the holder then restored the hint. Fix: a removed hint holds back the watermark until the removal is durable (`WatermarkTest.hintThatCrashRestoresDoesNotOutliveItsDelete`, `WritePathTest.reportsRemovalUntilCrashCannotUndoIt`).
 - Promise check: nodes refused about 3,000 writes after healing, at the fleet's rate. Client input had 1 ms per loop pass, however long recovery made the pass. Fix: it gets a quarter of its wait, up to 5 ms (`SheddingTest`).
+- Random faults on real processes: the first status request to a restarted node blocked its event loop for 60 ms, in Jackson's first use of the report's types. Fix: a warm-up on another thread (`RandomFaultIT`).

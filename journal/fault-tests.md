@@ -206,3 +206,32 @@ A model that wrote none of these changes read their diffs. It did not run the ol
 | `3f7ec46`, the paused scan and slower retries | As strict for convergence, less load | `PASS` still needs every copy confirmed within the limit. A node that catches up gets fewer reads, so its times and latencies are not comparable with earlier runs. "Last seen behind" is a weaker lower bound. |
 | `cff52b2`, the promise check's reader | As strict | Every copy is still read, and again until it is final or the deadline passes. Only the order and the pace changed. |
 | `PipelineTest`, `KeyStateTest`, `Keys`, `Programs`, the simulator's `Workload` | As strict | A new error text, a moved constant and refactorings. |
+
+## With the ahead-of-time cache
+
+While the [cache](aot-cache.md) and the faster recovery were being built, the hardest scenarios ran on 8-core VMs. Each figure is one run's worst checked p99 in ms. These runs
+decided which scenarios got 16 cores in the [final run](../docs/fault-tests.md#results); they were made before it, and no limit, rate or fault was changed.
+
+| Scenario | Cache | Cache and idle compiler | `cfe131e`, with 2 to 8% steal time |
+|---|---|---|---|
+| All nodes restart and rebuild 64 trees | **129** | 42; **76**, and the check of the copies timed out (5% steal time) | **52** |
+| Failing handoff | **54** | 45; 40 | **64** |
+| No metadata quorum | 48 | 47 | **63** |
+| The split in half | | 48 | **77** |
+| 1 Mbit/s | | **83** | |
+| Slow disk under repair | | 48 | |
+| A transfer hangs halfway | | | **61** |
+| The 2-minute outage | | | 41 |
+| Random faults | **117** | **74**; **77** on 16 cores beside builds | **77** |
+
+In the misses that were traced, other than the random faults, the 8 cores were nearly all busy, and the load generator's own compiler often took 1 to 1.7 of them.
+
+### The phase that failed every time
+
+The random faults missed the limit in the same phase in all seven runs, on 8 cores and on 16: the 0.1 s between the end of three overlapping faults and the start of the convergence check.
+I suspected the client's hedging, and then the reads that all complete when a paused node resumes. A log of slow writes showed that healthy coordinators had stalled,
+and per-second profiles showed why. The scenario asks for `/v1/status` at that moment, and the node that it asks had just restarted. Its first status spent 60 ms on the event loop
+while Jackson built its deserializers and the JDK its constructor accessors. The other nodes' first encoding took up to 14 ms.
+
+A node now encodes and decodes its own report once at start-up, on another thread. That phase then had 17.7 ms. The same run failed in two other phases, with 50.2 and 50.9 ms, while the
+host withheld 22 to 25% of the CPU time and a training run used the same disk. It was not repeated, so the scenario has no pass in its present form. Other JSON messages still pay their first use on the loop.

@@ -261,3 +261,27 @@ In history 4, `weir_hints` stayed near 48,000 from 50 to 60 s. Those keys were o
 They were probably partitions that had just moved to the spare; I did not confirm that.
 
 During the read-back, after the measured phases, the cluster counted about 22 cool-downs a second in both runs. Every read-back still found its key.
+
+## The fourth series
+
+The budget allowed one more run on 120 servers, history 5 at `c069cf2`, with the [faster catch-up](catch-up-speed.md) and the [ahead-of-time cache](aot-cache.md). It was made once.
+
+| Phase | Accepted | Write p50, p99, p99.9 ms | Worst second's p99 | Worst partition's p99 | CPU µs/write |
+|---|---|---|---|---|---|
+| Healthy | 100% | 15.6, 44.0, 86.5 | 108 | 164 | 137 |
+| Fault | 100% | 17.7, 45.1, 69.6 | 83 | 82 | 194 |
+| Healed | 100% | 20.9, **102**, 190 | 178 | 311 | 211 |
+
+Promises 1 to 5 passed: 101,733,835 keys were read back, and 16,391,973 copies were confirmed after 48.2 s. The sick node's deficit of 1.1 million keys was gone after 36 s.
+Three generators had a healthy p99 of 51 to 114 ms, and the other 17 had 28 to 37 ms. The p99 after healing is worse than the 56 to 70 ms of the third series. The check read twice as fast
+and recovery yields less; the two were not separated.
+
+Three rehearsals on 12 servers all missed promise 4 or came close. Their hosts stole up to a quarter of one server's CPU time. Pairs are the two generators.
+
+| Run | Healthy p99 ms | Fault p99 ms | After healing |
+|---|---|---|---|
+| `3aeb183`, whose cache the copy had invalidated | 32, 31 | 60, 66 | 145, 176 ms; promise 3 inconclusive at 61 and 65 s |
+| `3e8dbd5` with the cache; ended before its report | About 30 by second | 40 to 107 by second, often over 50 | Up to 415 ms by second |
+| The same with all background work fixed at 1 MB/s, for 50 s | 36, 34 | 48, 55 | |
+
+Routine repair raises every node to about 0.7 cores, because the controller does not see the tunnels' delay. The last row suggests that a lower cap under load would help there. One noisy run was too little to change the default.

@@ -33,6 +33,7 @@ item. 60 seeds gave identical trace hashes in three JVMs, on JDK 17 and 25.
 | `53ebe3f` (4,700 seeds) and `86336bb`, with those fixed | 38,700 | 0 | |
 | `1b52ec6`, from seed 8,000,000 | 105,000 | 3 | A vector entry collected with a tombstone of the same sequence, below |
 | `2e78a68`, from seed 8,200,000 | 105,000 | 0 | |
+| `c069cf2`, from seed 8,700,000 | 101,500 | 0 | None. 100,000 had also passed just before `a11d12d`, whose bug only the promise check found. |
 
 `bugs-found.md` describes each fix. Most late bugs were in the collection of tombstones, and appeared only because three
 quarters of the seeds shorten `tombstone.grace_ms` from 10 minutes to 5 s.
