@@ -327,12 +327,12 @@ Each cell has the accepted writes/s and the slowest reply. The last three column
 The machine's speed drifted: the 50 × 32 rate rose with every row. Even relative to that rate, **the new budget was worse at 2,000 × 512** in both rounds:
 42 and 46%, against 79 and 90%. Its slowest reply came within 0.02 s of promise 5's limit.
 
+Keeping the 1 ms budget while 128 or more connections wait was tried and dropped. With four one-core clusters on one disk and no ahead-of-time cache, 2,000 × 512 accepted 10,500 and 13,400 writes/s with that rule,
+against 12,700 and 17,500 without it. The first bursts' slowest replies took 1.52 and **2.05 s**, against 1.69 and 1.92 s. So the loss above was not confirmed, and promise 5 has no margin in that flood with either budget.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
 - For a moment after `cluster init` returns, writes can be `HINTED` (352 of the first 1,000). Since fixed: see [monitoring.md](monitoring.md).
 - In a 3-node cluster, `node remove --force` is refused until a fourth node has been added.
 - [The checker's README](../tools/promise-check/README.md#not-checked) lists what it does not cover.
-
-Keeping the 1 ms budget while 128 or more connections wait was tried and dropped. With four one-core clusters on one disk and no ahead-of-time cache, 2,000 × 512 accepted 10,500 and 13,400 writes/s with that rule,
-against 12,700 and 17,500 without it. The first bursts' slowest replies took 1.52 and **2.05 s**, against 1.69 and 1.92 s. So the loss above was not confirmed, and promise 5 has no margin in that flood with either budget.
