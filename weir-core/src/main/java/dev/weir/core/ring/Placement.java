@@ -84,7 +84,7 @@ public record Placement(
         .toList();
   }
 
-  /** Not {@code List.indexOf}, whose one call of {@code equals} serves all types and is virtual. */
+  /** Avoids {@code List.indexOf}, whose call of {@code equals} is megamorphic on the write path. */
   private int findReplicaIndex(NodeId node) {
     for (int index = 0; index < replicas.size(); index++) {
       if (replicas.get(index).name().equals(node.name())) {

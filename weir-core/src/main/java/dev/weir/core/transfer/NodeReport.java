@@ -6,7 +6,6 @@ import dev.weir.core.scheduler.QueueState;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * What a node tells whoever watches transfers.
@@ -22,11 +21,6 @@ public record NodeReport(
     boolean caughtUp,
     List<Progress> transfers,
     Map<WorkClass, QueueState> queueStates) {
-  /** A node of an earlier version sends no {@code queueStates}. */
-  public NodeReport {
-    queueStates = Objects.requireNonNullElse(queueStates, Map.of());
-  }
-
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 
