@@ -45,3 +45,9 @@ writes/s, 1.05 at 300, and 1.2 to 1.6 at 1,000. Background work then fills both 
 
 The changes within a row were not measured separately at full length. Short runs with `scheduler.mode=fixed` had the
 lowest steady p99 (6 to 18 ms per second), but the demo keeps the adaptive mode, because that is what it is meant to show.
+
+## Promise 3 on a busy host
+
+Two runs on a fresh clone of `f46deb8` exited with 1, on a host that withheld 13 and 6% of the CPU time. Their healthy p99 was 77 and 40 ms, and the first, beside a build, also missed promise 4.
+In both the convergence check had not finished after 65 s, so promise 3 was inconclusive; a copy was last seen behind at 14 and 9 s. On an idle host the check ends after 29 to 32 s,
+against 22 s before it paused for lagging copies. The sample size is unchanged, and the slow scan was not diagnosed.
