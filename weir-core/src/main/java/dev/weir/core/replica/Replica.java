@@ -26,6 +26,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -197,60 +198,70 @@ public final class Replica {
   }
 
   private void handleRead(NodeId coordinator, Read read) {
-    int partitionIndex = read.partitionIndex();
-    if (findPlacement(coordinator, partitionIndex) == null) {
-      sendReadReply(
-          coordinator,
-          read,
-          ReplicaProtocol.NO_EPOCH,
-          ReadStatus.FAILED,
-          CopyTimes.NONE,
-          KeyState.EMPTY);
-      return;
+    if (findPlacement(coordinator, read.partitionIndex()) == null) {
+      sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
+    } else {
+      readCount++;
+      runReadStep(coordinator, read, () -> startRead(coordinator, read));
     }
-    readCount++;
+  }
+
+  /** A read changes no replicated state, so an exception in {@code step} fails that read alone. */
+  private void runReadStep(NodeId coordinator, Read read, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      context.loop().reportRequestFailure("replica read", e);
+      sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
+    }
+  }
+
+  private void startRead(NodeId coordinator, Read read) {
+    int partitionIndex = read.partitionIndex();
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
     boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
     long startCompleteMs = partitions.getCompleteTimeMs(partitionIndex);
+    Consumer<@Nullable KeyState> finishRead =
+        state -> {
+          long epoch =
+              getReplyEpoch(partitionIndex) == startEpoch ? startEpoch : ReplicaProtocol.NO_EPOCH;
+          if (state == null) {
+            sendReadFailure(coordinator, read, epoch);
+            return;
+          }
+          CopyTimes times = getCopyTimes(partitionIndex, startCompleteMs);
+          ReadStatus status =
+              wasCaughtUp && isCaughtUp.test(partitionIndex) && times.isCompleteToWatermark()
+                  ? ReadStatus.CAUGHT_UP
+                  : ReadStatus.NOT_CAUGHT_UP;
+          sendReadReply(coordinator, read, epoch, status, times, state);
+        };
     context
         .store()
         .read(
             partitionIndex,
             read.key(),
             read.maxValueBytes(),
-            state -> {
-              long epoch =
-                  getReplyEpoch(partitionIndex) == startEpoch
-                      ? startEpoch
-                      : ReplicaProtocol.NO_EPOCH;
-              if (state == null) {
-                sendReadReply(
-                    coordinator, read, epoch, ReadStatus.FAILED, CopyTimes.NONE, KeyState.EMPTY);
-                return;
-              }
-              CopyTimes times = getCopyTimes(partitionIndex, startCompleteMs);
-              ReadStatus status =
-                  wasCaughtUp && isCaughtUp.test(partitionIndex) && times.isCompleteToWatermark()
-                      ? ReadStatus.CAUGHT_UP
-                      : ReadStatus.NOT_CAUGHT_UP;
-              sendReadReply(
-                  coordinator, read, epoch, status, times, state.collect(times.watermarkMs()));
-            });
+            state -> runReadStep(coordinator, read, () -> finishRead.accept(state)));
   }
 
+  private void sendReadFailure(NodeId coordinator, Read read, long epoch) {
+    sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, CopyTimes.NONE, KeyState.EMPTY);
+  }
+
+  /** The store omits values by the size of {@code storedState}, so the reply must do the same. */
   private void sendReadReply(
       NodeId coordinator,
       Read read,
       long epoch,
       ReadStatus status,
       CopyTimes times,
-      KeyState state) {
-    long valueBytes = state.getValueBytes();
-    ReadReply reply =
-        valueBytes > read.maxValueBytes()
-            ? new ReadReply(read.requestId(), epoch, status, times, KeyState.EMPTY, valueBytes)
-            : new ReadReply(read.requestId(), epoch, status, times, state, 0);
+      KeyState storedState) {
+    long valueBytes = storedState.getValueBytes();
+    long omittedBytes = valueBytes > read.maxValueBytes() ? valueBytes : 0;
+    KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState.collect(times.watermarkMs());
+    var reply = new ReadReply(read.requestId(), epoch, status, times, state, omittedBytes);
     context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
   }
 

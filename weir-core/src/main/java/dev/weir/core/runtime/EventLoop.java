@@ -31,6 +31,17 @@ public interface EventLoop extends Executor {
   /** Stops the node because an invariant was violated. A task that throws has the same effect. */
   void fail(Throwable cause);
 
+  /**
+   * Reports a bug in a step that cannot corrupt the node's state, such as decoding a request or
+   * serving a read. The caller fails that request. A server logs and counts it; by default the node
+   * stops, so that no simulation overlooks the bug.
+   *
+   * @param step names the step in the log
+   */
+  default void reportRequestFailure(String step, Throwable cause) {
+    fail(cause);
+  }
+
   default Cancellable scheduleMillis(long delayMs, Runnable task) {
     return schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
   }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs each distinct warning once a minute, and a bounded number of them. Not thread-safe. */
+/** Logs each distinct message once a minute, and a bounded number of them. Not thread-safe. */
 public final class DeduplicatingLog {
   private static final long PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_MESSAGE_COUNT = 200;
@@ -20,13 +20,23 @@ public final class DeduplicatingLog {
   }
 
   public void warn(String message) {
+    if (isFirstInPeriod(message)) {
+      log.warn("{}", message);
+    }
+  }
+
+  public void error(String message, Throwable cause) {
+    if (isFirstInPeriod(message)) {
+      log.error("{}", message, cause);
+    }
+  }
+
+  private boolean isFirstInPeriod(String message) {
     long nowNanos = System.nanoTime();
     if (nowNanos - periodStartNanos > PERIOD_NANOS) {
       periodStartNanos = nowNanos;
       loggedMessages.clear();
     }
-    if (loggedMessages.size() < MAX_MESSAGE_COUNT && loggedMessages.add(message)) {
-      log.warn("{}", message);
-    }
+    return loggedMessages.size() < MAX_MESSAGE_COUNT && loggedMessages.add(message);
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.server.logging.DeduplicatingLog;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -45,7 +46,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** {@code batchIntervalSeconds} is 0 while every event is handled at once. */
   public record Status(
-      long passCount, long flushCount, double batchIntervalSeconds, long taskCount) {}
+      long passCount,
+      long flushCount,
+      double batchIntervalSeconds,
+      long taskCount,
+      long requestFailureCount) {}
 
   private final long creationNanos = System.nanoTime();
   private final Thread thread;
@@ -55,12 +60,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ArrayDeque<OutputBuffer> unflushedBuffers = new ArrayDeque<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final DeduplicatingLog requestFailureLog = new DeduplicatingLog(NettyEventLoop.class);
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
   private long intervalNanos;
   private long passCount;
   private long flushCount;
   private long taskCount;
+  private long requestFailureCount;
 
   public NettyEventLoop(String threadName, Settings settings) {
     long maxIntervalNanos = TimeUnit.MICROSECONDS.toNanos(settings.get(BATCH_INTERVAL_US));
@@ -197,6 +204,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  @Override
+  public void reportRequestFailure(String step, Throwable cause) {
+    requestFailureCount++;
+    requestFailureLog.error(
+        "failed one request because of " + cause.getClass().getName() + " in " + step, cause);
+  }
+
   /** Completes with the first argument of {@link #fail}. */
   public CompletableFuture<Throwable> getFailure() {
     return failure;
@@ -212,7 +226,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   public Status getStatus() {
-    return new Status(passCount, flushCount, intervalNanos / 1e9, taskCount);
+    return new Status(passCount, flushCount, intervalNanos / 1e9, taskCount, requestFailureCount);
   }
 
   boolean isStopping() {

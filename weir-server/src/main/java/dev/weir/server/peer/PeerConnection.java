@@ -68,10 +68,15 @@ final class PeerConnection extends ByteToMessageDecoder {
     countedBytes = output.getPendingBytes();
   }
 
-  /** Appends one frame. Returns false, with {@code buffer} unchanged, if it is too large. */
+  /** Appends one whole frame or nothing, also on an exception. Returns false if it is too large. */
   static boolean appendFrame(ByteBuf buffer, Consumer<ByteBuf> frameWriter) {
     int startIndex = buffer.writerIndex();
-    frameWriter.accept(buffer.writeLong(0));
+    try {
+      frameWriter.accept(buffer.writeLong(0));
+    } catch (RuntimeException e) {
+      buffer.writerIndex(startIndex);
+      throw e;
+    }
     int length = buffer.writerIndex() - startIndex - HEADER_BYTES;
     if (length > Network.MAX_FRAME_BYTES) {
       buffer.writerIndex(startIndex);
