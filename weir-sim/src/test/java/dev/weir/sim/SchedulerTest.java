@@ -338,7 +338,8 @@ class SchedulerTest {
             new Class<?>[] {Store.class},
             (proxy, method, arguments) ->
                 method.getName().equals("getStatus")
-                    ? new StoreStatus(0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null)
+                    ? new StoreStatus(
+                        0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null, 0, null)
                     : runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0));
   }
 

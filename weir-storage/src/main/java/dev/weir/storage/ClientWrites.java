@@ -210,8 +210,16 @@ final class ClientWrites {
     }
   }
 
+  /**
+   * Finishing a write runs barriers, which may start a checkpoint. So {@link #firstWriteByKey}
+   * lists exactly the unmerged writes at each such point.
+   */
   private void mergeWrites(PartitionKey key, KeyState storedState) {
-    for (Write write = firstWriteByKey.remove(key); write != null; write = write.nextOfKey) {
+    for (Write write; (write = firstWriteByKey.remove(key)) != null; ) {
+      if (write.nextOfKey != null) {
+        write.nextOfKey.lastOfKey = write.lastOfKey;
+        firstWriteByKey.put(key, write.nextOfKey);
+      }
       mergeWrite(write, index.getCurrentState(key, storedState));
     }
   }

@@ -281,6 +281,16 @@ final class KeyIndex {
         valueLog, owner.partitionIndex(), owner.key(), version, value);
   }
 
+  /** Takes {@code loaded}, a version of the current {@code state}, out of its segment. */
+  void relocateValue(PartitionKey owner, KeyState state, Version loaded, long expiryTimeMs) {
+    Version moved =
+        loaded.expiresAtMs() <= expiryTimeMs ? loaded.toExpired() : moveValue(owner, loaded);
+    replaceState(
+        owner,
+        state,
+        state.mapVersions(each -> each.location() == loaded.location() ? moved : each));
+  }
+
   static @Nullable Version findVersionAt(KeyState state, long location) {
     for (int i = 0; i < state.versions().size(); i++) {
       Version version = state.versions().get(i);

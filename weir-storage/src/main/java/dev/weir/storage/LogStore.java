@@ -399,7 +399,9 @@ public final class LogStore implements Store, AutoCloseable {
         dataLoss.getCorruptionCount(),
         TimeUnit.NANOSECONDS.toMillis(resources.logWriter.getOldestPendingNanos()),
         maintenance.getBacklog(),
-        describeError());
+        describeError(),
+        resources.files.getReadErrors().getErrorCount(),
+        resources.files.getReadErrors().getRecentError());
   }
 
   private @Nullable String describeError() {

@@ -90,6 +90,11 @@ final class Recovery {
       while (reader.nextCommit()) {
         replayCommit(reader, segmentId);
       }
+      if (resources.files.hasBadSector(segmentId)) {
+        // It may have held the last commit, whose loss leaves no gap in the sequences.
+        dataLoss.recordLoss();
+        dataLoss.damagedSegmentIds.add(segmentId);
+      }
     }
     for (PartitionKey key : List.copyOf(deferredDeltas.keySet())) {
       mergeDeferredDeltas(key);

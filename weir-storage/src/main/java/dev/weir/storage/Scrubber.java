@@ -2,23 +2,32 @@ package dev.weir.storage;
 
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds corrupt values that nobody reads, which the hash tree would otherwise vouch for forever. It
  * verifies closed segments slowly, in rotation. A corrupt frame does not name its key reliably, so
- * damage starts a sweep of the index that reads every value in the damaged segments. Event loop
- * only; one step at a time.
+ * damage starts a sweep of the index that reads every value in the damaged segments, drops the
+ * corrupt ones and moves the others, which frees the segments. Event loop only; one step at a time.
  */
 final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
   /** 1 MiB/s covers 250 GB in three days. */
   private static final long SCRUB_BYTES_PER_SECOND = 1 << 20;
 
@@ -33,15 +42,10 @@ final class Scrubber {
   private final DataLossTracker dataLoss;
   private final SegmentScan scan;
 
-  /**
-   * Damaged segments whose corrupt values have been dropped; scrubbing them again finds nothing.
-   */
-  private final IntSet sweptSegmentIds = new IntOpenHashSet();
-
   private IntSet sweepSegmentIds = IntSet.of();
   private IntList sweepPartitions = IntList.of();
   private long sweepHash;
-  private int lastScrubbedId;
+  private ScrubPosition position;
   private long nextScrubNanos = System.nanoTime();
 
   Scrubber(
@@ -57,12 +61,12 @@ final class Scrubber {
     this.reader = reader;
     this.checkpointer = checkpointer;
     this.scan = new SegmentScan(resources);
+    this.position = ScrubPosition.readFile(resources.directory);
   }
 
   /** Advances the sweep for damaged segments; returns 0 if there are none. */
   CompletableFuture<Long> runSweepStep(long maxBytes) {
     if (sweepPartitions.isEmpty()) {
-      sweptSegmentIds.addAll(sweepSegmentIds);
       dataLoss.damagedSegmentIds.removeAll(sweepSegmentIds);
       sweepSegmentIds = new IntOpenHashSet(dataLoss.damagedSegmentIds);
       if (sweepSegmentIds.isEmpty() || index.summaries.isEmpty()) {
@@ -80,9 +84,7 @@ final class Scrubber {
                       .filter(this::isInSweptSegment)
                       .map(KeyEntry::key)
                       .toList();
-              return reader
-                  .readStates(
-                      KeyIndex.toPartitionKeys(partitionIndex, keys), ValueReader.Purpose.SCRUB)
+              return evacuateValues(KeyIndex.toPartitionKeys(partitionIndex, keys))
                   .thenApply(
                       unused -> {
                         sweepHash = page.lastHash() + 1;
@@ -95,8 +97,34 @@ final class Scrubber {
   }
 
   private boolean isInSweptSegment(KeyEntry entry) {
-    return entry.state().versions().stream()
-        .anyMatch(version -> sweepSegmentIds.contains(Addresses.getSegmentId(version.location())));
+    return entry.state().versions().stream().anyMatch(this::isSwept);
+  }
+
+  private boolean isSwept(Version version) {
+    return sweepSegmentIds.contains(Addresses.getSegmentId(version.location()));
+  }
+
+  /**
+   * The cleaner cannot do this: a scan does not find the frames after a corrupt one in a commit.
+   */
+  private CompletableFuture<Void> evacuateValues(List<PartitionKey> keys) {
+    return reader
+        .readStates(keys, ValueReader.Purpose.SCRUB)
+        .thenCompose(
+            loaded ->
+                index.visitStates(
+                    keys, (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i))));
+  }
+
+  private void relocateSwept(PartitionKey key, KeyState state, KeyState loaded) {
+    for (Version version : loaded.versions()) {
+      KeyState current = index.getCurrentState(key, state);
+      Version live = KeyIndex.findVersionAt(current, version.location());
+      if (isSwept(version) && live != null && version.value() != null) {
+        index.relocateValue(
+            key, current, live.withValue(version.value()), checkpointer.getExpiryTimeMs());
+      }
+    }
   }
 
   /** Verifies the next slice if one is due; returns 0 otherwise. */
@@ -108,36 +136,66 @@ final class Scrubber {
     nextScrubNanos =
         System.nanoTime() + TimeUnit.SECONDS.toNanos(sliceBytes) / SCRUB_BYTES_PER_SECOND;
     if (resources.segments.getLiveBytes(scan.getSegmentId()) == 0) {
-      lastScrubbedId = selectNextSegment();
-      scan.selectSegment(lastScrubbedId);
+      scan.selectSegment(selectNextSegment());
     }
     int segmentId = scan.getSegmentId();
     if (segmentId == 0) {
       return CompletableFuture.completedFuture(0L);
     }
     return scan.readSlice(sliceBytes, false)
-        .thenApply(
-            slice -> {
-              if (slice.isLast()) {
-                if (slice.verifiedBytes() < resources.segments.getFileBytes(segmentId)) {
-                  dataLoss.damagedSegmentIds.add(segmentId);
-                }
-                scan.selectSegment(0);
+        .handle(
+            (slice, failure) -> {
+              if (failure != null) { // The next pass tries this segment again.
+                LOG.warn(
+                    "the scrub skips segmentId={}: {}",
+                    segmentId,
+                    resources.translateFailure(failure).getMessage());
+                return finishSegment(segmentId).thenApply(unused -> sliceBytes);
               }
-              return slice.byteCount();
-            });
+              if (!slice.isLast()) {
+                return CompletableFuture.completedFuture(slice.byteCount());
+              }
+              if (slice.verifiedBytes() < resources.segments.getFileBytes(segmentId)
+                  || resources.files.hasBadSector(segmentId)) {
+                dataLoss.damagedSegmentIds.add(segmentId);
+              }
+              return finishSegment(segmentId).thenApply(unused -> slice.byteCount());
+            })
+        .thenCompose(Function.identity());
   }
 
-  /** Returns the next higher id among the segments of the last checkpoint, or 0 after the last. */
+  /**
+   * The stored position does not pass damage before its sweep ends, so a restart finds it again.
+   */
+  private CompletableFuture<Void> finishSegment(int segmentId) {
+    scan.selectSegment(0);
+    var finished = new ScrubPosition(segmentId, position.endId());
+    position = finished;
+    return dataLoss.damagedSegmentIds.isEmpty()
+        ? resources
+            .fileThread
+            .run(() -> finished.writeFile(resources.directory))
+            .exceptionally(failure -> null) // A restart then repeats some segments.
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the pass's next segment, or else begins a new pass and returns 0. */
   private int selectNextSegment() {
     var manifest = checkpointer.getDurableManifest();
     IntSet durableIds = IntOpenHashSet.toSet(manifest.segments().stream().mapToInt(Segment::id));
-    return resources.segments.listReclaimable(manifest.replayStart()).stream()
-        .filter(segment -> segment.liveBytes() > 0)
-        .mapToInt(Segment::id)
-        .filter(
-            id -> id > lastScrubbedId && durableIds.contains(id) && !sweptSegmentIds.contains(id))
-        .min()
-        .orElse(0);
+    int[] segmentIds =
+        resources.segments.listReclaimable(manifest.replayStart()).stream()
+            .filter(segment -> segment.liveBytes() > 0)
+            .mapToInt(Segment::id)
+            .filter(durableIds::contains)
+            .sorted()
+            .toArray();
+    for (int segmentId : segmentIds) {
+      if (segmentId > position.finishedId() && segmentId <= position.endId()) {
+        return segmentId;
+      }
+    }
+    position = new ScrubPosition(0, Arrays.stream(segmentIds).max().orElse(0));
+    return 0;
   }
 }

@@ -140,14 +140,8 @@ final class SegmentCleaner {
   private void relocateIfLive(StoredValue stored, KeyState state) {
     Version live = KeyIndex.findVersionAt(state, stored.address());
     if (live != null) {
-      Version moved =
-          live.expiresAtMs() <= checkpointer.getExpiryTimeMs()
-              ? live.toExpired()
-              : index.moveValue(stored.owner(), live.withValue(stored.value()));
-      index.replaceState(
-          stored.owner(),
-          state,
-          state.mapVersions(version -> version.location() == stored.address() ? moved : version));
+      index.relocateValue(
+          stored.owner(), state, live.withValue(stored.value()), checkpointer.getExpiryTimeMs());
     }
   }
 }

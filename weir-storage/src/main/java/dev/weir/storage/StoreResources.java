@@ -82,7 +82,9 @@ final class StoreResources implements AutoCloseable {
     fileThread = createExecutor("files", 2);
     database =
         new IndexDatabase(
-            directory.resolve("index"), settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20);
+            directory.resolve("index"),
+            settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20,
+            files.getReadErrors());
     filters = new KeyFilters(database, mailbox, settings.get(StorageSettings.KEY_FILTER_MIB) << 20);
   }
 

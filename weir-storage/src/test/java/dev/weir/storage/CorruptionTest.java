@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,17 +18,30 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class CorruptionTest extends StoreTestBase {
-  /** Flips one bit in the stored value of a key that {@link #createFirstPut} wrote. */
-  private void corruptValue(int keyNumber) throws IOException {
+  private record ValuePosition(Path file, int offset) {}
+
+  /** Finds the stored value of a key that {@link #createFirstPut} wrote. */
+  private ValuePosition findValue(int keyNumber) throws IOException {
     String value = new String(createFirstPut(keyNumber).versions().get(0).value(), ISO_8859_1);
     for (Path file : fixture.listSegments(".log")) {
       int offset = Files.readString(file, ISO_8859_1).indexOf(value);
       if (offset >= 0) {
-        flipBit(file, offset + 10);
-        return;
+        return new ValuePosition(file, offset);
       }
     }
     throw new AssertionError("no segment holds the value: keyNumber=" + keyNumber);
+  }
+
+  private void corruptValue(int keyNumber) throws IOException {
+    ValuePosition position = findValue(keyNumber);
+    flipBit(position.file(), position.offset() + 10);
+  }
+
+  /** Returns the file with the bad sector. */
+  private Path makeValueUnreadable(int keyNumber) throws IOException {
+    ValuePosition position = findValue(keyNumber);
+    fixture.disk.badSectorOffsets.put(position.file(), position.offset());
+    return position.file();
   }
 
   private static void flipBit(Path file, int offset) throws IOException {
@@ -109,6 +123,91 @@ class CorruptionTest extends StoreTestBase {
     List<Integer> lossPartitions = listenForDataLoss();
     StoreFixture.waitUntil(() -> fixture.runMaintenance() >= 0 && !lossPartitions.isEmpty());
     assertThat(fixture.scanPartition(0)).hasSize(5).doesNotContainKey(getKey(4));
+  }
+
+  @Test
+  void dropsValueInBadSectorOnReadAndAcceptsItsRepair() throws IOException {
+    writeSeparateCommits(5);
+    emptyCaches();
+    Path file = makeValueUnreadable(0);
+    List<Integer> lossPartitions = listenForDataLoss();
+    fixture.verifyKeys(0, 5, number -> number == 0 ? KeyState.EMPTY : createFirstPut(number));
+    assertThat(lossPartitions).containsExactly(0);
+    assertThat(fixture.getStatus().readErrorCount()).isPositive();
+    assertThat(fixture.getStatus().recentReadError()).contains(file.toString());
+    fixture.loop.await(fixture.startApply(0, KEY, createFirstPut(0), Origin.REPAIR));
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  void startsWithBadSectorInLastCommitAndReportsLoss() throws IOException {
+    writeSeparateCommits(5);
+    makeValueUnreadable(4);
+    fixture.restart();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    fixture.verifyKeys(0, 5, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
+  }
+
+  @Test
+  void scrubPassesBadSectorAndDeletesItsFile() throws IOException {
+    writeSeparateCommits(100);
+    emptyCaches();
+    Path file = makeValueUnreadable(3);
+    Path link = Files.createLink(fixture.directory.resolve("link"), file);
+    corruptValue(40);
+    StoreFixture.waitUntil(
+        () -> fixture.runMaintenance() >= 0 && fixture.getStatus().corruptionCount() == 2);
+    fixture.writeCheckpoint();
+    assertThat(Files.getAttribute(link, "unix:nlink")).as("neither segment nor spare").isEqualTo(1);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(
+        0, 100, number -> number == 3 || number == 40 ? KeyState.EMPTY : createFirstPut(number));
+  }
+
+  @Test
+  void cleanerFreesSegmentWithBadSectorInsideCommit() throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "64");
+    fixture.restart();
+    fixture.writeKeysInBursts(0, 1000, 100, StoreTestBase::createFirstPut);
+    Path file = makeValueUnreadable(10);
+    for (int first = 0; first < 1000; first += 10) {
+      fixture.writeKeys(
+          first + 1,
+          first + 10,
+          number ->
+              Writes.createDelete(
+                  Writes.createDot("writer-" + number, 2),
+                  Writes.START_MS + 2,
+                  VersionVector.EMPTY));
+    }
+    emptyCaches();
+    fixture.runMaintenance();
+    fixture.writeCheckpoint();
+    assertThat(file).doesNotExist();
+    for (int live = 0; live < 1000; live += 10) {
+      fixture.verifyKeys(
+          live, live + 1, number -> number == 10 ? KeyState.EMPTY : createFirstPut(number));
+    }
+  }
+
+  @Test
+  void scrubResumesAfterRestart() throws IOException {
+    writeSeparateCommits(100);
+    fixture.writeCheckpoint();
+    Path positionFile = fixture.directory.resolve("scrub-position");
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && Files.exists(positionFile));
+    corruptValue(0);
+    corruptValue(40);
+    fixture.restart();
+    StoreFixture.waitUntil(
+        () -> runMaintenanceStep() >= 0 && fixture.getStatus().corruptionCount() > 0);
+    assertThat(fixture.scanPartition(0)).containsKey(KEY).doesNotContainKey(getKey(40));
+    StoreFixture.waitUntil(
+        () -> runMaintenanceStep() >= 0 && fixture.getStatus().corruptionCount() == 2);
+  }
+
+  private long runMaintenanceStep() {
+    return fixture.loop.call(() -> fixture.store.runMaintenance(1 << 18));
   }
 
   @Test

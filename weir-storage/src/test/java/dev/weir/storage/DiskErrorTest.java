@@ -31,6 +31,17 @@ class DiskErrorTest extends StoreTestBase {
     verifyRecovery(isFailing -> fixture.disk.isSyncFailing = isFailing, "Input/output error");
   }
 
+  @Test
+  void createsSegmentAgainAfterFailedDirectorySync() throws IOException {
+    fixture.disk.isDirectorySyncFailing = true;
+    assertThat(fixture.apply(KEY, createFirstPut(0))).isEqualTo(ApplyResult.FAILED);
+    fixture.disk.isDirectorySyncFailing = false;
+    waitUntil(() -> fixture.getStatus().error() == null);
+    fixture.writeKeys(0, 5, StoreTestBase::createFirstPut);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, 5, StoreTestBase::createFirstPut);
+  }
+
   private void verifyRecovery(Consumer<Boolean> setFault, String expectedError) throws IOException {
     fixture.writeKeys(0, 10, StoreTestBase::createFirstPut);
     setFault.accept(true);
@@ -100,6 +111,7 @@ class DiskErrorTest extends StoreTestBase {
     emptyCaches();
     fixture.disk.isReadFailing = true;
     assertThat(fixture.read(0, KEY)).isNull();
+    assertThat(fixture.getStatus().recentReadError()).contains(".log", "Input/output error");
     fixture.disk.isReadFailing = false;
     fixture.verifyKeys(0, 1, StoreTestBase::createFirstPut);
   }

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,11 +15,14 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Segment files on a disk that can fail. A power loss or a failed sync restores the old content of
@@ -33,6 +37,16 @@ final class FaultyDisk implements ChannelOpener {
   volatile boolean isFull;
   volatile boolean isSyncFailing;
   volatile boolean isReadFailing;
+  volatile boolean isDirectorySyncFailing;
+
+  /** The offset of a sector in each file that no read can pass. */
+  final Map<Path, Integer> badSectorOffsets = new ConcurrentHashMap<>();
+
+  private final Set<Path> syncedEntries = new HashSet<>();
+
+  /** For each entry that a failed directory sync dropped, a hard link that identifies its file. */
+  private final Map<Path, Path> droppedEntries = new HashMap<>();
+
   private final Random random;
   private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
   private int syncsUntilPowerLoss = Integer.MAX_VALUE;
@@ -51,6 +65,11 @@ final class FaultyDisk implements ChannelOpener {
       tearWrite(write);
     }
     unsyncedWrites.clear();
+    for (Map.Entry<Path, Path> entry : droppedEntries.entrySet()) {
+      if (Files.exists(entry.getKey()) && Files.isSameFile(entry.getKey(), entry.getValue())) {
+        Files.delete(entry.getKey());
+      }
+    }
     powerLoss.complete(null);
   }
 
@@ -110,6 +129,23 @@ final class FaultyDisk implements ChannelOpener {
     return new FaultyChannel(file, FileChannel.open(file, readableOptions));
   }
 
+  /** As on Linux, a sync after a failed one does not write the same entries again. */
+  @Override
+  public synchronized void syncDirectory(Path directory) throws IOException {
+    checkPower();
+    if (!isDirectorySyncFailing) {
+      syncedEntries.addAll(DurableFiles.listFiles(directory));
+      return;
+    }
+    for (Path file : DurableFiles.listFiles(directory)) {
+      if (!syncedEntries.contains(file)) {
+        droppedEntries.put(
+            file, Files.createLink(directory.resolveSibling("link-" + random.nextLong()), file));
+      }
+    }
+    throw new IOException("Input/output error");
+  }
+
   private final class FaultyChannel extends FileChannel {
     final Path file;
     final FileChannel delegate;
@@ -122,7 +158,8 @@ final class FaultyDisk implements ChannelOpener {
 
     @Override
     public int read(ByteBuffer target, long readPosition) throws IOException {
-      if (isReadFailing) {
+      long distance = badSectorOffsets.getOrDefault(file, -1) - readPosition;
+      if (isReadFailing || (distance >= 0 && distance < target.remaining())) {
         throw new IOException("Input/output error");
       }
       return delegate.read(target, readPosition);

@@ -98,6 +98,21 @@ class ReplayTest extends StoreTestBase {
     assertThat(fixture.read(0, KEY)).isEqualTo(restarted);
   }
 
+  @Test
+  void keepsLaterWriteOfKeyWhenCheckpointStartsBetweenItsMerges() throws IOException {
+    fixture.settings.put("storage.lookup_timeout_ms", "1");
+    fixture.apply(KEY, createFirstPut(0));
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    assertThat(fixture.apply(KEY, createFirstPut(1))).isEqualTo(ApplyResult.DURABLE);
+    var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
+    assertThat(fixture.apply(KEY, createFirstPut(2))).isEqualTo(ApplyResult.DURABLE);
+    release.complete(null);
+    fixture.loop.await(checkpoint);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY).versions()).hasSize(3);
+  }
+
   private void verifyValuesSurvived(Key key, KeyState expectedState) {
     VersionVector refused = refusedVectors.getOrDefault(key, VersionVector.EMPTY);
     KeyState required =

@@ -66,7 +66,11 @@ final class StoreFixture implements AutoCloseable {
   void restart() throws IOException {
     close();
     loop = new ThreadLoop();
+    FaultyDisk previousDisk = disk;
     disk = new FaultyDisk(seed++);
+    if (previousDisk != null) {
+      disk.badSectorOffsets.putAll(previousDisk.badSectorOffsets);
+    }
     store = LogStore.open(directory, new Settings(settings), loop, faults, disk);
   }
 

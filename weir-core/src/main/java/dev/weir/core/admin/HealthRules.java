@@ -186,6 +186,13 @@ final class HealthRules {
           report.name(),
           report.store().freeDiskBytes() >> 20);
     }
+    if (report.store().recentReadError() != null) {
+      addCheck(
+          HealthCode.DISK_ERROR,
+          "%s %s. Next: check the device; repair replaces the values in bad sectors",
+          report.name(),
+          report.store().recentReadError());
+    }
     if (report.repair().notCaughtUpPartitionCount() > 0) {
       state = NodeState.CATCHING_UP;
       addCheck(

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestPendingSyncMs age of the oldest append that is not yet durable, or 0
  * @param maintenanceBacklog 0 with nothing to do; 1 when writes are about to suffer for it
  * @param error why appends fail now, or null
+ * @param recentReadError the latest failed disk read of the last 30 s, or null
  */
 public record StoreStatus(
     long keyCount,
@@ -17,7 +18,9 @@ public record StoreStatus(
     long corruptionCount,
     long oldestPendingSyncMs,
     double maintenanceBacklog,
-    @Nullable String error) {
+    @Nullable String error,
+    long readErrorCount,
+    @Nullable String recentReadError) {
   /** Part of {@code error} while appends are refused for lack of space. */
   public static final String DISK_FULL_ERROR = "disk is full";
 

@@ -131,6 +131,7 @@ record CoreMetrics(
         .addGauge("weir_store_free_disk_bytes", "Disk space left.", store.freeDiskBytes())
         .addCounter("weir_store_syncs", "Log syncs.", store.syncCount())
         .addCounter("weir_store_corruptions", "Detected corruptions.", store.corruptionCount())
+        .addCounter("weir_store_read_errors", "Failed disk reads.", store.readErrorCount())
         .addGauge("weir_store_failing", "1 if appends fail.", store.error() == null ? 0 : 1)
         .addGauge(
             "weir_store_pending_sync_seconds",

@@ -369,7 +369,9 @@ public final class MemoryStore implements Store {
         corruptionCount,
         log.getOldestPendingSyncMs(),
         0,
-        getError());
+        getError(),
+        0,
+        null);
   }
 
   private @Nullable String getError() {

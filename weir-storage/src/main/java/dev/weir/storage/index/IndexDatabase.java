@@ -4,8 +4,11 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.Rows.LazyRow;
 import dev.weir.storage.index.Rows.Row;
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.ReadErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,10 +34,15 @@ import org.rocksdb.Status;
  */
 public final class IndexDatabase implements AutoCloseable {
   private static final Pattern MISSING_TABLE = Pattern.compile("/([0-9]+\\.sst): ");
+  private static final Pattern FAILED_READ =
+      Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+?\\.sst): ");
 
   private static final int ROW_BUFFER_BYTES = 4096;
 
-  /** The database failed a checksum. Unlike other I/O errors, a retry cannot help. */
+  /**
+   * The database failed a checksum or has a bad sector. Unlike other I/O errors, a retry cannot
+   * help.
+   */
   public static final class CorruptIndexException extends IOException {
     private static final long serialVersionUID = 1L;
 
@@ -76,6 +84,7 @@ public final class IndexDatabase implements AutoCloseable {
 
   private final Path directory;
   private final IndexOptions options;
+  private final ReadErrors readErrors;
 
   /** The write lock guards closing, after which a native call would crash the process. */
   private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
@@ -88,9 +97,11 @@ public final class IndexDatabase implements AutoCloseable {
   private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(ROW_BUFFER_BYTES);
   private boolean hasIngestionFailed;
 
-  public IndexDatabase(Path directory, long blockCacheBytes) throws IOException {
+  public IndexDatabase(Path directory, long blockCacheBytes, ReadErrors readErrors)
+      throws IOException {
     DurableFiles.createDirectories(directory);
     this.directory = directory;
+    this.readErrors = readErrors;
     options = new IndexOptions(blockCacheBytes);
     reopen();
   }
@@ -132,8 +143,8 @@ public final class IndexDatabase implements AutoCloseable {
           || Files.exists(directory.resolve(table.group(1)))) {
         throw e;
       }
-      Files.createLink(directory.resolve(table.group(1)), getIngestionLink());
-      DurableFiles.syncDirectory(directory);
+      DurableFiles.syncNewEntry(
+          Files.createLink(directory.resolve(table.group(1)), getIngestionLink()));
       return RocksDB.open(options.getNativeOptions(), directory.toString());
     }
   }
@@ -150,10 +161,28 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
-  private IOException translateException(RocksDBException cause) {
-    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+  IOException translateException(RocksDBException cause) throws IOException {
+    return (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption)
+            || isBadSector(cause)
         ? new CorruptIndexException(directory, cause)
         : new IOException("index I/O failed in " + directory + ": " + cause.getMessage(), cause);
+  }
+
+  /** Repeats the read that {@code cause} names, if it names one. */
+  private boolean isBadSector(RocksDBException cause) throws IOException {
+    Matcher read = FAILED_READ.matcher(String.valueOf(cause.getMessage()));
+    if (!read.find()) {
+      return false;
+    }
+    long offset = Long.parseLong(read.group(1));
+    int byteCount = Integer.parseInt(read.group(2));
+    Path file = Path.of(read.group(3));
+    try (FileChannel channel = FileChannel.open(file)) {
+      return !readErrors.tryRead(
+          file,
+          offset,
+          () -> Channels.newInputStream(channel.position(offset)).readNBytes(byteCount));
+    }
   }
 
   private <T> T runOperation(Operation<T> operation) throws IOException {

@@ -21,7 +21,12 @@ public final class ChecksummedFile {
   }
 
   public static byte[] readContent(Path file) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes;
+    try {
+      bytes = Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new IOException("cannot read " + file + ": " + e, e);
+    }
     if (bytes.length < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes)) {
       throw new IOException(
           file

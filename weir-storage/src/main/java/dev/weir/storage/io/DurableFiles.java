@@ -33,12 +33,30 @@ public final class DurableFiles {
     syncDirectory(file.resolveSibling("."));
   }
 
+  /**
+   * Creates and syncs one level at a time. So the deepest directory that exists is the only one
+   * whose entry a killed process can have left unsynced, and it is synced again.
+   */
   public static void createDirectories(Path directory) throws IOException {
     Path parent = directory.toAbsolutePath().getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
       createDirectories(parent);
-      Files.createDirectories(directory);
-      syncDirectory(parent);
+      syncNewEntry(Files.createDirectories(directory));
+    } else if (Files.isReadable(parent) && Files.isWritable(parent)) {
+      syncDirectory(parent); // In any other parent, this method did not create it.
+    }
+  }
+
+  /** Deletes {@code entry} if its directory's sync fails: a second sync would not write it. */
+  public static void syncNewEntry(Path entry) throws IOException {
+    try {
+      syncDirectory(entry.resolveSibling("."));
+    } catch (IOException e) {
+      Files.delete(entry);
+      throw e;
     }
   }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.ReadErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.EOFException;
@@ -16,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -37,10 +39,15 @@ public final class SegmentFiles implements AutoCloseable {
   private static final String SPARE_SUFFIX = ".spare";
   private static final int PREWRITE_BYTES = 1 << 20;
   private static final int READ_BUFFER_BYTES = 64 << 10;
+  private static final int CONTROL_SEGMENT_COUNT = 3;
 
   /** Opens a file. Tests substitute channels that fail or that lose unsynced writes. */
   public interface ChannelOpener {
     FileChannel open(Path file, Set<OpenOption> options) throws IOException;
+
+    default void syncDirectory(Path directory) throws IOException {
+      DurableFiles.syncDirectory(directory);
+    }
   }
 
   private final Path directory;
@@ -50,6 +57,9 @@ public final class SegmentFiles implements AutoCloseable {
   private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
   private final IntList initialSegmentIds = new IntArrayList();
+  private final ReadErrors readErrors = new ReadErrors(this::runControlRead);
+  private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
+  private final ByteBuffer controlBuffer = allocateAligned(Addresses.BLOCK_BYTES);
   private @Nullable ByteBuffer zeros;
 
   public SegmentFiles(Path directory, ChannelOpener opener, DiskFaults faults) throws IOException {
@@ -75,6 +85,15 @@ public final class SegmentFiles implements AutoCloseable {
   /** Returns the ids that existed when this object was created, in ascending order. */
   public IntList getInitialSegmentIds() {
     return initialSegmentIds;
+  }
+
+  public ReadErrors getReadErrors() {
+    return readErrors;
+  }
+
+  /** Returns whether a read has replaced a block of the segment with zeros. */
+  public boolean hasBadSector(int segmentId) {
+    return badSectorSegmentIds.contains(segmentId);
   }
 
   public int getSpareCount() {
@@ -142,19 +161,21 @@ public final class SegmentFiles implements AutoCloseable {
     syncSegment(segmentId);
   }
 
+  /**
+   * A failed sync may have dropped the directory entry, and a second sync would not write it. So a
+   * retry deletes the file, which holds no durable commit, and creates another.
+   */
   private void createSegment(int segmentId) throws IOException {
-    Path file = getPath(segmentId);
-    if (!Files.exists(file)) {
-      Path spare = Addresses.isLogSegment(segmentId) ? spareFiles.poll() : null;
-      if (spare == null) {
-        Files.createFile(file);
-      } else {
-        Files.move(spare, file, ATOMIC_MOVE);
-      }
+    removeSegment(segmentId, false);
+    Path spare = Addresses.isLogSegment(segmentId) ? spareFiles.poll() : null;
+    if (spare == null) {
+      Files.createFile(getPath(segmentId));
+    } else {
+      Files.move(spare, getPath(segmentId), ATOMIC_MOVE);
     }
     // Without a file system journal, fdatasync of a new file does not cover its directory entry.
     getChannel(segmentId).force(true);
-    DurableFiles.syncDirectory(directory);
+    opener.syncDirectory(directory);
   }
 
   public void syncSegment(int segmentId) throws IOException {
@@ -169,18 +190,65 @@ public final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /** Reads at least {@code minBytes} from an aligned address and flips {@code target}. */
+  /**
+   * Reads at least {@code minBytes} from an aligned address and flips {@code target}. A block with
+   * a bad sector reads as zeros, so its frames fail their checksums like any other corrupt frame.
+   */
   void readBlocks(long address, ByteBuffer target, int minBytes) throws IOException {
-    FileChannel channel = getChannel(Addresses.getSegmentId(address));
-    while (target.position() < minBytes) {
-      if (target.position() % Addresses.BLOCK_BYTES != 0
-          || channel.read(target, (long) Addresses.getOffset(address) + target.position()) < 0) {
-        throw new EOFException(
-            "segment is truncated: file=%s, offset=%d"
-                .formatted(getPath(Addresses.getSegmentId(address)), Addresses.getOffset(address)));
+    if (!tryRead(address, target, minBytes)) {
+      int segmentId = Addresses.getSegmentId(address);
+      long remainingBytes = getFileBytes(segmentId) - Addresses.getOffset(address);
+      int end =
+          Addresses.alignUp((int) Math.max(minBytes, Math.min(target.limit(), remainingBytes)));
+      for (int offset = 0; offset < end; offset += Addresses.BLOCK_BYTES) {
+        if (!tryRead(
+            address + offset, target.slice(offset, Addresses.BLOCK_BYTES), Addresses.BLOCK_BYTES)) {
+          target.put(offset, new byte[Addresses.BLOCK_BYTES]);
+          badSectorSegmentIds.add(segmentId);
+        }
       }
+      target.position(end);
     }
     target.flip();
+  }
+
+  private boolean tryRead(long address, ByteBuffer target, int minBytes) throws IOException {
+    Path file = getPath(Addresses.getSegmentId(address));
+    long offset = Addresses.getOffset(address);
+    FileChannel channel = getChannel(Addresses.getSegmentId(address));
+    return readErrors.tryRead(
+        file,
+        offset,
+        () -> {
+          target.position(0);
+          while (target.position() < minBytes) {
+            if (target.position() % Addresses.BLOCK_BYTES != 0
+                || channel.read(target, offset + target.position()) < 0) {
+              throw new EOFException(
+                  "segment is truncated: file=%s, offset=%d".formatted(file, offset));
+            }
+          }
+        });
+  }
+
+  /** Returns whether the first or last block of one of a few open segments can be read. */
+  private boolean runControlRead() {
+    return channels.keySet().stream()
+        .sorted(Comparator.reverseOrder())
+        .limit(CONTROL_SEGMENT_COUNT)
+        .anyMatch(
+            segmentId -> isBlockReadable(segmentId, false) || isBlockReadable(segmentId, true));
+  }
+
+  private boolean isBlockReadable(int segmentId, boolean isLastBlock) {
+    try {
+      int offset =
+          isLastBlock ? Addresses.alignDown((int) Math.max(0, getFileBytes(segmentId) - 1)) : 0;
+      // Nothing reads the buffer's content, so threads may share it.
+      return getChannel(segmentId).read(controlBuffer.duplicate(), offset) > 0;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Reads {@code length} bytes at any address into the start of {@code target}. */
@@ -236,7 +304,8 @@ public final class SegmentFiles implements AutoCloseable {
   /** Deletes the segment, or keeps it as a spare if {@code shouldRecycle}. */
   public void removeSegment(int segmentId, boolean shouldRecycle) throws IOException {
     Path file = getPath(segmentId);
-    if (shouldRecycle && Files.exists(file)) {
+    boolean hasBadSector = badSectorSegmentIds.remove(segmentId);
+    if (shouldRecycle && !hasBadSector && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
     } else {
       Files.deleteIfExists(file);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.ReadErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 /** Starts from the files that an ingestion leaves when the sync of its MANIFEST record fails. */
 class IndexDatabaseTest {
@@ -24,7 +26,7 @@ class IndexDatabaseTest {
   @BeforeEach
   void ingestTwoTables() throws IOException {
     directory = dataDirectory.resolve("index");
-    try (var database = new IndexDatabase(directory, CACHE_BYTES)) {
+    try (var database = openDatabase()) {
       database.ingestRows(writer -> writer.put(new byte[] {1}, new byte[] {10}), () -> {});
       database.ingestRows(writer -> writer.put(new byte[] {2}, new byte[] {20}), () -> {});
     }
@@ -39,7 +41,7 @@ class IndexDatabaseTest {
   @Test
   void restoresTableThatFailedIngestionDeleted() throws IOException {
     Files.delete(tables.get(1));
-    try (var database = new IndexDatabase(directory, CACHE_BYTES)) {
+    try (var database = openDatabase()) {
       assertThat(database.readValue(new byte[] {1})).containsExactly(10);
       assertThat(database.readValue(new byte[] {2})).containsExactly(20);
       database.ingestRows(writer -> writer.put(new byte[] {3}, new byte[] {30}), () -> {});
@@ -49,7 +51,28 @@ class IndexDatabaseTest {
   @Test
   void refusesToSubstituteIngestedFileForAnotherTable() throws IOException {
     Files.delete(tables.get(0));
-    assertThatThrownBy(() -> new IndexDatabase(directory, CACHE_BYTES).close())
+    assertThatThrownBy(() -> openDatabase().close())
         .isInstanceOf(IndexDatabase.CorruptIndexException.class);
+  }
+
+  /** A directory stands in for the bad sector: it can be opened, and every read of it fails. */
+  @Test
+  void reportsCorruptionOnlyForReadErrorThatRepeats() throws IOException {
+    Path unreadable = Files.createDirectory(dataDirectory.resolve("000099.sst"));
+    try (var database = openDatabase()) {
+      assertThat(database.translateException(createReadError(unreadable)))
+          .isInstanceOf(IndexDatabase.CorruptIndexException.class)
+          .hasMessageContaining("000099.sst");
+      assertThat(database.translateException(createReadError(tables.get(0))))
+          .isExactlyInstanceOf(IOException.class);
+    }
+  }
+
+  private static RocksDBException createReadError(Path file) {
+    return new RocksDBException("While pread offset 0 len 100: " + file + ": Input/output error");
+  }
+
+  private IndexDatabase openDatabase() throws IOException {
+    return new IndexDatabase(directory, CACHE_BYTES, new ReadErrors(() -> true));
   }
 }
