@@ -76,7 +76,7 @@ public final class BenchCommand extends ReportCommand {
     // The thread count follows the highest rate, and the run starts at the first phase's rate.
     config.writeRate =
         phases.stream().mapToDouble(phase -> phase.getWriteRate(defaultRate)).max().orElseThrow();
-    config.threadCount = config.getLaneCount();
+    config.threadCount = config.getWorkerCount();
     config.writeRate = phases.get(0).getWriteRate(defaultRate);
     try (Store store = connector.connect(connection);
         BenchRun run = BenchRun.start(config, store, phases.get(0).name(), this::printProgress)) {

@@ -132,7 +132,7 @@ public final class BenchConfig {
       description = "Promise 1: seconds to wait for a write that is not yet readable.")
   public double verifyTimeoutSeconds = 60;
 
-  int getLaneCount() {
+  int getWorkerCount() {
     if (threadCount > 0) {
       return threadCount;
     }
@@ -141,9 +141,9 @@ public final class BenchConfig {
         : Math.max(1, (int) Math.ceil(writeRate / generatorCount / WRITE_RATE_PER_THREAD));
   }
 
-  /** The share of each total that one lane generates. */
-  double getLaneShare() {
-    return 1.0 / generatorCount / getLaneCount();
+  /** The share of each total that one worker generates. */
+  double getWorkerShare() {
+    return 1.0 / generatorCount / getWorkerCount();
   }
 
   boolean isClosedLoop() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class BenchRun implements AutoCloseable {
   private static final Pattern PHASE_NAME = Pattern.compile("[\\p{L}\\p{N}_.-]+");
 
-  private record Generator(Lane lane, LaneRecorder recorder, LoadGenerator load) {}
+  private record Generator(Worker worker, RequestRecorder recorder, LoadGenerator load) {}
 
   private final BenchConfig config;
   private final String runId;
@@ -63,7 +63,7 @@ public final class BenchRun implements AutoCloseable {
     requireReplica("--watch-node", config.watchedNode, replicaMap);
     requireReplica("--convergence-node", config.convergenceNode, replicaMap);
     List<History> histories =
-        IntStream.range(0, config.getLaneCount())
+        IntStream.range(0, config.getWorkerCount())
             .mapToObj(index -> new KeySpace(config, runId, index))
             .map(keySpace -> new History(config, keySpace, new WriteLog(startEpochMs)))
             .toList();
@@ -129,13 +129,13 @@ public final class BenchRun implements AutoCloseable {
     }
   }
 
-  private Generator startGenerator(int laneIndex, ReplicaMap replicaMap, String firstPhase) {
-    Lane lane = verifier.lanes.get(laneIndex);
-    LaneRecorder recorder = new LaneRecorder(replicaMap, config.watchedNode);
+  private Generator startGenerator(int workerIndex, ReplicaMap replicaMap, String firstPhase) {
+    Worker worker = verifier.workers.get(workerIndex);
+    RequestRecorder recorder = new RequestRecorder(replicaMap, config.watchedNode);
     recorder.beginPhase(firstPhase, startNanos);
-    LoadGenerator load = new LoadGenerator(config, lane, laneIndex, recorder, startNanos);
-    lane.startGenerator(load);
-    return new Generator(lane, recorder, load);
+    LoadGenerator load = new LoadGenerator(config, worker, workerIndex, recorder, startNanos);
+    worker.startGenerator(load);
+    return new Generator(worker, recorder, load);
   }
 
   /** Blocks until {@code seconds} after the start of the first phase. */
@@ -206,8 +206,8 @@ public final class BenchRun implements AutoCloseable {
         generators.stream()
             .map(
                 each ->
-                    each.lane.failOnTermination(
-                        each.lane.call(() -> each.load.stop(nowNanos)).join()))
+                    each.worker.failOnTermination(
+                        each.worker.call(() -> each.load.stop(nowNanos)).join()))
             .toList();
     monitor.endPhase(nowNanos).join();
     drains.forEach(CompletableFuture::join);
@@ -240,7 +240,10 @@ public final class BenchRun implements AutoCloseable {
     RunDirectory output = new RunDirectory(directory);
     RunResults results = collectResults();
     output.saveHistories(
-        config, runId, startEpochMs, verifier.lanes.stream().map(lane -> lane.history).toList());
+        config,
+        runId,
+        startEpochMs,
+        verifier.workers.stream().map(worker -> worker.history).toList());
     output.saveResults(results, Report.from(results));
   }
 
@@ -272,13 +275,13 @@ public final class BenchRun implements AutoCloseable {
       monitor.takeSample(System.nanoTime());
     }
     monitor.addTo(results);
-    generators.forEach(each -> each.lane.run(() -> each.recorder.addTo(results)));
+    generators.forEach(each -> each.worker.run(() -> each.recorder.addTo(results)));
     verifier.addTo(results);
     return results;
   }
 
   private void forEachGenerator(Consumer<Generator> action) {
-    generators.forEach(generator -> generator.lane.execute(() -> action.accept(generator)));
+    generators.forEach(generator -> generator.worker.execute(() -> action.accept(generator)));
   }
 
   private void reportProgress() {
@@ -287,7 +290,7 @@ public final class BenchRun implements AutoCloseable {
     }
     long nowNanos = System.nanoTime();
     Window total = Window.createEmpty();
-    generators.forEach(each -> total.add(each.lane.call(each.recorder::takeProgress).join()));
+    generators.forEach(each -> total.add(each.worker.call(each.recorder::takeProgress).join()));
     double seconds = (nowNanos - lastProgressNanos) / 1e9;
     lastProgressNanos = nowNanos;
     monitor.takeSample(System.nanoTime());

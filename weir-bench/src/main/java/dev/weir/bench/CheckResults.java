@@ -2,7 +2,7 @@ package dev.weir.bench;
 
 import org.jspecify.annotations.Nullable;
 
-/** What the checker found; mergeable across lanes and generators. Not thread-safe. */
+/** What the checker found; mergeable across workers and generators. Not thread-safe. */
 final class CheckResults {
   final Violations violations = new Violations();
   long checkedReadCount;

@@ -32,8 +32,12 @@ final class ConvergenceSweep extends Sweep {
   private BitSet selectedPartitions = new BitSet();
 
   ConvergenceSweep(
-      Lane lane, BenchConfig config, long startNanos, double readRate, ReplicaTracker replicas) {
-    super(lane, config, startNanos, readRate * config.getLaneShare());
+      Worker worker,
+      BenchConfig config,
+      long startNanos,
+      double readRate,
+      ReplicaTracker replicas) {
+    super(worker, config, startNanos, readRate * config.getWorkerShare());
     sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
     fullyCheckedNames =
         config.convergenceNode == null ? List.of() : List.of(config.convergenceNode);
@@ -45,7 +49,7 @@ final class ConvergenceSweep extends Sweep {
             / AcknowledgedWriteCursor.STRATUM_COUNT;
     pauseEndSeconds =
         DEADLINE_SHARE * config.convergenceTimeoutSeconds
-            - maxProbeCount / (readRate * config.getLaneShare());
+            - maxProbeCount / (readRate * config.getWorkerShare());
   }
 
   @Override

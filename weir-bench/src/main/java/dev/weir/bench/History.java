@@ -11,9 +11,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one lane sent and was told, and the checks of each answer against that. Lanes have disjoint
- * keys, so a history is complete for its keys. A failed write counts as possibly stored, whatever
- * its error code, because the client may have made an earlier attempt. Owned by the lane's thread.
+ * What one worker sent and was told, and the checks of each answer against that. Workers have
+ * disjoint keys, so a history is complete for its keys. A failed write counts as possibly stored,
+ * whatever its error code, because the client may have made an earlier attempt. Owned by the
+ * worker's thread.
  */
 final class History {
   /** Expiry is not checked this close to its time, because node and generator clocks differ. */

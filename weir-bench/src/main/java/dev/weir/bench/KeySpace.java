@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * One lane's vehicles, and the keys and values derived from them. Immutable.
+ * One worker's vehicles, and the keys and values derived from them. Immutable.
  *
  * <p>Every key of a vehicle has the vehicle id as its hash tag. A value is 8 bytes of masked write
  * index followed by a pseudo-random stream seeded from the key and that index, so it identifies its
@@ -25,10 +25,10 @@ final class KeySpace {
   private final int[] vehicleIds;
   private final char[] slots;
 
-  KeySpace(BenchConfig config, String runId, int laneIndex) {
+  KeySpace(BenchConfig config, String runId, int workerIndex) {
     keyPrefix = "bench:" + runId + ":{";
     valueSize = config.valueSize;
-    int laneCount = config.getLaneCount();
+    int workerCount = config.getWorkerCount();
     IntArrayList ids = new IntArrayList();
     int ownedCount = 0;
     for (int id = 0; id < config.vehicleCount; id++) {
@@ -36,14 +36,14 @@ final class KeySpace {
           config.shardBySlot
               ? computeSlot(id) * config.generatorCount / Slots.SLOT_COUNT
               : id % config.generatorCount;
-      if (owner == config.generatorIndex && ownedCount++ % laneCount == laneIndex) {
+      if (owner == config.generatorIndex && ownedCount++ % workerCount == workerIndex) {
         ids.add(id);
       }
     }
     if (ids.isEmpty()) {
       throw new IllegalArgumentException(
           "--vehicles=%d leaves no vehicle for thread %d of generator %d"
-              .formatted(config.vehicleCount, laneIndex, config.generatorIndex));
+              .formatted(config.vehicleCount, workerIndex, config.generatorIndex));
     }
     vehicleIds = ids.toIntArray();
     slots = new char[vehicleIds.length];

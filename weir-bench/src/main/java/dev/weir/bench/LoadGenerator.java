@@ -12,7 +12,7 @@ import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 import org.jspecify.annotations.Nullable;
 
-/** Generates one lane's fleet traffic and checks each reply. Owned by the lane's thread. */
+/** Generates one worker's fleet traffic and checks each reply. Owned by the worker's thread. */
 final class LoadGenerator {
   /** The error code of a request that was not sent because the generator fell behind. */
   static final String GENERATOR_LAG = "GENERATOR_LAG";
@@ -37,7 +37,7 @@ final class LoadGenerator {
   private final BenchConfig config;
   private final History history;
   private final Store store;
-  private final LaneRecorder recorder;
+  private final RequestRecorder recorder;
   private final RequestTracker requests;
   private final SplittableRandom random;
   private final DiscreteSampler zipfSampler;
@@ -59,18 +59,22 @@ final class LoadGenerator {
   private long stopNanos;
 
   LoadGenerator(
-      BenchConfig config, Lane lane, int laneIndex, LaneRecorder recorder, long startNanos) {
+      BenchConfig config,
+      Worker worker,
+      int workerIndex,
+      RequestRecorder recorder,
+      long startNanos) {
     this.config = config;
     this.recorder = recorder;
     this.startNanos = startNanos;
-    history = lane.history;
-    store = lane.store;
-    requests = new RequestTracker(lane);
-    random = new SplittableRandom((config.seed << 24) + (config.generatorIndex << 8) + laneIndex);
+    history = worker.history;
+    store = worker.store;
+    requests = new RequestTracker(worker);
+    random = new SplittableRandom((config.seed << 24) + (config.generatorIndex << 8) + workerIndex);
     zipfSampler =
         RejectionInversionZipfSampler.of(
             random::nextLong, history.keySpace.getVehicleCount(), config.zipfExponent);
-    double share = config.getLaneShare();
+    double share = config.getWorkerShare();
     double singleReadRate = config.readRate * config.singleReadShare;
     writeSchedule = new Schedule(startNanos, config.isClosedLoop() ? 0 : config.writeRate * share);
     singleReadSchedule = new Schedule(startNanos, singleReadRate * share);
@@ -85,7 +89,7 @@ final class LoadGenerator {
     while (writeSchedule.isDue(fromNanos - 1)) {
       sendWrite(writeSchedule.takeNextNanos(), System.nanoTime());
     }
-    writeSchedule.restartAt(fromNanos, totalWriteRate * config.getLaneShare());
+    writeSchedule.restartAt(fromNanos, totalWriteRate * config.getWorkerShare());
   }
 
   /** While set, no coordinated read is sent, and shared keys are not written. */

@@ -19,8 +19,8 @@ final class ReadBackSweep extends Sweep {
   private boolean hasStarted;
   private double lastMismatchSeconds = -1;
 
-  ReadBackSweep(Lane lane, BenchConfig config) {
-    super(lane, config, System.nanoTime(), PROBE_RATE);
+  ReadBackSweep(Worker worker, BenchConfig config) {
+    super(worker, config, System.nanoTime(), PROBE_RATE);
     timeoutSeconds = config.verifyTimeoutSeconds;
   }
 

@@ -8,9 +8,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas of one lane's partitions during a convergence check, and the check's time limit. A
+ * The replicas of one worker's partitions during a convergence check, and the check's time limit. A
  * former replica deletes its copy, so a mismatch counts only once a later lookup has shown that its
- * node is still a replica. Owned by the lane's thread.
+ * node is still a replica. Owned by the worker's thread.
  */
 final class ReplicaTracker {
   /** Time past the timeout in which a mismatch can still prove that the timeout was missed. */
@@ -20,11 +20,11 @@ final class ReplicaTracker {
 
   private record Copy(int partition, String nodeName) {}
 
-  private final Lane lane;
+  private final Worker worker;
   private final double timeoutSeconds;
   private final List<List<String>> replicaNames;
   private final ReplicaMap initialMap;
-  private final BitSet lanePartitions = new BitSet();
+  private final BitSet workerPartitions = new BitSet();
   private final BitSet changedPartitions = new BitSet();
 
   /** The time of each copy's last mismatch, until a lookup starts for it. */
@@ -34,19 +34,19 @@ final class ReplicaTracker {
   private long nextLookupNanos = System.nanoTime();
   private double lastMismatchSeconds = -1;
 
-  ReplicaTracker(Lane lane, BenchConfig config, ReplicaMap replicaMap) {
-    this.lane = lane;
+  ReplicaTracker(Worker worker, BenchConfig config, ReplicaMap replicaMap) {
+    this.worker = worker;
     timeoutSeconds = config.convergenceTimeoutSeconds;
     initialMap = replicaMap;
     replicaNames = new ArrayList<>(replicaMap.replicaNamesByPartition());
-    for (int index = 0; index < lane.history.keySpace.getVehicleCount(); index++) {
-      lanePartitions.set(getPartition(index));
+    for (int index = 0; index < worker.history.keySpace.getVehicleCount(); index++) {
+      workerPartitions.set(getPartition(index));
     }
-    changedPartitions.or(lanePartitions);
+    changedPartitions.or(workerPartitions);
   }
 
   int getPartition(int vehicleIndex) {
-    return initialMap.getPartition(lane.history.keySpace.getSlot(vehicleIndex));
+    return initialMap.getPartition(worker.history.keySpace.getSlot(vehicleIndex));
   }
 
   List<String> getReplicaNames(int partition) {
@@ -54,7 +54,7 @@ final class ReplicaTracker {
   }
 
   void updateReplicaMap(ReplicaMap map) {
-    lanePartitions.stream().forEach(index -> updatePartition(index, map.getReplicaNames(index)));
+    workerPartitions.stream().forEach(index -> updatePartition(index, map.getReplicaNames(index)));
   }
 
   private void updatePartition(int partition, List<String> names) {
@@ -98,8 +98,8 @@ final class ReplicaTracker {
     lookupCount = mismatches.size();
     mismatches.forEach(
         (copy, seconds) ->
-            ReplicaMap.loadReplicaNames(lane.store, copy.partition(), replicaNames.size())
-                .whenCompleteAsync((names, failure) -> finishLookup(copy, seconds, names), lane));
+            ReplicaMap.loadReplicaNames(worker.store, copy.partition(), replicaNames.size())
+                .whenCompleteAsync((names, failure) -> finishLookup(copy, seconds, names), worker));
   }
 
   /** {@code names} is null if the lookup failed; the known replicas then apply. */

@@ -22,7 +22,7 @@ public record Report(
         config,
         List.copyOf(results.generatorIndexes()),
         phases,
-        Promises.evaluatePromises(results, phases));
+        GuaranteeChecks.evaluatePromises(results, phases));
   }
 
   static Report fromMerged(RunResults results) {
@@ -35,7 +35,7 @@ public record Report(
         report.verdicts.stream()
             .map(
                 verdict ->
-                    Promises.requireAllGenerators(
+                    GuaranteeChecks.requireAllGenerators(
                         verdict, presentCount, report.config.generatorCount))
             .toList());
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests in flight, oldest first, so that one which never gets a reply is still counted.
- * Owned by the lane's thread, except for {@link Request#accept}.
+ * Owned by the worker's thread, except for {@link Request#accept}.
  */
 final class RequestTracker {
   static final String NO_REPLY = "NO_REPLY";
@@ -32,7 +32,7 @@ final class RequestTracker {
     public final void accept(T newReply) {
       replyNanos = System.nanoTime();
       reply = newReply;
-      lane.execute(this);
+      worker.execute(this);
     }
 
     @Override
@@ -44,13 +44,13 @@ final class RequestTracker {
     }
   }
 
-  private final Executor lane;
+  private final Executor worker;
   private @Nullable Request<?> oldest;
   private @Nullable Request<?> newest;
   private int inFlightCount;
 
-  RequestTracker(Executor lane) {
-    this.lane = lane;
+  RequestTracker(Executor worker) {
+    this.worker = worker;
   }
 
   int getInFlightCount() {

@@ -1,5 +1,6 @@
 package dev.weir.bench;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.Writer;
@@ -21,14 +22,14 @@ record RunDirectory(Path path) {
 
   private record ResultsFile(int formatVersion, RunResults results) {}
 
-  private record LaneHeader(long writeCount, Map<Integer, SharedKeyModel> sharedKeys) {}
+  private record WorkerHeader(long writeCount, Map<Integer, SharedKeyModel> sharedKeys) {}
 
   private record HistoryFile(
       int formatVersion,
       BenchConfig config,
       String runId,
       long startEpochMs,
-      List<LaneHeader> lanes) {}
+      @JsonAlias("lanes") List<WorkerHeader> workers) {}
 
   record RecordedRun(BenchConfig config, List<History> histories) {}
 
@@ -88,31 +89,31 @@ record RunDirectory(Path path) {
     return file.results;
   }
 
-  /** The lanes of {@code histories} must be idle. */
+  /** The workers of {@code histories} must be idle. */
   void saveHistories(BenchConfig config, String runId, long startEpochMs, List<History> histories)
       throws IOException {
-    List<LaneHeader> lanes = new ArrayList<>();
+    List<WorkerHeader> workers = new ArrayList<>();
     for (History history : histories) {
-      history.log.saveToFile(getLogFile(lanes.size()));
-      lanes.add(new LaneHeader(history.log.getSize(), history.sharedKeys));
+      history.log.saveToFile(getLogFile(workers.size()));
+      workers.add(new WorkerHeader(history.log.getSize(), history.sharedKeys));
     }
     Json.MAPPER.writeValue(
         path.resolve(HISTORY_FILE).toFile(),
-        new HistoryFile(FORMAT_VERSION, config, runId, startEpochMs, lanes));
+        new HistoryFile(FORMAT_VERSION, config, runId, startEpochMs, workers));
   }
 
   RecordedRun loadHistories() throws IOException {
     HistoryFile file = readFile(HISTORY_FILE, HistoryFile.class);
     requireVersion(HISTORY_FILE, file.formatVersion);
     List<History> histories = new ArrayList<>();
-    for (LaneHeader lane : file.lanes) {
-      int laneIndex = histories.size();
+    for (WorkerHeader worker : file.workers) {
+      int workerIndex = histories.size();
       histories.add(
           new History(
               file.config,
-              new KeySpace(file.config, file.runId, laneIndex),
-              WriteLog.loadFromFile(getLogFile(laneIndex), file.startEpochMs, lane.writeCount),
-              lane.sharedKeys));
+              new KeySpace(file.config, file.runId, workerIndex),
+              WriteLog.loadFromFile(getLogFile(workerIndex), file.startEpochMs, worker.writeCount),
+              worker.sharedKeys));
     }
     return new RecordedRun(file.config, histories);
   }
@@ -137,7 +138,7 @@ record RunDirectory(Path path) {
     }
   }
 
-  private Path getLogFile(int laneIndex) {
-    return path.resolve("history-" + laneIndex + ".bin");
+  private Path getLogFile(int workerIndex) {
+    return path.resolve("history-" + workerIndex + ".bin");
   }
 }

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Promise 3 for the convergence node's single-writer keys outside the sample. That node is catching
  * up, so the sweep reads only sequences, in batches of one partition, and leaves a partition alone
- * for a while after a mismatch. Its rate follows this lane's own number of keys, because a few
- * lanes can own nearly all of them. Owned by the lane's thread.
+ * for a while after a mismatch. Its rate follows this worker's own number of keys, because a few
+ * workers can own nearly all of them. Owned by the worker's thread.
  */
-final class SequenceSweep implements LaneCheck {
+final class SequenceSweep implements WorkerCheck {
   private static final int BATCH_KEY_COUNT = 512;
 
   /** The batch that tests a partition that is new, or was behind. */
@@ -58,7 +58,7 @@ final class SequenceSweep implements LaneCheck {
   }
 
   private final CompletableFuture<SweepResult> result = new CompletableFuture<>();
-  private final Lane lane;
+  private final Worker worker;
   private final History history;
   private final ReplicaTracker replicas;
   private final String nodeName;
@@ -80,12 +80,16 @@ final class SequenceSweep implements LaneCheck {
   private long lastPollNanos = System.nanoTime();
 
   SequenceSweep(
-      Lane lane, BenchConfig config, long startNanos, String nodeName, ReplicaTracker replicas) {
-    this.lane = lane;
+      Worker worker,
+      BenchConfig config,
+      long startNanos,
+      String nodeName,
+      ReplicaTracker replicas) {
+    this.worker = worker;
     this.replicas = replicas;
     this.nodeName = nodeName;
     this.startNanos = startNanos;
-    history = lane.history;
+    history = worker.history;
     endIndex = history.log.getSize();
     sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
     timeoutSeconds = config.convergenceTimeoutSeconds;
@@ -201,10 +205,12 @@ final class SequenceSweep implements LaneCheck {
     inFlightCount++;
     partition.isInFlight = true;
     double sendSeconds = toSeconds(System.nanoTime());
-    lane.store
+    worker
+        .store
         .getLocalSequences(nodeName, keys)
         .whenCompleteAsync(
-            (sequences, failure) -> handleReply(partition, keyCount, sequences, sendSeconds), lane);
+            (sequences, failure) -> handleReply(partition, keyCount, sequences, sendSeconds),
+            worker);
   }
 
   /** {@code sequences} is null if the read failed. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * pass in descending order evaluates the relation transitively.
  *
  * <p>Invariant: a write leaves {@link #writes} only after a write that covers it was answered OK,
- * and only while no read is in flight. Owned by the lane's thread.
+ * and only while no read is in flight. Owned by the worker's thread.
  */
 final class SharedKeyModel {
   private static final long NEVER = Long.MAX_VALUE;

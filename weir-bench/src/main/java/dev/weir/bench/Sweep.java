@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads back every key with an acknowledged write, pipelined and rate-limited, and repeats only the
  * reads that found a discrepancy or failed. A <em>probe</em> is one key at one copy, encoded as
- * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the lane's thread.
+ * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the worker's thread.
  */
-abstract class Sweep implements LaneCheck {
+abstract class Sweep implements WorkerCheck {
   private static final int MAX_COPY_COUNT = 8;
   private static final int MAX_IN_FLIGHT_COUNT = 1024;
   private static final int MAX_IN_FLIGHT_BYTES = 16 << 20;
@@ -36,7 +36,7 @@ abstract class Sweep implements LaneCheck {
   final long endIndex;
 
   private final CompletableFuture<SweepResult> result = new CompletableFuture<>();
-  private final Lane lane;
+  private final Worker worker;
   private final long startNanos;
   private final double probesPerNano;
   private final int maxInFlightCount;
@@ -59,11 +59,11 @@ abstract class Sweep implements LaneCheck {
   private long confirmedCount;
   private double lastConfirmationSeconds;
 
-  Sweep(Lane lane, BenchConfig config, long startNanos, double probeRate) {
-    this.lane = lane;
+  Sweep(Worker worker, BenchConfig config, long startNanos, double probeRate) {
+    this.worker = worker;
     this.startNanos = startNanos;
-    history = lane.history;
-    store = lane.store;
+    history = worker.history;
+    store = worker.store;
     endIndex = history.log.getSize();
     probesPerNano = probeRate / 1e9;
     maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
@@ -177,7 +177,7 @@ abstract class Sweep implements LaneCheck {
     readCopy(read, copyName)
         .thenAccept(
             reply ->
-                lane.execute(() -> handleReply(probe, retry, read, copyName, reply, sendNanos)));
+                worker.execute(() -> handleReply(probe, retry, read, copyName, reply, sendNanos)));
   }
 
   private void handleReply(

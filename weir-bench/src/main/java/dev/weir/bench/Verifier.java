@@ -10,12 +10,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Runs the sweeps of one generator's lanes, with or without load. Methods block. */
+/** Runs the sweeps of one generator's workers, with or without load. Methods block. */
 final class Verifier implements AutoCloseable {
   private static final long REPLICA_MAP_REFRESH_SECONDS = 3;
   private static final int REPLICA_MAP_ATTEMPT_COUNT = 5;
 
-  final List<Lane> lanes;
+  final List<Worker> workers;
 
   private final BenchConfig config;
   private final Store store;
@@ -23,7 +23,7 @@ final class Verifier implements AutoCloseable {
   Verifier(BenchConfig config, Store store, List<History> histories) {
     this.config = config;
     this.store = store;
-    lanes = histories.stream().map(history -> Lane.start(config, history, store)).toList();
+    workers = histories.stream().map(history -> Worker.start(config, history, store)).toList();
   }
 
   /** Throws {@link IllegalStateException} if the cluster does not answer or has no ring. */
@@ -66,17 +66,17 @@ final class Verifier implements AutoCloseable {
   /** Checks promise 3, with times measured from {@code startNanos}. */
   Verdict checkConvergence(long startNanos, double readRate) {
     ReplicaMap replicaMap = loadReplicaMap(store);
-    Map<ReplicaTracker, Lane> trackers = new ConcurrentHashMap<>();
+    Map<ReplicaTracker, Worker> trackers = new ConcurrentHashMap<>();
     List<CompletableFuture<SweepResult>> results =
         startChecks(
-            lane ->
+            worker ->
                 createConvergenceChecks(
-                    lane,
+                    worker,
                     startNanos,
                     readRate,
                     () -> {
-                      var tracker = new ReplicaTracker(lane, config, replicaMap);
-                      trackers.put(tracker, lane);
+                      var tracker = new ReplicaTracker(worker, config, replicaMap);
+                      trackers.put(tracker, worker);
                       return tracker;
                     }));
     CompletableFuture<Void> finished =
@@ -99,29 +99,29 @@ final class Verifier implements AutoCloseable {
               newMap -> {
                 loadedEpoch.set(previousEpoch);
                 trackers.forEach(
-                    (tracker, lane) -> lane.execute(() -> tracker.updateReplicaMap(newMap)));
+                    (tracker, worker) -> worker.execute(() -> tracker.updateReplicaMap(newMap)));
               });
     }
     SweepResult total = null;
-    for (int index = 0; index < lanes.size(); index++) {
+    for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
-      CheckResults checks = lanes.get(index).history.results;
-      lanes
+      CheckResults checks = workers.get(index).history.results;
+      workers
           .get(index)
           .run(() -> checks.convergence = SweepResult.merge(checks.convergence, result));
       total = SweepResult.merge(total, result);
     }
-    return Promises.evaluateConvergence(config, total);
+    return GuaranteeChecks.evaluateConvergence(config, total);
   }
 
-  private List<LaneCheck> createConvergenceChecks(
-      Lane lane, long startNanos, double readRate, Supplier<ReplicaTracker> trackerFactory) {
-    var sample = new ConvergenceSweep(lane, config, startNanos, readRate, trackerFactory.get());
+  private List<WorkerCheck> createConvergenceChecks(
+      Worker worker, long startNanos, double readRate, Supplier<ReplicaTracker> trackerFactory) {
+    var sample = new ConvergenceSweep(worker, config, startNanos, readRate, trackerFactory.get());
     String nodeName = config.convergenceNode;
     return nodeName == null
         ? List.of(sample)
         : List.of(
-            sample, new SequenceSweep(lane, config, startNanos, nodeName, trackerFactory.get()));
+            sample, new SequenceSweep(worker, config, startNanos, nodeName, trackerFactory.get()));
   }
 
   private static boolean waitUntilDone(CompletableFuture<Void> future) {
@@ -134,29 +134,29 @@ final class Verifier implements AutoCloseable {
   /** Checks promise 1. The load must have stopped. */
   void readBack() {
     List<CompletableFuture<SweepResult>> results =
-        startChecks(lane -> List.of(new ReadBackSweep(lane, config)));
-    for (int index = 0; index < lanes.size(); index++) {
+        startChecks(worker -> List.of(new ReadBackSweep(worker, config)));
+    for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
-      CheckResults checks = lanes.get(index).history.results;
-      lanes.get(index).run(() -> checks.readBack = SweepResult.merge(checks.readBack, result));
+      CheckResults checks = workers.get(index).history.results;
+      workers.get(index).run(() -> checks.readBack = SweepResult.merge(checks.readBack, result));
     }
   }
 
-  /** Calls {@code factory} on each lane's thread, and returns one result per lane. */
+  /** Calls {@code factory} on each worker's thread, and returns one result per worker. */
   private List<CompletableFuture<SweepResult>> startChecks(
-      Function<Lane, List<LaneCheck>> factory) {
-    return lanes.stream()
-        .map(lane -> lane.call(() -> lane.startChecks(factory.apply(lane))).join())
+      Function<Worker, List<WorkerCheck>> factory) {
+    return workers.stream()
+        .map(worker -> worker.call(() -> worker.startChecks(factory.apply(worker))).join())
         .toList();
   }
 
   void addTo(RunResults results) {
     results.generatorIndexes().add(config.generatorIndex);
-    lanes.forEach(lane -> lane.run(() -> results.checks().add(lane.history.results)));
+    workers.forEach(worker -> worker.run(() -> results.checks().add(worker.history.results)));
   }
 
   @Override
   public void close() {
-    lanes.forEach(Lane::close);
+    workers.forEach(Worker::close);
   }
 }

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Every write of one lane, 8 bytes each, off the heap so that the garbage collector never copies
- * it. A write's index is also its sequence number. Owned by the lane's thread.
+ * Every write of one worker, 8 bytes each, off the heap so that the garbage collector never copies
+ * it. A write's index is also its sequence number. Owned by the worker's thread.
  *
  * <pre>
  * bits  0-26  vehicle index
@@ -40,7 +40,9 @@ final class WriteLog {
   private static final long MAX_DELAY = (1 << 10) - 1;
   private static final int TIME_UNIT_MS = 100;
 
-  /** Small, because the first touch of a new chunk delays the lane by one page fault per 4 KiB. */
+  /**
+   * Small, because the first touch of a new chunk delays the worker by one page fault per 4 KiB.
+   */
   private static final int CHUNK_BYTES = 1 << 16;
 
   private static final int CHUNK_ENTRY_COUNT = CHUNK_BYTES / Long.BYTES;

@@ -17,15 +17,15 @@ class KeySpaceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void eachVehicleBelongsToOneLane(boolean shardBySlot) {
+  void eachVehicleBelongsToOneWorker(boolean shardBySlot) {
     config.vehicleCount = 1000;
     config.generatorCount = 4;
     config.threadCount = 2;
     config.shardBySlot = shardBySlot;
     List<String> writers = new ArrayList<>();
-    for (int lane = 0; lane < 8; lane++) {
-      config.generatorIndex = lane / 2;
-      KeySpace keySpace = new KeySpace(config, "test", lane % 2);
+    for (int worker = 0; worker < 8; worker++) {
+      config.generatorIndex = worker / 2;
+      KeySpace keySpace = new KeySpace(config, "test", worker % 2);
       for (int index = 0; index < keySpace.getVehicleCount(); index++) {
         writers.add(keySpace.getWriter(index));
         int slot = Slots.getSlot(keySpace.getKey(KeyKind.HISTORY, index, 42));

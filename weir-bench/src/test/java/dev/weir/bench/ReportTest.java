@@ -17,8 +17,8 @@ class ReportTest {
   private static final long FAULT_START_MS = 2000;
   private static final int WATCHED_SLOT = 16_383;
 
-  private final LaneRecorder recorder =
-      new LaneRecorder(new ReplicaMap(List.of(List.of("n0"), List.of("n1"))), "n1");
+  private final RequestRecorder recorder =
+      new RequestRecorder(new ReplicaMap(List.of(List.of("n0"), List.of("n1"))), "n1");
 
   @BeforeEach
   void recordBaseline() {

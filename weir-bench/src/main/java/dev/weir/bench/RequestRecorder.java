@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Attributes each result to the phase and second in which its request was scheduled. Owned by the
- * lane's thread.
+ * worker's thread.
  */
-final class LaneRecorder {
+final class RequestRecorder {
   private record Phase(String name, long startNanos, PhaseMeasurements measurements) {
     Window getWindow(long scheduledNanos) {
       return measurements.getWindow((int) (Math.max(0, scheduledNanos - startNanos) / 1e9));
@@ -23,7 +23,7 @@ final class LaneRecorder {
   /** The replies since the last progress report. */
   private Window progress = Window.createEmpty();
 
-  LaneRecorder(ReplicaMap replicaMap, @Nullable String watchedNode) {
+  RequestRecorder(ReplicaMap replicaMap, @Nullable String watchedNode) {
     this.replicaMap = replicaMap;
     // A histogram with one significant digit is an eighth of the size, and accurate within 7%.
     partitionDigits = replicaMap.getPartitionCount() <= 1024 ? 2 : 1;

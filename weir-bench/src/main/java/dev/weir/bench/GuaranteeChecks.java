@@ -7,12 +7,12 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the checker's findings and the phases' figures into one verdict per promise. */
-final class Promises {
+final class GuaranteeChecks {
   private static final double MIN_THROUGHPUT_PERCENT = 80;
   private static final double MAX_P99_MS = 50;
   private static final double MAX_REPLY_MS = 2000;
 
-  private Promises() {}
+  private GuaranteeChecks() {}
 
   static List<Verdict> evaluatePromises(RunResults results, List<PhaseReport> phases) {
     BenchConfig config = results.config();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * replies and control calls reach it through a queue. It wakes once per tick and sends everything
  * that is due, so that the client can batch.
  */
-final class Lane implements Executor, AutoCloseable {
+final class Worker implements Executor, AutoCloseable {
   private static final long OPEN_LOOP_TICK_NANOS = 1_000_000;
   private static final long CLOSED_LOOP_TICK_NANOS = 100_000;
   private static final int MAX_TASKS_PER_TICK = 8192;
@@ -29,21 +29,21 @@ final class Lane implements Executor, AutoCloseable {
   private final long tickNanos;
   private volatile boolean closed;
   private @Nullable LoadGenerator generator;
-  private final List<LaneCheck> checks = new ArrayList<>();
+  private final List<WorkerCheck> checks = new ArrayList<>();
 
-  private Lane(History history, Store store, long tickNanos) {
+  private Worker(History history, Store store, long tickNanos) {
     this.history = history;
     this.store = store;
     this.tickNanos = tickNanos;
   }
 
-  static Lane start(BenchConfig config, History history, Store store) {
+  static Worker start(BenchConfig config, History history, Store store) {
     long tickNanos = config.isClosedLoop() ? CLOSED_LOOP_TICK_NANOS : OPEN_LOOP_TICK_NANOS;
-    Lane lane = new Lane(history, store, tickNanos);
-    Thread thread = new Thread(lane::runLoop, "bench-lane");
+    Worker worker = new Worker(history, store, tickNanos);
+    Thread thread = new Thread(worker::runLoop, "bench-worker");
     thread.setDaemon(true);
     thread.start();
-    return lane;
+    return worker;
   }
 
   @Override
@@ -51,17 +51,17 @@ final class Lane implements Executor, AutoCloseable {
     tasks.add(task);
   }
 
-  /** Runs {@code action} on the lane's thread. */
+  /** Runs {@code action} on the worker's thread. */
   <T> CompletableFuture<T> call(Supplier<T> action) {
     return failOnTermination(CompletableFuture.supplyAsync(action, this));
   }
 
-  /** Runs {@code action} on the lane's thread, and waits for it. */
+  /** Runs {@code action} on the worker's thread, and waits for it. */
   void run(Runnable action) {
     failOnTermination(CompletableFuture.runAsync(action, this)).join();
   }
 
-  /** Returns {@code future}, which now also fails if the lane ends before it completes. */
+  /** Returns {@code future}, which now also fails if the worker ends before it completes. */
   <T> CompletableFuture<T> failOnTermination(CompletableFuture<T> future) {
     // anyOf unregisters from termination once the future completes.
     CompletableFuture.anyOf(future, termination)
@@ -78,14 +78,14 @@ final class Lane implements Executor, AutoCloseable {
     execute(() -> generator = newGenerator);
   }
 
-  /** Must be called on the lane's thread. */
-  CompletableFuture<SweepResult> startChecks(List<LaneCheck> newChecks) {
+  /** Must be called on the worker's thread. */
+  CompletableFuture<SweepResult> startChecks(List<WorkerCheck> newChecks) {
     if (!checks.isEmpty()) {
       throw new IllegalStateException("a convergence check or a read-back is already running");
     }
     checks.addAll(newChecks);
     CompletableFuture<SweepResult> total = newChecks.get(0).getResult();
-    for (LaneCheck check : newChecks.subList(1, newChecks.size())) {
+    for (WorkerCheck check : newChecks.subList(1, newChecks.size())) {
       total = total.thenCombine(check.getResult(), SweepResult::merge);
     }
     return failOnTermination(total);

@@ -2,8 +2,8 @@ package dev.weir.bench;
 
 import java.util.concurrent.CompletableFuture;
 
-/** A check that a lane polls on its thread until it has a result. */
-interface LaneCheck {
+/** A check that a worker polls on its thread until it has a result. */
+interface WorkerCheck {
   void poll(long nowNanos);
 
   CompletableFuture<SweepResult> getResult();
