@@ -26,6 +26,7 @@ public final class BenchRun implements AutoCloseable {
   private record Generator(Worker worker, RequestRecorder recorder, LoadGenerator load) {}
 
   private final BenchConfig config;
+  private final Store store;
   private final String runId;
   private final long startEpochMs;
   private final long startNanos;
@@ -54,6 +55,7 @@ public final class BenchRun implements AutoCloseable {
   private BenchRun(
       BenchConfig config, Store store, String firstPhase, Consumer<Progress> progressListener) {
     this.config = config;
+    this.store = store;
     this.progressListener = progressListener;
     currentPhase = firstPhase;
     // Keys of an earlier run would hold sequences that this run's history does not know.
@@ -275,6 +277,7 @@ public final class BenchRun implements AutoCloseable {
       monitor.takeSample(System.nanoTime());
     }
     monitor.addTo(results);
+    results.checks().missingReplies = store.getMissingReplies();
     generators.forEach(each -> each.worker.run(() -> each.recorder.addTo(results)));
     verifier.addTo(results);
     return results;

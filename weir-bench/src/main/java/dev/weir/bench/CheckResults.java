@@ -7,6 +7,7 @@ final class CheckResults {
   final Violations violations = new Violations();
   long checkedReadCount;
   long multiSiblingReadCount;
+  MissingReplies missingReplies = MissingReplies.NONE;
 
   /** The read-back after the run; null if it did not run. */
   @Nullable SweepResult readBack;
@@ -18,6 +19,7 @@ final class CheckResults {
     violations.addAll(other.violations);
     checkedReadCount += other.checkedReadCount;
     multiSiblingReadCount += other.multiSiblingReadCount;
+    missingReplies = missingReplies.merge(other.missingReplies);
     readBack = SweepResult.merge(readBack, other.readBack);
     convergence = SweepResult.merge(convergence, other.convergence);
   }

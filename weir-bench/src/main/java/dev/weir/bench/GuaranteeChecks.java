@@ -11,6 +11,7 @@ final class GuaranteeChecks {
   private static final double MIN_THROUGHPUT_PERCENT = 80;
   private static final double MAX_P99_MS = 50;
   private static final double MAX_REPLY_MS = 2000;
+  private static final int REPLICA_COUNT = 3;
 
   private GuaranteeChecks() {}
 
@@ -21,7 +22,7 @@ final class GuaranteeChecks {
         evaluateIntegrity(results.checks()),
         evaluateConvergence(config, results.checks().convergence),
         evaluateFaultPhase(config, phases),
-        evaluateReplyTime(phases));
+        evaluateReplyTime(phases, results.checks().missingReplies));
   }
 
   /** A merged verdict cannot pass while a generator's results are missing. */
@@ -165,7 +166,8 @@ final class GuaranteeChecks {
         .orElse(null);
   }
 
-  private static Verdict evaluateReplyTime(List<PhaseReport> phases) {
+  /** The client ends each operation within the limit, so only {@code missing} tests the nodes. */
+  private static Verdict evaluateReplyTime(List<PhaseReport> phases, MissingReplies missing) {
     long requestCount = 0;
     long errorCount = 0;
     long unansweredCount = 0;
@@ -181,15 +183,30 @@ final class GuaranteeChecks {
     if (requestCount == 0) {
       return new Verdict(5, Status.NOT_CHECKED, "no load was sent");
     }
-    return new Verdict(
-        5,
-        slowestMs <= MAX_REPLY_MS ? Status.PASS : Status.FAIL,
+    String detail =
         String.format(
             Locale.ROOT,
-            "slowest reply %.0f ms (limit %.0f ms), %d errors, %d requests without a reply",
+            "slowest result %.0f ms (limit %.0f ms), %d errors, %d client timeouts, %d requests without a result",
             slowestMs,
             MAX_REPLY_MS,
             errorCount - unansweredCount,
-            unansweredCount));
+            missing.clientTimeoutCount(),
+            unansweredCount);
+    if (!missing.countsBySilentNode().isEmpty()) {
+      detail += "; unanswered by paused or unreachable nodes: " + missing.countsBySilentNode();
+    }
+    if (!missing.countsByRunningNode().isEmpty()) {
+      return new Verdict(
+          5,
+          Status.FAIL,
+          detail + "; unanswered by running nodes: " + missing.countsByRunningNode());
+    }
+    if (slowestMs > MAX_REPLY_MS) {
+      return new Verdict(5, Status.FAIL, detail);
+    }
+    // With a whole replica set silent, a request that timed out may have reached no running node.
+    boolean lacksEvidence =
+        missing.clientTimeoutCount() > 0 && missing.countsBySilentNode().size() >= REPLICA_COUNT;
+    return new Verdict(5, lacksEvidence ? Status.INCONCLUSIVE : Status.PASS, detail);
   }
 }

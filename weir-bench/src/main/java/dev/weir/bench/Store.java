@@ -68,6 +68,9 @@ public interface Store extends AutoCloseable {
   /** One future per known node; that of an unreachable node completes exceptionally. */
   List<CompletableFuture<NodeInfo>> getNodeInfos();
 
+  /** The writes and quorum reads that nodes have not answered in time, since the connection. */
+  MissingReplies getMissingReplies();
+
   @Override
   void close();
 }

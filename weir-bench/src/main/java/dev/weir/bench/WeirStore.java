@@ -2,6 +2,7 @@ package dev.weir.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.client.OverdueListener;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
 import dev.weir.client.WeirException;
@@ -32,9 +33,22 @@ public final class WeirStore implements Store {
 
   private final Map<String, InetSocketAddress> addressesByName = new ConcurrentHashMap<>();
 
-  private WeirStore(WeirClient loadClient, WeirClient inspectionClient) {
-    this.loadClient = loadClient;
-    this.inspectionClient = inspectionClient;
+  private final Map<String, Long> overdueCountsByRunningNode = new ConcurrentHashMap<>();
+  private final Map<String, Long> overdueCountsBySilentNode = new ConcurrentHashMap<>();
+
+  /** Null if the caller does not know which nodes are paused or unreachable. */
+  private final @Nullable Outages outages;
+
+  private WeirStore(WeirClientBuilder builder, @Nullable Outages outages) {
+    this.outages = outages;
+    loadClient = builder.overdueListener(this::recordOverdueRequest).build();
+    try {
+      inspectionClient =
+          builder.overdueListener((node, wasResponsive) -> {}).eventLoopThreadCount(1).build();
+    } catch (RuntimeException e) {
+      loadClient.close();
+      throw e;
+    }
   }
 
   /**
@@ -49,13 +63,33 @@ public final class WeirStore implements Store {
 
   /** Connects with the settings of {@code builder}, which it then modifies. */
   public static WeirStore connect(WeirClientBuilder builder) {
-    WeirClient loadClient = builder.build();
-    try {
-      return new WeirStore(loadClient, builder.eventLoopThreadCount(1).build());
-    } catch (RuntimeException e) {
-      loadClient.close();
-      throw e;
+    return new WeirStore(builder, null);
+  }
+
+  /**
+   * Connects for a caller that injects every fault itself. Any node without an entry in {@code
+   * outages} counts as running, so one that hangs fails promise 5.
+   */
+  public static WeirStore connectWithKnownOutages(String hosts, Outages outages) {
+    return new WeirStore(WeirClient.builder().seeds(hosts), outages);
+  }
+
+  private void recordOverdueRequest(InetSocketAddress node, boolean wasResponsive) {
+    String address = node.getHostString() + ":" + node.getPort();
+    if (outages == null && !wasResponsive) {
+      overdueCountsBySilentNode.merge(address, 1L, Long::sum);
+    } else if (outages == null
+        || !outages.hadOutageWithin(node.getPort(), OverdueListener.REPLY_LIMIT)) {
+      overdueCountsByRunningNode.merge(address, 1L, Long::sum);
     }
+  }
+
+  @Override
+  public MissingReplies getMissingReplies() {
+    return new MissingReplies(
+        loadClient.getStats().timeoutCount(),
+        Map.copyOf(overdueCountsByRunningNode),
+        Map.copyOf(overdueCountsBySilentNode));
   }
 
   @Override

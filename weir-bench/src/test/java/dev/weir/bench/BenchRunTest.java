@@ -3,6 +3,7 @@ package dev.weir.bench;
 import static dev.weir.bench.Verdict.Status.FAIL;
 import static dev.weir.bench.Verdict.Status.INCONCLUSIVE;
 import static dev.weir.bench.Verdict.Status.PASS;
+import static dev.weir.bench.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,8 +11,6 @@ import dev.weir.bench.FakeStore.Defect;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -261,11 +260,5 @@ class BenchRunTest {
   private void waitForWrites(long count) {
     long expectedCount = store.writeCount.get() + count;
     waitUntil(() -> store.writeCount.get() >= expectedCount);
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(1_000_000);
-    }
   }
 }

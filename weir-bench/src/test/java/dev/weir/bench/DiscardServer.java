@@ -16,6 +16,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Loopback nodes that acknowledge every write and store nothing, with one thread per connection.
@@ -26,6 +27,9 @@ final class DiscardServer implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 18;
 
   private final List<ServerSocketChannel> listeners = new ArrayList<>();
+
+  /** The names of the commands that get no reply. */
+  volatile Predicate<String> ignoredCommands = name -> false;
 
   /** With a {@code basePort} of 0, the nodes use ephemeral ports. */
   DiscardServer(int basePort) throws IOException {
@@ -71,10 +75,14 @@ final class DiscardServer implements AutoCloseable {
       connection.socket().setTcpNoDelay(true);
       while (input.clear().writeBytes(connection, BUFFER_BYTES) >= 0) {
         for (Request request; (request = decoder.decode(input)) != null; commandIndex++) {
+          byte[][] arguments = ((Request.Command) request).arguments();
+          if (ignoredCommands.test(new String(arguments[0], UTF_8))) {
+            continue;
+          }
           if (commandIndex >= 0) {
             RespWriter.writeUnorderedHeader(output, commandIndex);
           }
-          writeReply(output, ((Request.Command) request).arguments(), nodeIndex);
+          writeReply(output, arguments, nodeIndex);
         }
         while (output.isReadable()) {
           output.readBytes(connection, output.readableBytes());

@@ -243,6 +243,11 @@ final class FakeStore implements Store {
         .toList();
   }
 
+  @Override
+  public MissingReplies getMissingReplies() {
+    return MissingReplies.NONE;
+  }
+
   private <T> CompletableFuture<T> schedule(Supplier<T> request) {
     return CompletableFuture.supplyAsync(
         request, task -> executor.schedule(task, random.nextInt(2000), TimeUnit.MICROSECONDS));

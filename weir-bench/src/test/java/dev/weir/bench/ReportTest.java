@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,8 @@ class ReportTest {
 
   private final RequestRecorder recorder =
       new RequestRecorder(new ReplicaMap(List.of(List.of("n0"), List.of("n1"))), "n1");
+
+  private MissingReplies missingReplies = MissingReplies.NONE;
 
   @BeforeEach
   void recordBaseline() {
@@ -78,6 +81,15 @@ class ReportTest {
   }
 
   @Test
+  void promise5ToleratesOneSilentNodeButNotSilentReplicaSet() {
+    missingReplies = new MissingReplies(1, Map.of(), Map.of("a:1", 1L));
+    assertThat(createReport().getVerdict(5).status()).isEqualTo(PASS);
+    missingReplies =
+        missingReplies.merge(new MissingReplies(0, Map.of(), Map.of("b:1", 1L, "c:1", 1L)));
+    assertThat(createReport().getVerdict(5).status()).isEqualTo(Verdict.Status.INCONCLUSIVE);
+  }
+
+  @Test
   void requestWithoutReplyIsCountedOnceAndFailsPromise5() {
     RequestTracker tracker = new RequestTracker(Runnable::run);
     RequestTracker.Request<String> request =
@@ -112,6 +124,7 @@ class ReportTest {
     config.watchedNode = "n1";
     RunResults results = RunResults.createEmpty(config);
     recorder.addTo(results);
+    results.checks().missingReplies = missingReplies;
     results.phases().values().forEach(phase -> phase.seconds = 2);
     return Report.from(results);
   }

@@ -1,9 +1,13 @@
 package dev.weir.bench;
 
+import static dev.weir.bench.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -21,19 +25,58 @@ class WeirStoreTest {
 
   @Test
   void failsServerThatAcknowledgesWithoutStoring() throws IOException {
-    BenchConfig config = new BenchConfig();
-    config.writeRate = 1000;
-    config.vehicleCount = 100;
-    config.convergenceTimeoutSeconds = 1;
     try (DiscardServer server = new DiscardServer(0);
         Store store = WeirStore.connect(server.getHost(), null);
-        BenchRun run = BenchRun.start(config, store, "healthy", progress -> {})) {
-      run.waitUntilElapsed(0.3);
+        BenchRun run = BenchRun.start(createConfig(), store, "healthy", progress -> {})) {
+      waitUntil(() -> run.getReport().getPhase("healthy").writes().ok() >= 300);
       run.stop();
       assertThat(run.checkConvergence().join().detail()).contains("nor a successor");
       run.verifyWrites();
       assertThat(run.getReport().getVerdict(1).detail()).contains("LOST_WRITE");
       assertThat(run.getReport().getVerdict(3).status()).isEqualTo(Verdict.Status.FAIL);
     }
+  }
+
+  @Test
+  void failsPromise5IfResponsiveNodesNeverAnswerWrites() throws IOException {
+    try (DiscardServer server = new DiscardServer(0);
+        Store store = WeirStore.connect(server.getHost(), null)) {
+      Verdict verdict =
+          runWithoutReplies(server, store, "KV.PUT"::equals, MissingReplies::countsByRunningNode);
+      assertThat(verdict.status()).isEqualTo(Verdict.Status.FAIL);
+      assertThat(verdict.detail()).contains("unanswered by running nodes", server.getHost());
+    }
+  }
+
+  @Test
+  void failsPromise5IfNodesHangWithoutInjectedOutage() throws IOException {
+    try (DiscardServer server = new DiscardServer(0);
+        Store store = WeirStore.connectWithKnownOutages(server.getHost(), new Outages())) {
+      Verdict verdict =
+          runWithoutReplies(server, store, name -> true, MissingReplies::countsByRunningNode);
+      assertThat(verdict.status()).isEqualTo(Verdict.Status.FAIL);
+      assertThat(verdict.detail()).contains("unanswered by running nodes");
+    }
+  }
+
+  /** Runs until {@code counts} names the first node, and returns the verdict on promise 5. */
+  private static Verdict runWithoutReplies(
+      DiscardServer server,
+      Store store,
+      Predicate<String> ignoredCommands,
+      Function<MissingReplies, Map<String, Long>> counts) {
+    try (BenchRun run = BenchRun.start(createConfig(), store, "healthy", progress -> {})) {
+      server.ignoredCommands = ignoredCommands;
+      waitUntil(() -> counts.apply(store.getMissingReplies()).containsKey(server.getHost()));
+      return run.getReport().getVerdict(5);
+    }
+  }
+
+  private static BenchConfig createConfig() {
+    BenchConfig config = new BenchConfig();
+    config.writeRate = 1000;
+    config.vehicleCount = 100;
+    config.convergenceTimeoutSeconds = 1;
+    return config;
   }
 }

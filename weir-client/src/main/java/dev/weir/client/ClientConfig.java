@@ -14,4 +14,5 @@ record ClientConfig(
     int eventLoopThreadCount,
     long maxBatchDelayNanos,
     int maxPendingRequestCount,
-    long maxPendingBytes) {}
+    long maxPendingBytes,
+    OverdueListener overdueListener) {}

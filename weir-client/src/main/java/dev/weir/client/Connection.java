@@ -43,6 +43,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
   private final SendWindow window;
+  private final OverdueDetector overdueDetector;
   private final Channel channel;
   private final WriteBatcher batcher;
   private final long openNanos;
@@ -57,6 +58,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     openNanos = nowNanos;
     window = new SendWindow(inFlight, nowNanos);
     unsentOperations = new SendQueue(window, nowNanos);
+    overdueDetector =
+        new OverdueDetector(node.address, inFlight, dispatcher.config.overdueListener());
     ping.done = true;
     handshakeReplyCount = dispatcher.config.password() == null ? 1 : 2;
     ChannelFuture connecting =
@@ -160,6 +163,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
+    overdueDetector.runTick(nowNanos);
     checkStall(nowNanos);
   }
 
@@ -235,6 +239,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             && error.text().startsWith(ErrorCode.OVERLOADED.name());
     window.recordReply(index.value(), operation, isOverloaded);
     inFlight.remove(index.value());
+    overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
     if (operation == ping) {
       pingPending = false;

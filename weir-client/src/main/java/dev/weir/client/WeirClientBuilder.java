@@ -24,6 +24,7 @@ public final class WeirClientBuilder {
   private Duration maxBatchDelay = Duration.ZERO;
   private int maxPendingRequestCount = 200_000;
   private long maxPendingBytes = 256L << 20;
+  private OverdueListener overdueListener = (node, wasResponsive) -> {};
 
   WeirClientBuilder() {}
 
@@ -100,6 +101,12 @@ public final class WeirClientBuilder {
     return this;
   }
 
+  /** Sets the observer of requests that a node leaves unanswered for 2 s. Default: none. */
+  public WeirClientBuilder overdueListener(OverdueListener overdueListener) {
+    this.overdueListener = overdueListener;
+    return this;
+  }
+
   /**
    * Connects and blocks until the topology is known.
    *
@@ -121,7 +128,8 @@ public final class WeirClientBuilder {
             eventLoopThreadCount,
             maxBatchDelay.toNanos(),
             maxPendingRequestCount,
-            maxPendingBytes));
+            maxPendingBytes,
+            overdueListener));
   }
 
   private static SslContext createSslContext(Path trustFile) {

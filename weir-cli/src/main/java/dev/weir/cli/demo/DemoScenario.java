@@ -2,6 +2,7 @@ package dev.weir.cli.demo;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
+import dev.weir.bench.Outages;
 import dev.weir.bench.Progress;
 import dev.weir.bench.Store;
 import dev.weir.bench.WeirStore;
@@ -53,6 +54,7 @@ final class DemoScenario {
   private final LocalNode faultyNode;
   private final LocalNode secondOperator;
   private final AdminClient admin;
+  private final Outages outages = new Outages();
   private final Map<String, Long> peakRssBytes = new TreeMap<>();
 
   DemoScenario(
@@ -78,7 +80,8 @@ final class DemoScenario {
   DemoResult run(@Nullable Path outputDirectory) throws IOException {
     LocalNode spare = cluster.startSpareNode();
     printStep("Warming up");
-    try (Store store = WeirStore.connect(survivor.getAddress().toString(), null);
+    try (Store store =
+            WeirStore.connectWithKnownOutages(survivor.getAddress().toString(), outages);
         BenchRun load = BenchRun.start(config, store, "warmup", this::printProgress)) {
       warmUp();
       beginPhase(load, config.baselinePhase, "Measuring the healthy baseline");
@@ -96,6 +99,10 @@ final class DemoScenario {
           faultyNode.name(),
           variant.getDescription());
       NodeProcesses.resumeNode(divergent);
+      outages.endOutage(divergent.clientPort());
+      if (variant == HostFault.Variant.PAUSED) {
+        outages.beginOutage(faultyNode.clientPort());
+      }
       ContinuousRepair repair = new ContinuousRepair(admin);
       HostFault hostFault = new HostFault(cluster, faultyNode, variant);
       Polling.sleep(durations.fault());
@@ -117,6 +124,7 @@ final class DemoScenario {
 
       beginPhase(load, "healed", "Healing; checking every replica's copies, with writes still on");
       hostFault.heal();
+      outages.endOutage(faultyNode.clientPort());
       var convergence = load.checkConvergence();
       transfers.heal();
       convergence.join();
@@ -157,6 +165,7 @@ final class DemoScenario {
   private void createDivergence() {
     printStep(
         "Pausing %s for %d s, so that it diverges", divergent.name(), OUTAGE_DURATION.toSeconds());
+    outages.beginOutage(divergent.clientPort());
     NodeProcesses.pauseNode(divergent);
     Polling.sleep(OUTAGE_DURATION);
   }

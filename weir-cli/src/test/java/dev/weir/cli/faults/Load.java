@@ -3,6 +3,7 @@ package dev.weir.cli.faults;
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
 import dev.weir.bench.Figures;
+import dev.weir.bench.Outages;
 import dev.weir.bench.Progress;
 import dev.weir.bench.Report;
 import dev.weir.bench.Verdict;
@@ -41,10 +42,11 @@ final class Load implements AutoCloseable {
   private long acceptedCount;
 
   /** Starts the load, and returns after the baseline phase. */
-  Load(String seeds, BenchConfig config, Consumer<String> log) {
+  Load(String seeds, Outages outages, BenchConfig config, Consumer<String> log) {
     this.log = log;
     vehicleCount = config.vehicleCount;
-    store = Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connect(seeds, null));
+    store =
+        Waits.waitForResult(Waits.TIMEOUT, () -> WeirStore.connectWithKnownOutages(seeds, outages));
     run = BenchRun.start(config, store, "warmup", this::handleProgress);
     Polling.sleep(Parameters.WARMUP_DURATION);
     run.beginPhase(BASELINE_PHASE);

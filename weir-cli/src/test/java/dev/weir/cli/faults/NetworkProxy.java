@@ -1,5 +1,6 @@
 package dev.weir.cli.faults;
 
+import dev.weir.bench.Outages;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.TrafficClass;
@@ -63,8 +64,15 @@ final class NetworkProxy implements AutoCloseable {
   private final Map<String, Bottleneck> outboundLimits = new ConcurrentHashMap<>();
   private final Map<String, Long> backgroundByteLimits = new ConcurrentHashMap<>();
   private final AtomicLong closedConnectionCount = new AtomicLong();
+  private final Map<String, Integer> clientPorts = new ConcurrentHashMap<>();
+  private final Outages outages;
+
+  NetworkProxy(Outages outages) {
+    this.outages = outages;
+  }
 
   void addNode(String name, int clientPort) throws IOException {
+    clientPorts.put(name, clientPort);
     startListener(name, clientPort, false);
     startListener(name, clientPort + NodeDescriptor.PEER_PORT_OFFSET, true);
   }
@@ -81,6 +89,7 @@ final class NetworkProxy implements AutoCloseable {
 
   /** Limits the node's client and peer traffic, in each direction. */
   void limitBandwidth(String name, long bitsPerSecond) {
+    outages.beginOutage(clientPorts.get(name));
     inboundLimits.put(name, new Bottleneck(bitsPerSecond));
     outboundLimits.put(name, new Bottleneck(bitsPerSecond));
   }
@@ -96,6 +105,7 @@ final class NetworkProxy implements AutoCloseable {
 
   void heal() {
     blockedDirections.clear();
+    inboundLimits.keySet().forEach(name -> outages.endOutage(clientPorts.get(name)));
     inboundLimits.clear();
     outboundLimits.clear();
     backgroundByteLimits.clear();

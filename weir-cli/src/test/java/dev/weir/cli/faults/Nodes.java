@@ -4,6 +4,7 @@ import static dev.weir.cli.faults.Waits.waitForAssertion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.bench.Outages;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.local.ClusterOptions;
@@ -27,6 +28,7 @@ final class Nodes {
   private static final long MAX_RSS_BYTES = 2L << 30;
 
   final LocalCluster cluster;
+  final Outages outages = new Outages();
   private final Path directory;
 
   /** The nodes that the scenario has started and not stopped; any other exit is a failure. */
@@ -83,18 +85,25 @@ final class Nodes {
   private List<LocalNode> markStopped(String... names) {
     assertNoUnexpectedExit();
     List.of(names).forEach(runningNames::remove);
-    List.of(names).forEach(pausedNames::remove);
+    List.of(names).forEach(this::endPause);
     return Stream.of(names).map(cluster::getNode).toList();
   }
 
   void pause(String name) {
     pausedNames.add(name);
+    outages.beginOutage(cluster.getNode(name).clientPort());
     NodeProcesses.pauseNode(cluster.getNode(name));
   }
 
   void resume(String name) {
     NodeProcesses.resumeNode(cluster.getNode(name));
-    pausedNames.remove(name);
+    endPause(name);
+  }
+
+  private void endPause(String name) {
+    if (pausedNames.remove(name)) {
+      outages.endOutage(cluster.getNode(name).clientPort());
+    }
   }
 
   /** Stops the node, copies its data directory and starts it again. */

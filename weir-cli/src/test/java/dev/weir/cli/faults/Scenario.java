@@ -109,7 +109,7 @@ abstract class Scenario {
   /** Routes all client and peer traffic through {@link #network}. */
   final void enableNetworkFaults() throws IOException {
     environment.put("PROXY_HOST", NetworkProxy.HOST);
-    network = new NetworkProxy();
+    network = new NetworkProxy(nodes.outages);
     for (int index = 0; index < MAX_NODE_COUNT; index++) {
       network.addNode("n" + index, getClientPort(index));
     }
@@ -129,7 +129,7 @@ abstract class Scenario {
   }
 
   final void startLoad() {
-    load = new Load(getSeeds(), loadConfig, this::logEvent);
+    load = new Load(getSeeds(), nodes.outages, loadConfig, this::logEvent);
   }
 
   /** Starts the cluster and then the load. */

@@ -1,0 +1,51 @@
+package dev.weir.client;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** Reports one connection's overdue requests to the {@link OverdueListener}. Event loop only. */
+final class OverdueDetector {
+  private static final long REPLY_LIMIT_NANOS = OverdueListener.REPLY_LIMIT.toNanos();
+
+  /**
+   * A silent connection is sent a PING, which a running node answers at once. So a node is
+   * unresponsive if neither a request nor any later one has a reply after this time.
+   */
+  private static final long UNRESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private final InetSocketAddress address;
+  private final InFlightTable inFlight;
+  private final OverdueListener listener;
+  private long highestAnsweredIndex = -1;
+  private long nextReportedIndex;
+
+  /** The requests below this index were in flight while the node was unresponsive. */
+  private long firstResponsiveIndex;
+
+  OverdueDetector(InetSocketAddress address, InFlightTable inFlight, OverdueListener listener) {
+    this.address = address;
+    this.inFlight = inFlight;
+    this.listener = listener;
+  }
+
+  void recordReply(long index) {
+    highestAnsweredIndex = Math.max(highestAnsweredIndex, index);
+  }
+
+  void runTick(long nowNanos) {
+    if (isOlderThan(highestAnsweredIndex + 1, UNRESPONSIVE_NANOS, nowNanos)) {
+      firstResponsiveIndex = inFlight.getNextIndex();
+    }
+    nextReportedIndex = Math.max(nextReportedIndex, inFlight.getOldestIndex());
+    while (isOlderThan(nextReportedIndex, REPLY_LIMIT_NANOS, nowNanos)) {
+      long index = nextReportedIndex++;
+      if (inFlight.get(index) != null) {
+        listener.onOverdueRequest(address, index >= firstResponsiveIndex);
+      }
+    }
+  }
+
+  private boolean isOlderThan(long index, long ageNanos, long nowNanos) {
+    return index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) > ageNanos;
+  }
+}
