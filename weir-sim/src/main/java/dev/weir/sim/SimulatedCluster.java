@@ -15,6 +15,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.check.OwnershipChecker;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
@@ -103,6 +104,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final Settings settings;
   private final List<SimulatedHost> hosts = new ArrayList<>();
+  private final List<SimulatedHost> clones = new ArrayList<>();
   private final OwnershipChecker ownershipChecker = new OwnershipChecker();
   private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
   private @Nullable ClusterView latestView;
@@ -150,6 +152,26 @@ public final class SimulatedCluster {
     return host;
   }
 
+  /**
+   * Starts {@code image} on a new machine, under the id of {@code original} and at another address.
+   * {@link #getHosts} does not list the result.
+   */
+  public SimulatedHost startClone(SimulatedHost original, DiskImage image) {
+    var descriptor = new NodeDescriptor(original.getId(), "clone" + clones.size(), 7400, "");
+    network.registerClone(descriptor);
+    var clone = new SimulatedHost(this, descriptor, settings);
+    clones.add(clone);
+    clone.replaceDisk(image);
+    clone.start();
+    return clone;
+  }
+
+  public List<SimulatedHost> getHostsAndClones() {
+    List<SimulatedHost> machines = new ArrayList<>(hosts);
+    machines.addAll(clones);
+    return machines;
+  }
+
   private SimulatedHost createHost() {
     var descriptor =
         new NodeDescriptor(new NodeId("n" + hosts.size()), "h" + hosts.size(), 7400, "");
@@ -194,9 +216,9 @@ public final class SimulatedCluster {
 
   /** Blocks every link to and from {@code host}, until {@link SimulatedNetwork#heal}. */
   public void isolateHost(SimulatedHost host) {
-    for (SimulatedHost other : hosts) {
-      network.blockLink(host.getId(), other.getId());
-      network.blockLink(other.getId(), host.getId());
+    for (SimulatedHost other : getHostsAndClones()) {
+      network.blockLink(host.getAddress(), other.getAddress());
+      network.blockLink(other.getAddress(), host.getAddress());
     }
   }
 

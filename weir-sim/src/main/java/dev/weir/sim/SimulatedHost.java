@@ -34,7 +34,7 @@ public final class SimulatedHost {
     if (isRunning()) {
       return;
     }
-    var loop = new SimulatedLoop(cluster.getSimulator(), getId().name());
+    var loop = new SimulatedLoop(cluster.getSimulator(), toString());
     loop.setClockSkewMs(clockSkewMs);
     process =
         SimulatedProcess.start(
@@ -80,6 +80,19 @@ public final class SimulatedHost {
     return descriptor.id();
   }
 
+  /** Returns the name of this host in {@code SimulatedNetwork}: its id, unless it is a clone. */
+  public NodeId getAddress() {
+    return cluster.getNetwork().getAddress(descriptor);
+  }
+
+  public NodeDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public long getClockSkewMs() {
+    return clockSkewMs;
+  }
+
   public boolean isRunning() {
     return process != null;
   }
@@ -116,6 +129,6 @@ public final class SimulatedHost {
 
   @Override
   public String toString() {
-    return getId().name();
+    return getAddress().name();
   }
 }

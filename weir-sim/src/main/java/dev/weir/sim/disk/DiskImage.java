@@ -3,6 +3,7 @@ package dev.weir.sim.disk;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,6 +30,10 @@ public final class DiskImage {
 
   public LogPosition getPosition() {
     return position;
+  }
+
+  public List<String> getBlobNames() {
+    return List.copyOf(blobs.keySet());
   }
 
   public KeyState getState(int partitionIndex, Key key) {

@@ -46,16 +46,17 @@ final class MemoryPartition {
     states.forEach((key, state) -> tree.updateKey(key, KeyState.EMPTY, state));
   }
 
-  /** The cursor is the last key returned. */
-  ScanPage scanEntries(byte @Nullable [] cursor, int limit, BiPredicate<Key, KeyState> filter) {
+  /** The cursor is the last key examined. A short page examines one key. */
+  ScanPage scanEntries(
+      byte @Nullable [] cursor, int limit, boolean isShortPage, BiPredicate<Key, KeyState> filter) {
     List<KeyEntry> entries = new ArrayList<>();
     Map<Key, KeyState> remaining = cursor == null ? states : states.tailMap(new Key(cursor), false);
     for (Map.Entry<Key, KeyState> entry : remaining.entrySet()) {
       if (filter.test(entry.getKey(), entry.getValue())) {
         entries.add(new KeyEntry(entry.getKey(), stripValues(entry.getValue())));
-        if (entries.size() == limit) {
-          return new ScanPage(entries, entry.getKey().getBytes());
-        }
+      }
+      if (isShortPage || entries.size() == limit) {
+        return new ScanPage(entries, entry.getKey().getBytes());
       }
     }
     return new ScanPage(entries, null);

@@ -14,6 +14,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One process's {@link Store} on a {@link SimulatedDisk}. It uses the freedom that the interface
- * leaves: reads see unsynced writes, and a crash undoes removals and the freeing of values since
- * the last checkpoint.
+ * leaves: reads see unsynced writes and omit large values, and a crash undoes removals and the
+ * freeing of values since the last checkpoint. {@link Anomaly} lists the rest.
  */
 public final class MemoryStore implements Store {
   /** Garbage collection and a checkpoint run on one maintenance call in this many, at random. */
@@ -85,6 +86,10 @@ public final class MemoryStore implements Store {
     isCollectionPaused = true;
   }
 
+  public void resumeCollection() {
+    isCollectionPaused = false;
+  }
+
   /** Drops {@code key}, as the detection of a bad checksum does. */
   public void corruptKey(int partitionIndex, Key key) {
     MemoryPartition partition = getPartition(partitionIndex);
@@ -111,8 +116,7 @@ public final class MemoryStore implements Store {
       }
     }
     MemoryPartition partition = getPartition(partitionIndex);
-    WriteRule.Decision decision =
-        WriteRule.decideWrite(partition.getState(key), delta, origin, partition.watermarkMs);
+    WriteRule.Decision decision = decideWrite(partition, key, delta, origin);
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());
@@ -126,16 +130,31 @@ public final class MemoryStore implements Store {
     log.sync(isDurable -> callback.accept(isDurable ? decision.result() : ApplyResult.FAILED));
   }
 
+  private WriteRule.Decision decideWrite(
+      MemoryPartition partition, Key key, KeyState delta, Origin origin) {
+    KeyState current = partition.getState(key);
+    boolean skipsLookup = origin != Origin.REPAIR && disk.drawAnomaly(Anomaly.SLOW_LOOKUP);
+    WriteRule.Decision decision =
+        WriteRule.decideWrite(
+            skipsLookup ? KeyState.EMPTY : current, delta, origin, partition.watermarkMs);
+    return skipsLookup && decision.loggedDelta() != null
+        ? new WriteRule.Decision(ApplyResult.DURABLE, current.merge(delta), delta)
+        : decision;
+  }
+
   @Override
   public void read(
       int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
-    readDisk(() -> getState(partitionIndex, key))
+    readKeys(() -> getState(partitionIndex, key))
+        .thenApply(
+            state ->
+                state.getValueBytes() > maxValueBytes ? MemoryPartition.stripValues(state) : state)
         .whenComplete((state, failure) -> loop.execute(() -> callback.accept(state)));
   }
 
   @Override
   public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
-    return readDisk(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
+    return readKeys(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
   }
 
   @Override
@@ -152,12 +171,13 @@ public final class MemoryStore implements Store {
   @Override
   public CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
-    return readDisk(
+    return readKeys(
         () ->
             getPartition(partitionIndex)
                 .scanEntries(
                     cursor,
                     limit,
+                    disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
                     (key, state) ->
                         Long.compareUnsigned(key.getHash(), firstHash) >= 0
                             && Long.compareUnsigned(key.getHash(), lastHash) <= 0));
@@ -167,12 +187,13 @@ public final class MemoryStore implements Store {
   public CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
     MemoryPartition partition = getPartition(partitionIndex);
-    return readDisk(
+    return readKeys(
         () -> {
           long firstMs = Math.max(fromMs, partition.watermarkMs);
           return partition.scanEntries(
               cursor,
               limit,
+              disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
               (key, state) ->
                   state.versions().stream()
                       .mapToLong(Version::timestampMs)
@@ -387,6 +408,10 @@ public final class MemoryStore implements Store {
   }
 
   private <T> CompletableFuture<T> readDisk(Supplier<T> reader) {
-    return disk.read(loop, reader);
+    return disk.read(loop, false, reader);
+  }
+
+  private <T> CompletableFuture<T> readKeys(Supplier<T> reader) {
+    return disk.read(loop, disk.drawAnomaly(Anomaly.READ_ERROR), reader);
   }
 }

@@ -5,8 +5,10 @@ import dev.weir.core.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,11 +27,28 @@ public final class SimulatedDisk {
     FAILING
   }
 
+  /** Behaviour that the {@code Store} contract allows. It affects a random part of the calls. */
+  public enum Anomaly {
+    /** A client write is acknowledged before its lookup, and merged without {@code WriteRule}. */
+    SLOW_LOOKUP(0.9),
+    /** A read of keys fails, while appends work. */
+    READ_ERROR(0.3),
+    /** A scan page has fewer entries than its limit, or none. */
+    SHORT_SCAN_PAGE(0.5);
+
+    private final double probability;
+
+    Anomaly(double probability) {
+      this.probability = probability;
+    }
+  }
+
   public static final Duration HEALTHY_SYNC_LATENCY = Duration.ofMillis(1);
 
   private final SplittableRandom random;
   private final List<Runnable> stalledOperations = new ArrayList<>();
   private final List<Log> logs = new ArrayList<>();
+  private final Set<Anomaly> anomalies = EnumSet.noneOf(Anomaly.class);
   private DiskImage image = new DiskImage();
   private @Nullable String stalledBlobPrefix;
   private Condition condition = Condition.HEALTHY;
@@ -57,6 +76,25 @@ public final class SimulatedDisk {
     List<Runnable> resumedOperations = List.copyOf(stalledOperations);
     stalledOperations.clear();
     resumedOperations.forEach(Runnable::run);
+  }
+
+  public void enableAnomaly(Anomaly anomaly) {
+    anomalies.add(anomaly);
+  }
+
+  public void disableAnomaly(Anomaly anomaly) {
+    anomalies.remove(anomaly);
+  }
+
+  boolean drawAnomaly(Anomaly anomaly) {
+    return anomalies.contains(anomaly) && random.nextDouble() < anomaly.probability;
+  }
+
+  /** Returns whether every append and blob write becomes durable at the healthy latency. */
+  public boolean isHealthy() {
+    return condition == Condition.HEALTHY
+        && stalledBlobPrefix == null
+        && syncLatencyNanos == HEALTHY_SYNC_LATENCY.toNanos();
   }
 
   /** Stalls only the blobs whose name starts with {@code prefix}, or none if it is null. */
@@ -92,13 +130,13 @@ public final class SimulatedDisk {
   }
 
   /** Evaluates {@code reader} on {@code loop} after the read latency. */
-  <T> CompletableFuture<T> read(EventLoop loop, Supplier<T> reader) {
+  <T> CompletableFuture<T> read(EventLoop loop, boolean hasReadError, Supplier<T> reader) {
     var result = new CompletableFuture<T>();
     scheduleOperation(
         loop,
         syncLatencyNanos / 10,
         () -> {
-          if (condition == Condition.FAILING) {
+          if (hasReadError || condition == Condition.FAILING) {
             result.completeExceptionally(new StoreException("read failed: simulated I/O error"));
           } else {
             result.complete(reader.get());

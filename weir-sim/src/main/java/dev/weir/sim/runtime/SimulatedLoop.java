@@ -7,12 +7,16 @@ import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The event loop of one process, which can be paused and killed. Tasks take no simulated time. */
+/** One process's event loop. It can be paused, suspended and killed. Tasks take no time. */
 public final class SimulatedLoop implements EventLoop {
   private final class Timer implements Runnable, Cancellable {
+    /** By the monotonic clock, so a suspension postpones it. */
+    private final long dueNanos;
+
     private @Nullable Runnable task;
 
-    Timer(Runnable task) {
+    Timer(long dueNanos, Runnable task) {
+      this.dueNanos = dueNanos;
       this.task = task;
     }
 
@@ -30,6 +34,10 @@ public final class SimulatedLoop implements EventLoop {
 
     @SuppressWarnings("AssertionFailureIgnored") // fail rethrows it after the event.
     void runTask() {
+      if (dueNanos > getNanos()) {
+        simulator.schedule(dueNanos - getNanos(), this);
+        return;
+      }
       try {
         if (task != null) {
           task.run();
@@ -50,7 +58,11 @@ public final class SimulatedLoop implements EventLoop {
   private final RandomGenerator random;
 
   /** Monotonic clocks have an arbitrary origin, so comparing those of two processes is a bug. */
-  private final long originNanos;
+  private long originNanos;
+
+  private long suspensionStartNanos;
+  private long suspensionCount;
+  private boolean isSuspended;
 
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
   private long clockSkewMs;
@@ -67,7 +79,7 @@ public final class SimulatedLoop implements EventLoop {
 
   @Override
   public long getNanos() {
-    return originNanos + simulator.getNanos();
+    return originNanos + (isSuspended ? suspensionStartNanos : simulator.getNanos());
   }
 
   @Override
@@ -87,9 +99,14 @@ public final class SimulatedLoop implements EventLoop {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    var timer = new Timer(task);
+    var timer = new Timer(getNanos() + delayNanos, task);
     simulator.schedule(delayNanos, timer);
     return timer;
+  }
+
+  /** Runs {@code task} after {@code delayNanos} of true time, which passes in a suspension too. */
+  void scheduleArrival(long delayNanos, Runnable task) {
+    simulator.schedule(delayNanos, new Timer(getNanos(), task));
   }
 
   @Override
@@ -111,7 +128,24 @@ public final class SimulatedLoop implements EventLoop {
     return pauseCount;
   }
 
+  /** Pauses the loop and stops its monotonic clock, as a host suspension does. */
+  public void suspend() {
+    pause();
+    if (!isSuspended) {
+      isSuspended = true;
+      suspensionStartNanos = simulator.getNanos();
+      suspensionCount++;
+    }
+  }
+
+  public long getSuspensionCount() {
+    return suspensionCount;
+  }
+
+  /** Ends a pause or a suspension. */
   public void resume() {
+    originNanos = getNanos() - simulator.getNanos();
+    isSuspended = false;
     isPaused = false;
     simulator.schedule(0, this::runDeferredTimers);
   }
@@ -124,6 +158,10 @@ public final class SimulatedLoop implements EventLoop {
 
   public boolean isPaused() {
     return isPaused;
+  }
+
+  public boolean isKilled() {
+    return isKilled;
   }
 
   /** Drops every task, present and future. */

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries encoded frames between processes. Without faults it behaves like TCP: one ordered stream
  * per sender, receiver and traffic class, and a refused connection when the receiver is down.
+ *
+ * <p>Links, filters and delays refer to addresses. A node's address is its id, except for a clone.
  */
 public final class SimulatedNetwork {
   /**
@@ -55,6 +57,7 @@ public final class SimulatedNetwork {
   private final Simulator simulator;
   private final SplittableRandom random;
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
+  private final Map<NodeDescriptor, NodeId> cloneAddresses = new HashMap<>();
   private final Set<NodeId> poweredOffNodes = new HashSet<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<Source, Long> extraDelaysMs = new HashMap<>();
@@ -73,6 +76,19 @@ public final class SimulatedNetwork {
   /** Returns the network of a new process, which receives nothing before {@link Endpoint#open}. */
   public Endpoint createEndpoint(NodeDescriptor self, SimulatedLoop loop) {
     return new Endpoint(self, loop);
+  }
+
+  /** Gives {@code clone}, which shares its id with another node, an address of its own. */
+  public void registerClone(NodeDescriptor clone) {
+    cloneAddresses.put(clone, new NodeId(clone.id() + "@" + clone.host()));
+  }
+
+  public NodeId getAddress(NodeDescriptor node) {
+    return cloneAddresses.getOrDefault(node, node.id());
+  }
+
+  public Conditions getConditions() {
+    return conditions;
   }
 
   public void setConditions(Conditions newConditions) {
@@ -118,7 +134,7 @@ public final class SimulatedNetwork {
     return frameCountByMessageId[messageId];
   }
 
-  private boolean isBlocked(NodeId sender, NodeId receiver) {
+  public boolean isBlocked(NodeId sender, NodeId receiver) {
     return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver));
   }
 
@@ -135,41 +151,48 @@ public final class SimulatedNetwork {
     final long[] lastArrivalNanos = new long[TrafficClass.values().length];
     long refusedUntilNanos;
     @Nullable Endpoint connectedEndpoint;
+
+    /** Where the peer is dialled. A connection that the peer opened may lead elsewhere. */
+    NodeId address;
+
+    Route(NodeId address) {
+      this.address = address;
+    }
   }
 
   /** One process's {@link Network}. */
   public final class Endpoint implements Network {
     private final NodeDescriptor self;
+    private final NodeId address;
     private final SimulatedLoop loop;
     private final Map<NodeId, Route> routes = new HashMap<>();
     private @Nullable Messenger messenger;
 
     private Endpoint(NodeDescriptor self, SimulatedLoop loop) {
       this.self = self;
+      this.address = getAddress(self);
       this.loop = loop;
     }
 
     /** Starts listening, and keeps a connection to each of {@code seeds}. */
     public void open(Messenger receiver, List<NodeId> seeds) {
       messenger = receiver;
-      endpoints.put(self.id(), this);
-      poweredOffNodes.remove(self.id());
+      endpoints.put(address, this);
+      poweredOffNodes.remove(address);
       loop.execute(() -> dialSeeds(seeds));
       loop.scheduleRepeating(5 * RECONNECT_DELAY_MS, () -> dialSeeds(seeds));
     }
 
     /** Ends the process. Peers see their connections reset, unless the host lost power. */
     public void close(boolean isPowerLoss) {
-      endpoints.remove(self.id());
+      endpoints.remove(address);
       if (isPowerLoss) {
-        poweredOffNodes.add(self.id());
+        poweredOffNodes.add(address);
         return;
       }
       for (Endpoint peer : endpoints.values()) {
         Route route = peer.routes.get(self.id());
-        if (route != null
-            && route.connectedEndpoint == this
-            && !isBlocked(self.id(), peer.self.id())) {
+        if (route != null && route.connectedEndpoint == this && !isBlocked(address, peer.address)) {
           peer.reportUnreachable(self.id(), route);
         }
       }
@@ -177,7 +200,16 @@ public final class SimulatedNetwork {
 
     @Override
     public void registerAddress(NodeDescriptor node) {
-      getRoute(node.id());
+      Route route = getRoute(node);
+      NodeId previousAddress = route.address;
+      route.address = getAddress(node);
+      Endpoint connected = route.connectedEndpoint;
+      if (!route.address.equals(previousAddress)
+          && connected != null
+          && !connected.address.equals(route.address)) {
+        connected.dropConnection(this);
+        dropConnection(connected);
+      }
     }
 
     @Override
@@ -194,13 +226,14 @@ public final class SimulatedNetwork {
       sentBytesByClass[trafficClass.ordinal()] += frame.length;
       frameCountByMessageId[messageId]++;
       frameListener.accept(frame);
-      if (isBlocked(self.id(), destination)
-          || (filter != null && !filter.isDelivered(self.id(), destination, messageId))) {
+      NodeId peerAddress = resolveAddress(route, route.address);
+      if (isBlocked(address, peerAddress)
+          || (filter != null && !filter.isDelivered(address, peerAddress, messageId))) {
         return true;
       }
-      Endpoint receiver = endpoints.get(destination);
+      Endpoint receiver = endpoints.get(peerAddress);
       if (receiver == null) {
-        if (!poweredOffNodes.contains(destination)) {
+        if (!poweredOffNodes.contains(peerAddress)) {
           reportUnreachable(destination, route);
         }
       } else if (connect(receiver) && !drawEvent(conditions.lossProbability())) {
@@ -222,13 +255,13 @@ public final class SimulatedNetwork {
               + frame.length;
       route.lastArrivalNanos[trafficClass.ordinal()] = arrivalNanos;
       if (!extraDelaysMs.isEmpty()) {
-        var source = new Source(self.id(), Byte.toUnsignedInt(frame[0]));
+        var source = new Source(address, Byte.toUnsignedInt(frame[0]));
         arrivalNanos += extraDelaysMs.getOrDefault(source, 0L) * 1_000_000;
       }
       if (drawEvent(conditions.delayProbability())) {
         arrivalNanos += random.nextLong(conditions.maxDelayMs() * 1_000_000);
       }
-      receiver.loop.schedule(
+      receiver.loop.scheduleArrival(
           arrivalNanos - simulator.getNanos(), () -> receiver.receiveFrame(self.id(), frame));
     }
 
@@ -243,7 +276,7 @@ public final class SimulatedNetwork {
     private void dialSeeds(List<NodeId> seeds) {
       for (NodeId seed : seeds) {
         Endpoint receiver = endpoints.get(seed);
-        if (receiver != null && receiver != this && !isBlocked(self.id(), seed)) {
+        if (receiver != null && !seed.equals(self.id()) && !isBlocked(address, seed)) {
           connect(receiver);
         }
       }
@@ -255,7 +288,10 @@ public final class SimulatedNetwork {
       if (route != null && route.connectedEndpoint == peer) {
         return true;
       }
-      if (isBlocked(peer.self.id(), self.id())) {
+      if (isBlocked(peer.address, address)) {
+        return false;
+      }
+      if (refusesHandshake(peer) || peer.refusesHandshake(this)) {
         return false;
       }
       acceptHandshake(peer);
@@ -263,9 +299,38 @@ public final class SimulatedNetwork {
       return true;
     }
 
+    /** As {@code PeerNetwork}: one name has working connections at one address only. */
+    private boolean refusesHandshake(Endpoint peer) {
+      Route route = routes.get(peer.self.id());
+      return route != null && !resolveAddress(route, peer.address).equals(peer.address);
+    }
+
+    /** Returns the address of the route's connection if that works, else {@code defaultAddress}. */
+    private NodeId resolveAddress(Route route, NodeId defaultAddress) {
+      Endpoint connected = route.connectedEndpoint;
+      return connected != null
+              && !connected.address.equals(defaultAddress)
+              && endpoints.get(connected.address) == connected
+              && !isBlocked(address, connected.address)
+              && !isBlocked(connected.address, address)
+          ? connected.address
+          : defaultAddress;
+    }
+
+    private void dropConnection(Endpoint peer) {
+      Route route = getRoute(peer.self);
+      if (route.connectedEndpoint == peer) {
+        reportUnreachable(peer.self.id(), route);
+      }
+    }
+
     private void acceptHandshake(Endpoint peer) {
-      Route route = getRoute(peer.self.id());
-      boolean wasConnectedToEarlierProcess = route.connectedEndpoint != null;
+      Route route = getRoute(peer.self);
+      Endpoint previous = route.connectedEndpoint;
+      boolean wasConnectedToEarlierProcess = previous != null;
+      if (previous != null && !previous.address.equals(peer.address)) {
+        previous.dropConnection(this);
+      }
       route.connectedEndpoint = peer;
       route.refusedUntilNanos = 0;
       loop.execute(
@@ -283,8 +348,8 @@ public final class SimulatedNetwork {
       loop.schedule(drawLatencyNanos(), () -> getMessenger().onPeerUnreachable(peer));
     }
 
-    private Route getRoute(NodeId peer) {
-      return routes.computeIfAbsent(peer, id -> new Route());
+    private Route getRoute(NodeDescriptor peer) {
+      return routes.computeIfAbsent(peer.id(), id -> new Route(getAddress(peer)));
     }
 
     private Messenger getMessenger() {
