@@ -39,13 +39,28 @@ class LauncherIT {
   }
 
   @Test
-  void runsOnlyOptimizingCompilerWithIdlePolicy() {
+  void runsNoThreadWithIdlePolicyByDefault() {
+    assertThat(listThreadPolicies("", "C2 Compiler"))
+        .anyMatch(line -> line.contains("C2 Compiler"))
+        .noneMatch(line -> line.contains("IDL"));
+  }
+
+  @Test
+  void settingGivesOnlyOptimizingCompilerIdlePolicy() {
+    assertThat(listThreadPolicies("--set jvm.idle_compiler=true", "IDL"))
+        .filteredOn(line -> line.contains("IDL"))
+        .singleElement(STRING)
+        .contains("C2 Compiler");
+  }
+
+  /** Starts a node, and lists its threads once it listens and one matches {@code awaitedText}. */
+  private List<String> listThreadPolicies(String serverOptions, String awaitedText) {
     assumeTrue(Programs.isInstalled("chrt") && Programs.isInstalled("ps"));
     String script =
         """
-        "$0" server --data-dir "$1" --name a --listen 127.0.0.1:$2 >"$1.log" 2>&1 &
-        until grep -q listening "$1.log" && ps -L -o class= -p $! | grep -q IDL; do
-          [ $((attempt += 1)) -lt 300 ] || break
+        "$0" server --data-dir "$1" --name a --listen 127.0.0.1:$2 $SERVER_OPTIONS >"$1.log" 2>&1 &
+        until grep -q listening "$1.log" && ps -L -o class=,comm= -p $! | grep -q "$AWAITED_TEXT"; do
+          [ $((attempt += 1)) -lt 900 ] || break
           sleep 0.1
         done
         ps -L -o class=,comm= -p $!
@@ -57,13 +72,9 @@ class LauncherIT {
 
     Programs.Result result =
         Programs.runProgram(
-            Map.of(),
-            List.of("bash", "-c", script, Programs.LAUNCHER.toString(), dataDirectory, port));
+            Map.of("SERVER_OPTIONS", serverOptions, "AWAITED_TEXT", awaitedText), List.of("bash", "-c", script, Programs.LAUNCHER.toString(), dataDirectory, port));
 
-    assertThat(result.stdout().lines().filter(line -> line.contains("IDL")))
-        .as(result.stdout())
-        .singleElement(STRING)
-        .contains("C2 Compiler");
+    return result.stdout().lines().toList();
   }
 
   @Test

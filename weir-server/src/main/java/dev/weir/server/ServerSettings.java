@@ -1,5 +1,6 @@
 package dev.weir.server;
 
+import dev.weir.server.process.CompilerPriority;
 import dev.weir.core.Node;
 import dev.weir.core.runtime.Setting;
 import dev.weir.server.admin.FaultRoutes;
@@ -27,7 +28,7 @@ public final class ServerSettings {
               RespServer.SETTINGS,
               HttpServer.SETTINGS,
               FaultRoutes.SETTINGS,
-              List.<Setting<?>>of(NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL))
+              List.<Setting<?>>of(NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL, CompilerPriority.IDLE_POLICY))
           .flatMap(List::stream)
           .toList();
 

@@ -67,6 +67,7 @@ public final class WeirServer implements AutoCloseable {
     DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
     LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
+ if (settings.get(CompilerPriority.IDLE_POLICY)) { CompilerPriority.setIdlePolicy(); }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
     var tls = new Tls(settings, worker);
@@ -149,7 +150,6 @@ public final class WeirServer implements AutoCloseable {
   public static int run(ServerOptions options) {
     // Netty's sampling records a stack trace for some buffers, on the event loop.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    CompilerPriority.setIdlePolicy();
     WeirServer server = start(options);
     String aotCache = System.getProperty("weir.aot_cache");
     if (aotCache != null && !Files.exists(Path.of(aotCache))) {

@@ -1,5 +1,6 @@
 package dev.weir.server.process;
 
+import dev.weir.core.runtime.Setting;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.DirectoryStream;
@@ -14,6 +15,14 @@ import org.slf4j.LoggerFactory;
  * value does not have that effect (journal/aot-cache.md).
  */
 public final class CompilerPriority {
+  /**
+   * Lowers the write p99 while code is compiled, on a node whose cores are nearly full. Off by
+   * default: a safepoint waits for a compiler thread that runs inside the VM, so a busy process in
+   * the node's scheduler group can then stop the node for seconds. Turn it on only if no other
+   * process uses the node's cores (journal/compiler-priority.md).
+   */
+  public static final Setting<Boolean> IDLE_POLICY = Setting.ofBoolean("jvm.idle_compiler", false);
+
   private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
 
   private CompilerPriority() {}
