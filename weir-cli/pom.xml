@@ -90,6 +90,19 @@
             </configuration>
           </execution>
           <execution>
+            <!-- The class path of bin/weir in a release directory. -->
+            <id>list-release-jars</id>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <prefix>lib</prefix>
+              <outputFile>${project.build.directory}/jars.txt</outputFile>
+            </configuration>
+          </execution>
+          <execution>
             <!-- The last step of package; bin/weir rebuilds if a source is newer than this file. -->
             <id>mark-build-complete</id>
             <phase>package</phase>

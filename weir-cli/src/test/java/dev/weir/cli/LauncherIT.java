@@ -1,5 +1,7 @@
 package dev.weir.cli;
 
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -19,7 +21,7 @@ class LauncherIT {
   @TempDir Path directory;
 
   @Test
-  void runsFromReleaseDirectoryThroughSymbolicLink() throws IOException {
+  void runsFromReleaseDirectoryThroughSymbolicLinkAndIgnoresOldJars() throws IOException {
     Path release = directory.resolve("weir release");
     Path launcher = Files.createDirectories(release.resolve("bin")).resolve("weir");
     Files.copy(Programs.LAUNCHER, launcher, StandardCopyOption.COPY_ATTRIBUTES);
@@ -30,6 +32,11 @@ class LauncherIT {
       }
     }
     Files.copy(Path.of("target/weir.jar"), lib.resolve("weir.jar"));
+    Files.copy(Path.of("target/jars.txt"), lib.resolve("jars.txt"));
+    try (var oldJar = new JarOutputStream(Files.newOutputStream(lib.resolve("picocli-1.0.jar")))) {
+      // An empty class file, which the JVM would refuse to load.
+      oldJar.putNextEntry(new JarEntry("picocli/CommandLine.class"));
+    }
     Path link = Files.createSymbolicLink(directory.resolve("link"), launcher);
 
     Programs.Result result = Programs.runProgram(Map.of(), List.of(link.toString(), "--version"));
