@@ -1,7 +1,5 @@
 package dev.weir.cli;
 
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -13,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +79,8 @@ class LauncherIT {
 
     Programs.Result result =
         Programs.runProgram(
-            Map.of("SERVER_OPTIONS", serverOptions, "AWAITED_TEXT", awaitedText), List.of("bash", "-c", script, Programs.LAUNCHER.toString(), dataDirectory, port));
+            Map.of("SERVER_OPTIONS", serverOptions, "AWAITED_TEXT", awaitedText),
+            List.of("bash", "-c", script, Programs.LAUNCHER.toString(), dataDirectory, port));
 
     return result.stdout().lines().toList();
   }

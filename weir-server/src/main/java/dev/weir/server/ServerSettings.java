@@ -1,6 +1,5 @@
 package dev.weir.server;
 
-import dev.weir.server.process.CompilerPriority;
 import dev.weir.core.Node;
 import dev.weir.core.runtime.Setting;
 import dev.weir.server.admin.FaultRoutes;
@@ -8,6 +7,7 @@ import dev.weir.server.config.Configuration;
 import dev.weir.server.http.HttpServer;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.peer.PeerNetwork;
+import dev.weir.server.process.CompilerPriority;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.StorageSettings;
 import java.util.List;
@@ -28,7 +28,8 @@ public final class ServerSettings {
               RespServer.SETTINGS,
               HttpServer.SETTINGS,
               FaultRoutes.SETTINGS,
-              List.<Setting<?>>of(NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL, CompilerPriority.IDLE_POLICY))
+              List.<Setting<?>>of(
+                  NettyEventLoop.BATCH_INTERVAL_US, LOG_LEVEL, CompilerPriority.IDLE_POLICY))
           .flatMap(List::stream)
           .toList();
 

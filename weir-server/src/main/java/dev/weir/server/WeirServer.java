@@ -67,7 +67,9 @@ public final class WeirServer implements AutoCloseable {
     DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
     LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
- if (settings.get(CompilerPriority.IDLE_POLICY)) { CompilerPriority.setIdlePolicy(); }
+    if (settings.get(CompilerPriority.IDLE_POLICY)) {
+      CompilerPriority.setIdlePolicy();
+    }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
     var tls = new Tls(settings, worker);

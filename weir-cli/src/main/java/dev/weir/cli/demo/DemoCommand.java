@@ -7,15 +7,14 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchRun;
-import dev.weir.cli.api.CommandException;
 import dev.weir.cli.fault.HostFault;
 import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.Ports;
+import dev.weir.cli.local.TemporaryDirectoryOption;
 import dev.weir.cli.train.AotCache;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -26,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -90,12 +90,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--fault-seconds", description = "Default: ${DEFAULT-VALUE}.")
   int faultSeconds = 60;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "Where the temporary directory is created. Default: $TMPDIR or /var/tmp.")
-  // /tmp is often in memory, where a sync does nothing.
-  Path parentDirectory = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+  @Mixin TemporaryDirectoryOption temporaryDirectory = new TemporaryDirectoryOption();
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "Default: any free range.")
   @Nullable Integer basePort;
@@ -135,7 +130,7 @@ public final class DemoCommand implements Callable<Integer> {
     Optional<AotCache> missingCache =
         AotCache.findForLauncher().filter(cache -> !cache.exists() && cache.isWritable());
     if (missingCache.isPresent() && !options.small()) {
-      missingCache.get().create(parentDirectory, progress);
+      missingCache.get().create(temporaryDirectory, progress);
     }
 
     progress.println("Weir demo on " + sizing.describe());
@@ -201,17 +196,7 @@ public final class DemoCommand implements Callable<Integer> {
     long requiredBytes =
         Math.round(config.writeRate) * seconds * DISK_BYTES_PER_WRITE
             + (sizing.nodeCount() + 1) * DISK_BYTES_PER_NODE;
-    try {
-      long freeBytes = Files.getFileStore(parentDirectory).getUsableSpace();
-      if (freeBytes < requiredBytes) {
-        throw new CommandException(
-            "the demo needs %d MiB in %s, which has %d MiB; pass another --dir or a lower --rate"
-                .formatted(requiredBytes >> 20, parentDirectory, freeBytes >> 20));
-      }
-      return Files.createTempDirectory(parentDirectory, "weir-demo-");
-    } catch (IOException e) {
-      throw new CommandException("cannot use --dir " + parentDirectory + ": " + e, e);
-    }
+    return temporaryDirectory.createDirectory("weir-demo-", requiredBytes);
   }
 
   /** Runs at every exit, Ctrl-C included. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.local.LocalCluster;
+import dev.weir.cli.local.TemporaryDirectoryOption;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
@@ -35,18 +36,14 @@ public record AotCache(Path file) {
     return Files.isWritable(getDirectory());
   }
 
-  /** Runs the training on a cluster under {@code parentDirectory}, and replaces outdated caches. */
-  public void create(Path parentDirectory, PrintWriter out) throws IOException {
+  /** Runs the training on a cluster in a temporary directory, and replaces outdated caches. */
+  public void create(TemporaryDirectoryOption temporaryDirectory, PrintWriter out)
+      throws IOException {
     if (!isWritable()) {
       throw new CommandException("cannot write to " + getDirectory() + "; run as its owner");
     }
     out.println("Training the JVM's ahead-of-time cache, once for this JDK; about a minute");
-    Path directory;
-    try {
-      directory = Files.createTempDirectory(parentDirectory, "weir-train-");
-    } catch (IOException e) {
-      throw new CommandException("cannot use --dir " + parentDirectory + ": " + e, e);
-    }
+    Path directory = temporaryDirectory.createDirectory("weir-train-", TrainingRun.MIN_DISK_BYTES);
     var training = new TrainingRun(directory);
     Thread cleanUp =
         new Thread(

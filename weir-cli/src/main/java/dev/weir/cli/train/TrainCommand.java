@@ -1,13 +1,13 @@
 package dev.weir.cli.train;
 
+import dev.weir.cli.local.TemporaryDirectoryOption;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code weir train}. */
@@ -19,11 +19,7 @@ import picocli.CommandLine.Spec;
 public final class TrainCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "Where the temporary directory is created. Default: $TMPDIR or /var/tmp.")
-  Path parentDirectory = Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+  @Mixin TemporaryDirectoryOption temporaryDirectory = new TemporaryDirectoryOption();
 
   @Override
   public Integer call() throws IOException {
@@ -37,7 +33,7 @@ public final class TrainCommand implements Callable<Integer> {
     } else if (cache.get().exists()) {
       out.println(cache.get().file() + " is current");
     } else {
-      cache.get().create(parentDirectory, out);
+      cache.get().create(temporaryDirectory, out);
     }
     return 0;
   }

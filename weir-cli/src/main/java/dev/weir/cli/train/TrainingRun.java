@@ -26,6 +26,9 @@ import java.util.stream.Stream;
  * have the small footprint. Runs once.
  */
 final class TrainingRun {
+  /** With less free space, the nodes report a full disk from the start. */
+  static final long MIN_DISK_BYTES = 1L << 30;
+
   private static final String RECORDED_NODE = "n0";
   private static final int NODE_COUNT = 4;
   private static final int PARTITION_COUNT = 64;
