@@ -125,6 +125,10 @@ public final class Coordinator {
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;
+    } catch (RuntimeException e) {
+      context.loop().reportRequestFailure("write decoding", e);
+      metered.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      return;
     }
     dispatcher.registerOperation(operation);
     operation.start(sendsSpareCopy);

@@ -37,6 +37,16 @@ final class LocalRead {
   }
 
   private void readStore(int partitionIndex, long maxValueBytes, Cancellable timeout) {
+    try {
+      startStoreRead(partitionIndex, maxValueBytes, timeout);
+    } catch (RuntimeException e) {
+      context.loop().reportRequestFailure("local read", e);
+      timeout.cancel();
+      finishRead(null);
+    }
+  }
+
+  private void startStoreRead(int partitionIndex, long maxValueBytes, Cancellable timeout) {
     context
         .store()
         .read(
@@ -70,9 +80,17 @@ final class LocalRead {
     }
     if (state == null) {
       callback.onFailure(ErrorCode.UNAVAILABLE, describeFailure(context));
-    } else {
-      long nowMs = context.clock().getExpiryCutoffMillis();
-      callback.onSuccess(ReadResult.of(clusterId, key, state, nowMs, ReadSource.LOCAL));
+      return;
     }
+    ReadResult result;
+    try {
+      long nowMs = context.clock().getExpiryCutoffMillis();
+      result = ReadResult.of(clusterId, key, state, nowMs, ReadSource.LOCAL);
+    } catch (RuntimeException e) {
+      context.loop().reportRequestFailure("local read", e);
+      callback.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      return;
+    }
+    callback.onSuccess(result);
   }
 }

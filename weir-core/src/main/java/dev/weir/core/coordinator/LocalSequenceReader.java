@@ -52,16 +52,16 @@ final class LocalSequenceReader {
     pendingKeyCount += keys.size();
     var hasSucceeded = new CompletableFuture<Boolean>();
     Cancellable timeout = context.loop().schedule(timeoutNanos, () -> hasSucceeded.complete(false));
-    Futures.handleOutcome(
-        context.loop(),
-        Futures.awaitAll(lookups)
-            .whenComplete(
-                (result, failure) -> {
-                  pendingKeyCount -= keys.size();
-                  timeout.cancel();
-                }),
-        result -> hasSucceeded.complete(true),
-        failure -> hasSucceeded.complete(false));
+    Futures.awaitAll(lookups)
+        .whenComplete(
+            (result, failure) -> {
+              pendingKeyCount -= keys.size();
+              timeout.cancel();
+              if (failure != null) {
+                context.loop().reportIfUnexpected("local sequence read", failure);
+              }
+              hasSucceeded.complete(failure == null);
+            });
     Futures.detachFuture(
         context.loop(),
         hasSucceeded.thenAccept(

@@ -73,9 +73,34 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   void handleReply(Attempt attempt, ReadReply reply, long nowNanos) {
-    if (!isActive() || !attempts.contains(attempt)) {
-      return;
+    if (isActive() && attempts.contains(attempt)) {
+      try {
+        recordReply(attempt, reply);
+        advanceRound(nowNanos);
+      } catch (RuntimeException e) {
+        failWithInternalError(e);
+      }
     }
+  }
+
+  @Override
+  void advance(long nowNanos) {
+    try {
+      advanceRound(nowNanos);
+    } catch (RuntimeException e) {
+      failWithInternalError(e);
+    }
+  }
+
+  /** A read changes no replicated state, so a bug in it need not stop the node. */
+  private void failWithInternalError(RuntimeException cause) {
+    dispatcher.context.loop().reportRequestFailure("read coordination", cause);
+    if (isActive()) {
+      fail(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+    }
+  }
+
+  private void recordReply(Attempt attempt, ReadReply reply) {
     NodeId node = attempt.peer.getId();
     boolean isOwner = isOwner(attempt);
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
@@ -92,11 +117,9 @@ final class ReadOperation extends Operation<ReadResult> {
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
       staleState = staleState == null ? reply.state() : staleState.merge(reply.state());
     }
-    advance(nowNanos);
   }
 
-  @Override
-  void advance(long nowNanos) {
+  private void advanceRound(long nowNanos) {
     if (reservation != null && !reservation.isGranted()) {
       if (nowNanos - roundStartNanos >= MAX_BUDGET_WAIT_NANOS) {
         expire();
@@ -231,7 +254,11 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private void succeedWith(KeyState state, ReadSource source) {
     long nowMs = dispatcher.context.clock().getExpiryCutoffMillis();
-    succeed(ReadResult.of(view.getClusterId(), key, state, nowMs, source));
+    try {
+      succeed(ReadResult.of(view.getClusterId(), key, state, nowMs, source));
+    } catch (RuntimeException e) {
+      failWithInternalError(e);
+    }
   }
 
   private @Nullable Peer findBestPeer(long nowNanos) {

@@ -4,6 +4,9 @@ import dev.weir.protocol.ErrorCode;
 
 /** Receives exactly one call, on the event loop, possibly before the request's method returns. */
 public interface ResultCallback<T> {
+  /** The {@code UNAVAILABLE} message of a request that a bug has failed. */
+  String INTERNAL_ERROR_MESSAGE = "internal error; the node's log has the cause";
+
   void onSuccess(T result);
 
   /** {@code message} may contain a client's key or writer id. */

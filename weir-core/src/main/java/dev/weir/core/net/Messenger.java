@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends typed messages and dispatches received ones to their handlers.
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Messenger {
   private record Route<M>(MessageType<M> type, BiConsumer<NodeId, M> handler) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
 
   private final NodeId selfId;
   private final EventLoop loop;
@@ -114,7 +118,7 @@ public final class Messenger {
             : received;
     Route<?> route = stripChecksum(frame) ? routes[frame.readUnsignedByte()] : null;
     if (route == null) {
-      malformedFrameCount++;
+      recordMalformedFrame(sender, "wrong checksum or unknown message type");
       return;
     }
     if (!reportIfForeign(sender, frame.readLong())) {
@@ -137,10 +141,24 @@ public final class Messenger {
     try {
       message = route.type().codec().decode(body);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      malformedFrameCount++;
+      recordMalformedFrame(sender, "message id=" + route.type().id() + ": " + e.getClass());
+      return;
+    } catch (RuntimeException e) {
+      loop.reportRequestFailure("decoding of message id=" + route.type().id(), e);
       return;
     }
     route.handler().accept(sender, message);
+  }
+
+  /** Logs at each power of two, so that a bad link cannot flood the log. */
+  private void recordMalformedFrame(NodeId sender, String reason) {
+    if (Long.bitCount(++malformedFrameCount) == 1) {
+      LOG.warn(
+          "dropped a corrupt frame from node {} (totalCount={}): {}",
+          sender,
+          malformedFrameCount,
+          reason);
+    }
   }
 
   public void addPeerIdentifiedListener(Consumer<NodeDescriptor> listener) {

@@ -68,6 +68,15 @@ public final class Rpc {
         endpoint.requestType, (sender, request) -> endpoint.serve(sender, request, handler));
   }
 
+  /** Serves a {@code method} that changes no state, so that any exception fails that call alone. */
+  public <Q, R> void registerQuery(
+      RpcMethod<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
+    register(
+        method,
+        (sender, request) ->
+            Futures.runQuery(loop, method.name(), () -> handler.apply(sender, request)));
+  }
+
   /**
    * Calls {@code method} on {@code destination}, which may be this node. The future completes in a
    * later task, exceptionally with {@link NoResponseException} or the handler's {@link
@@ -163,7 +172,7 @@ public final class Rpc {
           .thenAccept(response -> messenger.send(sender, responseType, response))
           .exceptionally(
               cause -> {
-                loop.fail(cause);
+                loop.reportIfUnexpected("encoding of the response to " + name, cause);
                 return null;
               });
     }

@@ -76,4 +76,15 @@ public interface EventLoop extends Executor {
     }
     return unwrapped;
   }
+
+  /** Like {@link #failIfUnexpected}, but with {@link #reportRequestFailure}. */
+  default Throwable reportIfUnexpected(String step, Throwable cause) {
+    Throwable unwrapped = OperationException.unwrap(cause);
+    if (unwrapped instanceof Error) {
+      fail(unwrapped);
+    } else if (!(unwrapped instanceof OperationException)) {
+      reportRequestFailure(step, unwrapped);
+    }
+    return unwrapped;
+  }
 }

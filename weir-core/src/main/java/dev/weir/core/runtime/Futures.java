@@ -106,6 +106,21 @@ public final class Futures {
     return CompletableFuture.completedFuture(action).thenCompose(Supplier::get);
   }
 
+  /**
+   * Calls {@code query}, which changes no state. A bug in it is reported, and fails the result with
+   * an {@link OperationException}.
+   */
+  public static <T> CompletableFuture<T> runQuery(
+      EventLoop loop, String name, Supplier<CompletableFuture<T>> query) {
+    return startAction(query)
+        .exceptionally(
+            failure -> {
+              throw loop.reportIfUnexpected(name, failure) instanceof OperationException expected
+                  ? expected
+                  : new OperationException("internal error in " + name + "; see the node's log");
+            });
+  }
+
   /** Ends a chain whose operating errors need no handling. A bug in it stops the node. */
   public static void detachFuture(EventLoop loop, CompletableFuture<?> future) {
     future.whenComplete(

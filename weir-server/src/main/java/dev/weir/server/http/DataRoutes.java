@@ -101,7 +101,7 @@ public final class DataRoutes {
     return new ResultCallback<>() {
       @Override
       public void onSuccess(T result) {
-        reply.complete(describe.apply(result));
+        reply.completeAsync(() -> describe.apply(result), Runnable::run);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package dev.weir.server.http;
 
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.RequestException;
 import io.netty.buffer.ByteBuf;
@@ -25,7 +26,6 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Router router;
   private final RequestGuard guard;
-  private final Executor nodeLoop;
+  private final EventLoop nodeLoop;
   private final BodyBudget.Reservation reservation;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
@@ -62,7 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
-  private HttpConnection(Router router, RequestGuard guard, Executor nodeLoop, BodyBudget budget) {
+  private HttpConnection(Router router, RequestGuard guard, EventLoop nodeLoop, BodyBudget budget) {
     this.router = router;
     this.guard = guard;
     this.nodeLoop = nodeLoop;
@@ -73,7 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ChannelPipeline pipeline,
       Router router,
       RequestGuard guard,
-      Executor nodeLoop,
+      EventLoop nodeLoop,
       BodyBudget budget) {
     pipeline.addLast(
         new HttpServerCodec(
@@ -123,6 +123,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       checkBodySize(HttpUtil.getContentLength(request, 0L));
     } catch (HttpError e) {
       refusal = e;
+    } catch (RuntimeException e) {
+      refusal = reportFailure("HTTP decoding", e);
     }
     if (HttpUtil.is100ContinueExpected(request)) {
       if (refusal == null) {
@@ -149,7 +151,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           .thenComposeAsync(route::handle, nodeLoop)
           .thenApply(this::reserveReply)
           .thenApplyAsync(HttpConnection::serializeBody, context.executor())
-          .exceptionallyAsync(HttpConnection::describeFailure, context.executor())
+          .exceptionallyAsync(this::describeFailure, context.executor())
           .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
     }
   }
@@ -166,7 +168,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get());
   }
 
-  private static HttpReply describeFailure(Throwable failure) {
+  private HttpReply describeFailure(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause instanceof HttpError error) {
       return error.toReply();
@@ -174,8 +176,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (cause instanceof RequestException refusal) {
       return HttpError.of(refusal.getCode(), refusal.getMessage()).toReply();
     }
-    LOG.error("HTTP route failed", cause);
-    return new HttpError(500, "ERR", "internal error: " + cause).toReply();
+    return reportFailure("HTTP route", cause == null ? failure : cause).toReply();
+  }
+
+  private HttpError reportFailure(String step, Throwable cause) {
+    nodeLoop.execute(() -> nodeLoop.reportRequestFailure(step, cause));
+    return new HttpError(500, "ERR", "internal error: " + cause);
   }
 
   private void checkBodySize(long bodyBytes) {

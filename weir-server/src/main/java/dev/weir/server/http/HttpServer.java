@@ -1,10 +1,10 @@
 package dev.weir.server.http;
 
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import io.netty.channel.Channel;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /** The connections of the HTTP port. Thread ownership: the HTTP thread only. */
 public final class HttpServer {
@@ -14,12 +14,12 @@ public final class HttpServer {
 
   private final Router router;
   private final RequestGuard guard;
-  private final Executor nodeLoop;
+  private final EventLoop nodeLoop;
   private final int maxConnectionCount;
   private final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8);
   private int connectionCount;
 
-  public HttpServer(Settings settings, Router router, RequestGuard guard, Executor nodeLoop) {
+  public HttpServer(Settings settings, Router router, RequestGuard guard, EventLoop nodeLoop) {
     this.router = router;
     this.guard = guard;
     this.nodeLoop = nodeLoop;

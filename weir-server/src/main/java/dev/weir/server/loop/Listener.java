@@ -79,6 +79,7 @@ public final class Listener extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     tls.addServerHandler(channel);
+    channel.pipeline().addLast(new ImmediateCloseHandler());
     acceptor.accept(channel);
   }
 }

@@ -48,6 +48,10 @@ public record MetricsRoute(
     metrics
         .addCounter("weir_loop_passes", "Event loop passes.", loop.passCount())
         .addCounter("weir_loop_tasks", "Tasks and timers run.", loop.taskCount())
+        .addCounter(
+            "weir_request_internal_errors",
+            "Requests that a bug has failed. The log has the causes.",
+            loop.requestFailureCount())
         .addCounter("weir_loop_socket_writes", "Writes to clients and peers.", loop.flushCount())
         .addGauge(
             "weir_loop_batch_interval_seconds",
@@ -67,6 +71,10 @@ public record MetricsRoute(
             "weir_peer_dropped_frames",
             "Frames dropped for an unreachable peer or a full buffer.",
             peers.droppedFrameCount())
+        .addCounter(
+            "weir_peer_corrupt_frames",
+            "Received frames with a wrong length, checksum or content.",
+            peers.corruptFrameCount())
         .addCounter(
             "weir_peer_connect_failures",
             "Failed dials and refused handshakes.",

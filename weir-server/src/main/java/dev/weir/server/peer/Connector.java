@@ -6,6 +6,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
+import dev.weir.server.loop.ImmediateCloseHandler;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.SocketTransport;
 import io.netty.channel.Channel;
@@ -50,6 +51,7 @@ record Connector(
               if (!result.isDone()) {
                 Channel channel = SocketTransport.createChannel();
                 tls.addClientHandler(channel, address);
+                channel.pipeline().addLast(new ImmediateCloseHandler());
                 addHandshake(channel, trafficClass, validator, result);
                 connectChannel(channel, resolved, result);
               }

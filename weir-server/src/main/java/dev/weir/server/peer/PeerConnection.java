@@ -39,6 +39,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final byte[] diallerNonce;
   private final OutputBuffer output;
   private long countedBytes;
+  private boolean isClosed;
   private boolean isAwaitingInput;
   private boolean isAcknowledgementPending;
   private int unacknowledgedTickCount;
@@ -117,9 +118,10 @@ final class PeerConnection extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     isAwaitingInput = false;
     unansweredTickCount = 0;
-    while (input.isReadable(Integer.BYTES) && channel.isOpen()) {
+    while (input.isReadable(Integer.BYTES) && !isClosed && channel.isOpen()) {
       int length = input.getInt(input.readerIndex());
       if (length < PING || length > Network.MAX_FRAME_BYTES) {
+        counters.corruptLengthCount++;
         close("invalid frame length " + length);
         return;
       }
@@ -131,6 +133,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         input.skipBytes(Integer.BYTES);
       } else if (input.isReadable(HEADER_BYTES)
           && input.getInt(input.readerIndex() + Integer.BYTES) != ~length) {
+        counters.corruptLengthCount++;
         close("damaged frame length " + length);
       } else if (input.isReadable(HEADER_BYTES + length)) {
         receiveFrame(input.skipBytes(HEADER_BYTES).readSlice(length));
@@ -194,10 +197,11 @@ final class PeerConnection extends ByteToMessageDecoder {
   }
 
   void close(String reason) {
-    if (channel.isOpen()) {
+    if (!isClosed && channel.isOpen()) {
       closeReason = reason;
-      channel.close();
     }
+    isClosed = true;
+    channel.close();
   }
 
   @Override

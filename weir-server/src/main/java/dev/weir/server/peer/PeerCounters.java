@@ -5,6 +5,7 @@ final class PeerCounters {
   long sentFrameCount;
   long droppedFrameCount;
   long receivedFrameCount;
+  long corruptLengthCount;
   long sentBytes;
 
   /** Bytes in output buffers, which the kernel has not accepted yet. */

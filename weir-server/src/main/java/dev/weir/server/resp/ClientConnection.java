@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
@@ -60,6 +61,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private final NettyEventLoop loop;
   private final Channel channel;
   private final InputScheduler scheduler;
   private final Session session;
@@ -92,6 +94,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       ReplyBudget budget,
       CommandDispatcher dispatcher,
       IntSupplier admissionLimit) {
+    this.loop = loop;
     this.channel = channel;
     this.scheduler = scheduler;
     this.dispatcher = dispatcher;
@@ -110,14 +113,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (session.isClosing) {
+      // Input was discarded, so these bytes may start inside a value.
+      ((ByteBuf) message).release();
+      return;
+    }
     long nowNanos = scheduler.getNanos();
     input.addChunk((ByteBuf) message, readSizer.isLastReadFull(), nowNanos);
     if (!channel.config().isAutoRead()
         && scheduler.isInputOverflowing()
         && input.getChunkCount() > 2) {
       LOG.warn("closing client {}: the node's input buffers are full", channel.remoteAddress());
-      discardInput();
-      channel.close();
+      closeConnection();
+      return;
     }
     requestSheddingIfExpired(nowNanos);
     updateAutoRead();
@@ -137,13 +145,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     session.sequencer.startReadyOperations();
     processInput(/* isExpiredOnly= */ false, readyNanos, nowNanos);
     if (session.isClosing) {
-      discardInput();
+      endInput();
     }
     boolean isEnding = session.isClosing || isInputEnded;
     isWaiting |= hasInput() || isEnding || replies.isOutputFull();
     updateAutoRead();
     if (isEnding && isIdle()) {
-      channel.close();
+      closeConnection();
     } else if (hasInput() && turnArgumentCount >= MAX_ARGUMENTS_PER_TURN) {
       requestTurn();
     }
@@ -240,6 +248,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } catch (RespProtocolException e) {
       session.isClosing = true;
       return new Request.Refused(ErrorCode.ERR, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      loop.reportRequestFailure("RESP decoding", e);
+      session.isClosing = true;
+      return new Request.Refused(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
     }
   }
 
@@ -361,10 +373,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     if (nowNanos - lastOutputProgressNanos > outputTimeoutNanos) {
       LOG.warn("closing client {}: it does not read its replies", channel.remoteAddress());
-      channel.close();
+      closeConnection();
     } else if (!session.isAuthenticated
         && nowNanos - connectedNanos > AUTHENTICATION_TIMEOUT_NANOS) {
-      channel.close();
+      closeConnection();
     } else {
       resumeIfWaiting();
       requestSheddingIfExpired(nowNanos);
@@ -388,12 +400,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Commands that have started still run; their replies are discarded. */
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    session.isClosing = true;
-    discardInput();
+    endInput();
     requestTurn();
+  }
+
+  /** Commands that have started still run; their replies are discarded. */
+  private void closeConnection() {
+    endInput();
+    channel.close();
   }
 
   private void setPartialBytes(long byteCount) {
@@ -401,7 +417,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     partialBytes = byteCount;
   }
 
-  private void discardInput() {
+  /** The only way to discard input. The stream then has a gap, so nothing later is parsed. */
+  private void endInput() {
+    session.isClosing = true;
     setPartialBytes(0);
     waitingBarrier = null;
     input.releaseAllChunks();
@@ -410,6 +428,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("closing client {}", channel.remoteAddress(), cause);
-    context.close();
+    closeConnection();
   }
 }

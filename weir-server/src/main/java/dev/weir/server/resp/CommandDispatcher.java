@@ -46,6 +46,8 @@ record CommandDispatcher(
               : AUTHENTICATION_REQUIRED;
     } catch (RequestException e) {
       reply = ReplyWriter.ofError(e.getCode(), e.getMessage());
+    } catch (RuntimeException e) {
+      reply = session.replies.reportFailure("command " + command, e);
     }
     if (reply != null) {
       session.replies.finishCall(call, reply);

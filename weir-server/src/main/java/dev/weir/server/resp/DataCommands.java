@@ -333,7 +333,8 @@ final class DataCommands {
     }
     return siblings.isEmpty()
         ? ReplyWriter.NULL
-        : ReplyWriter.ofBytes(Objects.requireNonNull(siblings.get(0).value()));
+        : (output, version) ->
+            RespWriter.writeBulkString(output, Objects.requireNonNull(siblings.get(0).value()));
   }
 
   private static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {

@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
@@ -32,6 +33,10 @@ final class ReplyQueue {
       ReplyWriter.ofError(
           ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
 
+  private static final ReplyWriter INTERNAL_ERROR =
+      ReplyWriter.ofError(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+
+  private final NettyEventLoop loop;
   private final Channel channel;
   private final ReplyBudget budget;
   private final Runnable progressListener;
@@ -51,6 +56,7 @@ final class ReplyQueue {
    * @param progressListener runs when a limit may have been left, and must not reenter this object
    */
   ReplyQueue(NettyEventLoop loop, Channel channel, ReplyBudget budget, Runnable progressListener) {
+    this.loop = loop;
     this.channel = channel;
     this.budget = budget;
     this.progressListener = progressListener;
@@ -78,7 +84,17 @@ final class ReplyQueue {
     return true;
   }
 
+  /** Reports a bug in {@code step}, and returns the reply for the command that it affects. */
+  ReplyWriter reportFailure(String step, RuntimeException cause) {
+    loop.reportRequestFailure(step, cause);
+    return INTERNAL_ERROR;
+  }
+
+  /** Only the first reply counts: a command that threw may still have operations running. */
   void finishCall(Call call, ReplyWriter reply) {
+    if (call.reply != null) {
+      return;
+    }
     call.reply = reply;
     if (call.unorderedIndex >= 0) {
       queue.add(call);
@@ -130,7 +146,12 @@ final class ReplyQueue {
       RespWriter.writeUnorderedHeader(buffer, call.unorderedIndex);
     }
     int replyIndex = buffer.writerIndex();
-    call.replyCount -= reply.writeCopies(buffer, version, call.replyCount);
+    try {
+      call.replyCount -= reply.writeCopies(buffer, version, call.replyCount);
+    } catch (RuntimeException e) {
+      reportFailure("RESP encoding", e).writeTo(buffer.writerIndex(replyIndex), version);
+      call.replyCount--;
+    }
     int replyBytes = buffer.writerIndex() - replyIndex;
     // Such as ECHO and CLUSTER SLOTS, whose size is known only now.
     if (replyBytes > MAX_UNCHECKED_REPLY_BYTES
