@@ -7,6 +7,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.HostPort;
@@ -21,6 +22,8 @@ import dev.weir.server.loop.SocketTransport;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.CompilerPriority;
 import dev.weir.storage.DataDirectory;
+import dev.weir.storage.DiskEvidence;
+import dev.weir.storage.EvidenceFile;
 import dev.weir.storage.FileBlobStore;
 import dev.weir.storage.LogStore;
 import dev.weir.storage.io.DiskFaults;
@@ -84,6 +87,8 @@ public final class WeirServer implements AutoCloseable {
     LogStore store =
         addResource(LogStore.open(directory.getStoreDirectory(), settings, loop, diskFaults));
     resources.push(loop); // Again, because the loop must stop before the stores close.
+    DiskLineage lineage =
+        DiskEvidence.startRecording(new EvidenceFile(options.dataDirectory, self), store, blobs);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 
@@ -101,7 +106,8 @@ public final class WeirServer implements AutoCloseable {
     services =
         callOnLoop(
             () -> {
-              var context = NodeContext.create(self, settings, loop, network, store, blobs);
+              var context =
+                  NodeContext.create(self, settings, loop, network, store, blobs, lineage);
               var started =
                   new NodeServices(context, configuration, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);

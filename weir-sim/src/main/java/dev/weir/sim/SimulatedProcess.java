@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
@@ -29,8 +30,12 @@ public record SimulatedProcess(
       List<NodeId> seeds) {
     SimulatedNetwork.Endpoint endpoint = network.createEndpoint(self, loop);
     var store = new MemoryStore(loop, disk);
+    DiskLineage lineage =
+        disk.getEvidence()
+            .findLineage(disk.getImage(), store.getRecoveredPosition(), loop.getRandom());
     NodeContext context =
-        NodeContext.create(self, settings, loop, endpoint, store, new MemoryBlobStore(loop, disk));
+        NodeContext.create(
+            self, settings, loop, endpoint, store, new MemoryBlobStore(loop, disk), lineage);
     endpoint.open(context.messenger(), seeds);
     return new SimulatedProcess(loop, endpoint, disk, store, context);
   }
@@ -40,5 +45,6 @@ public record SimulatedProcess(
     loop.kill();
     endpoint.close(isPowerLoss);
     disk.dropUnsyncedRecords();
+    disk.getEvidence().recordExit(context.lineage(), disk.getImage(), isPowerLoss);
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.scheduler.QueueState;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
@@ -326,7 +327,8 @@ class SchedulerTest {
                 loop,
                 new SimulatedNetwork(simulator).createEndpoint(self, loop),
                 createStore(),
-                new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom()))));
+                new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
+                new DiskLineage(1, false)));
     scheduler.start();
   }
 

@@ -26,11 +26,19 @@ import org.jspecify.annotations.Nullable;
 public final class FileBlobStore implements BlobStore, AutoCloseable {
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]+");
 
+  /** Called on the writing thread. Between the two calls, the file has the old or new content. */
+  interface WriteListener {
+    void beforeWrite(String name, byte[] content);
+
+    void afterWrite(String name);
+  }
+
   private final Path directory;
   private final DiskFaults faults;
   private final Map<String, byte[]> contents;
   private final Mailbox mailbox = new Mailbox();
   private final IoExecutor writers;
+  private volatile @Nullable WriteListener writeListener;
 
   /** Has an entry for each blob that is being written: the puts that wait for the next write. */
   private final Map<String, List<CompletableFuture<Void>>> queuedPuts = new HashMap<>();
@@ -58,6 +66,14 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
       }
     }
     return new FileBlobStore(directory, loop, faults, contents);
+  }
+
+  void setWriteListener(WriteListener listener) {
+    writeListener = listener;
+  }
+
+  Map<String, byte[]> getContents() {
+    return Map.copyOf(contents);
   }
 
   @Override
@@ -88,7 +104,14 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
         .run(
             () -> {
               faults.awaitSyncDelay();
+              WriteListener listener = writeListener;
+              if (listener != null) {
+                listener.beforeWrite(name, content);
+              }
               ChecksummedFile.replaceContent(directory.resolve(name), content);
+              if (listener != null) {
+                listener.afterWrite(name);
+              }
             })
         .whenComplete(
             (unused, failure) -> {

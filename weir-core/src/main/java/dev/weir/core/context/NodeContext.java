@@ -8,6 +8,7 @@ import dev.weir.core.net.Rpc;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Version;
 
@@ -21,7 +22,8 @@ public record NodeContext(
     Messenger messenger,
     Rpc rpc,
     Store store,
-    BlobStore blobs) {
+    BlobStore blobs,
+    DiskLineage lineage) {
 
   public static NodeContext create(
       NodeDescriptor self,
@@ -29,11 +31,21 @@ public record NodeContext(
       EventLoop loop,
       Network network,
       Store store,
-      BlobStore blobs) {
+      BlobStore blobs,
+      DiskLineage lineage) {
     var messenger = new Messenger(self.id(), loop, network);
     var rpc = new Rpc(loop, messenger);
     return new NodeContext(
-        self, settings, loop, new ClusterClock(loop), network, messenger, rpc, store, blobs);
+        self,
+        settings,
+        loop,
+        new ClusterClock(loop),
+        network,
+        messenger,
+        rpc,
+        store,
+        blobs,
+        lineage);
   }
 
   public NodeId selfId() {

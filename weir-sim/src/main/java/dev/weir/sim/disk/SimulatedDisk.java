@@ -49,6 +49,7 @@ public final class SimulatedDisk {
   private final List<Runnable> stalledOperations = new ArrayList<>();
   private final List<Log> logs = new ArrayList<>();
   private final Set<Anomaly> anomalies = EnumSet.noneOf(Anomaly.class);
+  private final SimulatedEvidence evidence = new SimulatedEvidence();
   private DiskImage image = new DiskImage();
   private @Nullable String stalledBlobPrefix;
   private Condition condition = Condition.HEALTHY;
@@ -56,6 +57,11 @@ public final class SimulatedDisk {
 
   public SimulatedDisk(SplittableRandom random) {
     this.random = random;
+  }
+
+  /** Returns the host's record of this disk, which is no part of an image. */
+  public SimulatedEvidence getEvidence() {
+    return evidence;
   }
 
   public DiskImage getImage() {

@@ -4,10 +4,12 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpTest {
@@ -56,11 +59,61 @@ class CatchUpTest {
   void intactDiskCountsWhileAnotherReplicaIsDown() {
     storeAcknowledgedWrite();
     holder.cutPower();
+    restartHost(returning);
+
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(1));
+    assertThat(cluster.readValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void intactDiskCountsAfterRestartsThatReachedNoReplica() {
+    storeAcknowledgedWrite();
+    holder.cutPower();
+    thirdReplica.crash();
+    for (int i = 0; i < 3; i++) {
+      restartHost(returning);
+      fixture.runSeconds(3 * i);
+    }
+    thirdReplica.start();
+    fixture.runSeconds(2);
+
+    assertThat(cluster.readValues(thirdReplica, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void rebootedHostAcceptsWritesButCountsOnlyAfterSyncsFromBothOtherReplicas() {
+    storeAcknowledgedWrite();
+    holder.crash();
     returning.cutPower();
     returning.start();
+    fixture.runSeconds(3);
 
-    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(3));
-    assertThat(cluster.readValues(returning, KEY)).containsExactly("writer:1");
+    assertThat(cluster.writeValue(returning, "{" + KEY + "}", "value"))
+        .isEqualTo(WriteOutcome.HINTED);
+    assertStaysBehindUntilHolderReturns();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.005, false", "0.005, true", "20, false", "20, true"})
+  void rollbackThatNoReachablePeerSawStaysBehind(double rollbackSeconds, boolean isRebooted) {
+    fixture.runSeconds(2);
+    List<NodeId> minority = List.of(returning.getId(), holder.getId());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> minority.contains(sender) == minority.contains(receiver));
+    DiskImage oldImage = returning.getDisk().getImage().copy();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), returning, holder);
+    fixture.runSeconds(rollbackSeconds);
+    holder.crash();
+    if (isRebooted) {
+      returning.cutPower();
+    }
+    returning.replaceDisk(oldImage);
+    cluster.getNetwork().heal();
+    returning.start();
+
+    assertStaysBehindUntilHolderReturns();
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ public final class CommitWriter {
   /** Runs ahead of {@link #durableSequence}; written before the event loop is woken. */
   private volatile long syncedSequence;
 
+  private volatile LongConsumer syncListener = sequence -> {};
+
   public CommitWriter(SegmentFiles files, PageCache cache, IoExecutor thread, Mailbox mailbox) {
     this.files = files;
     this.cache = cache;
@@ -64,6 +67,11 @@ public final class CommitWriter {
     lastSequence = recoveredSequence;
     durableSequence = recoveredSequence;
     completionListener = listener;
+  }
+
+  /** {@code listener} gets each durable sequence on the I/O thread, before any waiter does. */
+  public void setSyncListener(LongConsumer listener) {
+    syncListener = listener;
   }
 
   /** Reserves the next sequence. Its commit must be submitted before another is reserved. */
@@ -82,6 +90,7 @@ public final class CommitWriter {
     while (!thread.isClosed()) {
       try {
         files.writeCommit(commit);
+        syncListener.accept(commit.sequence());
         syncedSequence = commit.sequence();
         mailbox.post(() -> completeCommit(commit));
         return;

@@ -13,6 +13,7 @@ import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.DiskLineage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,22 +24,25 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides when this node's copy of a partition counts for reads: when it holds every write that it
- * ever acknowledged.
+ * Decides when this node's copy of a partition counts for quorums: when it holds every write that
+ * any process with this node's name ever acknowledged.
  *
  * <p>A sync from all other unbanned replicas proves that, since each such write has a second copy.
  * A fenced transfer may have committed without this node knowing, so its target is a source too.
- * Where the sync fails or takes long, a partition that the previous process had caught up counts as
- * soon as the peers confirm that the disk is intact. The sync is preferred because the peers'
- * memory of the log position is up to a few seconds old.
+ * The proof passes to later processes of the same {@link DiskLineage}, as soon as one other replica
+ * confirms that no other lineage has used the name since; see {@link LineageClaims}.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class CatchUp {
-  /** The flags are valid only for the data that the same {@code incarnation} left. */
-  record Saved(long incarnation, int[] caughtUpPartitions) {}
+  /** Maps each partition to the last process of {@code lineageId} in which it counted. */
+  record Saved(long lineageId, Map<Integer, Long> incarnationsByPartition) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
 
   /**
    * A write that lost data had acknowledged can reach its second replica until its deadline. Only a
@@ -46,7 +50,6 @@ public final class CatchUp {
    */
   private static final long IN_FLIGHT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long SYNC_PREFERENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MIN_RETRY_DELAY_MS = 100;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
   private static final long TICK_MS = 100;
@@ -79,10 +82,12 @@ public final class CatchUp {
   private final long startNanos;
 
   private final BitSet synced = new BitSet();
-  private final BitSet previouslyCaughtUp = new BitSet();
 
-  /** Those of {@link #previouslyCaughtUp} that count on the word of the disk check. */
-  private final BitSet vouched = new BitSet();
+  /** The partitions that are {@link #synced}, or inherited and confirmed. */
+  private final BitSet caughtUp = new BitSet();
+
+  /** What earlier processes of this lineage saved, and no other replica has confirmed yet. */
+  private final Map<Integer, Long> inheritedIncarnations = new TreeMap<>();
 
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
   private final Map<Integer, Long> dataLossTimesNanos = new HashMap<>();
@@ -92,19 +97,15 @@ public final class CatchUp {
     this.loop = context.loop();
     this.sync = sync;
     this.queue = sync.createQueue();
-    this.diskCheck = new DiskCheck(context);
+    this.diskCheck = new DiskCheck(context, this::handleNameConflict);
     this.registry = new PositionRegistry(context.node());
     this.lossDetector = new DataLossDetector(context.node());
     this.startNanos = loop.getNanos();
     this.blob =
-        new BlobWriter<>(context.node(), "repair-caught-up", Saved.class, this::createSaved);
+        new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
-    // A process that never passed the check saved no flags, although its log position advanced.
-    if (saved != null
-        && saved.incarnation() == context.store().getRecoveredPosition().incarnation()) {
-      for (int partitionIndex : saved.caughtUpPartitions()) {
-        previouslyCaughtUp.set(partitionIndex);
-      }
+    if (saved != null && saved.lineageId() == context.node().lineage().id()) {
+      inheritedIncarnations.putAll(saved.incarnationsByPartition());
     }
     context.partitions().addResetListener(this::resetPartition);
   }
@@ -121,7 +122,7 @@ public final class CatchUp {
 
   /** Returns whether this node's copy may count for a read quorum. */
   public boolean isCaughtUp(int partitionIndex) {
-    return synced.get(partitionIndex) || (vouched.get(partitionIndex) && !diskCheck.isRolledBack());
+    return caughtUp.get(partitionIndex);
   }
 
   /** Returns whether this node is restoring a copy that its disk may have lost. */
@@ -143,6 +144,12 @@ public final class CatchUp {
     }
     synced.set(partitionIndex);
     attempts.remove(partitionIndex);
+    setCaughtUp(partitionIndex);
+  }
+
+  private void setCaughtUp(int partitionIndex) {
+    caughtUp.set(partitionIndex);
+    inheritedIncarnations.remove(partitionIndex);
     blob.requestWrite();
   }
 
@@ -152,21 +159,33 @@ public final class CatchUp {
   }
 
   private void resetPartition(int partitionIndex) {
-    if (synced.get(partitionIndex) || vouched.get(partitionIndex)) {
+    if (inheritedIncarnations.remove(partitionIndex) != null || caughtUp.get(partitionIndex)) {
       blob.requestWrite();
     }
     synced.clear(partitionIndex);
-    vouched.clear(partitionIndex);
-    previouslyCaughtUp.clear(partitionIndex);
+    caughtUp.clear(partitionIndex);
     attempts.remove(partitionIndex);
+  }
+
+  private void handleNameConflict(NodeId peer) {
+    LOGGER.error(
+        "node {} has heard from another process named {}, so this one must catch up again; if that"
+            + " process still runs, stop one of the two",
+        peer,
+        context.node().selfId());
+    resetAllPartitions();
+  }
+
+  /** The writes that another process acknowledged under this node's name are not on this disk. */
+  private void resetAllPartitions() {
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      dataLossTimesNanos.put(partitionIndex, loop.getNanos());
+      resetPartition(partitionIndex);
+    }
   }
 
   private void updatePartitions() {
     diskCheck.reportToNewPeers();
-    if (diskCheck.isRolledBack() && !vouched.isEmpty()) {
-      vouched.clear();
-      blob.requestWrite();
-    }
     if (diskCheck.isRolledBack()) {
       lossDetector.recordRollback();
     }
@@ -199,18 +218,17 @@ public final class CatchUp {
       return;
     }
     for (NodeId source : sources) {
-      if (!attempt.syncedSources.contains(source) && attempt.busySources.add(source)) {
+      if (diskCheck.hasClaimAt(source)
+          && !attempt.syncedSources.contains(source)
+          && attempt.busySources.add(source)) {
         startSync(partitionIndex, source, attempt);
       }
     }
-    if (previouslyCaughtUp.get(partitionIndex)
-        && !vouched.get(partitionIndex)
-        && (attempt.failureCount > 0
-            || !sources.stream().allMatch(context.isPeerUsable())
-            || loop.getNanos() - startNanos > SYNC_PREFERENCE_NANOS)
-        && diskCheck.isIntact()) {
-      vouched.set(partitionIndex);
-      blob.requestWrite();
+    Long incarnation = inheritedIncarnations.get(partitionIndex);
+    if (incarnation != null
+        && context.getOtherReplicas(partitionIndex).stream()
+            .anyMatch(replica -> diskCheck.isSoleClaimSince(replica, incarnation))) {
+      setCaughtUp(partitionIndex);
     }
   }
 
@@ -315,9 +333,9 @@ public final class CatchUp {
   }
 
   private Saved createSaved() {
-    var caughtUp = (BitSet) synced.clone();
-    caughtUp.or(vouched);
-    return new Saved(
-        context.store().getDurablePosition().incarnation(), caughtUp.stream().toArray());
+    Map<Integer, Long> incarnations = new TreeMap<>(inheritedIncarnations);
+    long incarnation = context.store().getDurablePosition().incarnation();
+    caughtUp.stream().forEach(partitionIndex -> incarnations.put(partitionIndex, incarnation));
+    return new Saved(context.node().lineage().id(), incarnations);
   }
 }

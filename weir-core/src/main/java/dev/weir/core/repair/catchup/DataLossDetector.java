@@ -93,6 +93,8 @@ public final class DataLossDetector {
   /** Reports that every owned partition is caught up. */
   void recordRecovery() {
     corruptPartitions.clear();
+    unconfirmedLosses.clear();
+    isDiskUnverified = false;
     if (isDiskLost) {
       isDiskLost = false;
       blob.requestWrite();

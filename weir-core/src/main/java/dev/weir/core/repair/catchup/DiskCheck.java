@@ -1,35 +1,42 @@
 package dev.weir.core.repair.catchup;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.catchup.PositionRegistry.RecordedPosition;
+import dev.weir.core.repair.catchup.PositionRegistry.Reply;
+import dev.weir.core.repair.catchup.PositionRegistry.Report;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * Reports this node's log position to its peers, and judges from their memory of earlier processes
- * whether the disk that it started with was intact.
+ * Reports this node's lineage and log position to its peers, and collects what they know of other
+ * processes with its name. Their answers never prove that the disk is intact.
  *
  * <p>Thread ownership: the event loop.
  */
 final class DiskCheck {
   private static final long REPORT_INTERVAL_MS = 1_000;
   private static final long REPORT_TIMEOUT_MS = 1_000;
-  private static final int MIN_WITNESS_COUNT = 2;
 
   private final RepairContext context;
+  private final Consumer<NodeId> conflictListener;
+  private final DiskLineage lineage;
   private final LogPosition recoveredPosition;
-  private final Map<NodeId, RecordedPosition> recordedPositions = new HashMap<>();
+  private final Map<NodeId, Reply> replies = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private boolean isRolledBack;
 
-  DiskCheck(RepairContext context) {
+  /** {@code conflictListener} gets a peer at which another lineage claimed between two reports. */
+  DiskCheck(RepairContext context, Consumer<NodeId> conflictListener) {
     this.context = context;
+    this.conflictListener = conflictListener;
+    this.lineage = context.node().lineage();
     this.recoveredPosition = context.store().getRecoveredPosition();
   }
 
@@ -39,9 +46,18 @@ final class DiskCheck {
 
   /** Reports to the peers that have not answered this process yet. */
   void reportToNewPeers() {
-    context.getPeers().stream()
-        .filter(peer -> !recordedPositions.containsKey(peer))
-        .forEach(this::reportPosition);
+    context.getPeers().stream().filter(peer -> !hasClaimAt(peer)).forEach(this::reportPosition);
+  }
+
+  /** Returns whether {@code peer} has durably recorded this process's lineage. */
+  boolean hasClaimAt(NodeId peer) {
+    return replies.containsKey(peer);
+  }
+
+  /** Returns whether {@code peer} has had no other lineage's claim since {@code incarnation}. */
+  boolean isSoleClaimSince(NodeId peer, long incarnation) {
+    Reply reply = replies.get(peer);
+    return reply != null && reply.claim().firstIncarnation() <= incarnation;
   }
 
   /** Returns whether any peer remembers a later position than the one recovered. */
@@ -49,22 +65,13 @@ final class DiskCheck {
     return isRolledBack;
   }
 
-  /** Returns whether a majority of the peers remember an earlier process, and none objects. */
-  boolean isIntact() {
-    List<NodeId> peers = context.getPeers();
-    long witnessCount =
-        peers.stream()
-            .map(recordedPositions::get)
-            .filter(recorded -> recorded != null && recorded.position() != null)
-            .count();
-    return !isRolledBack && witnessCount >= Math.max(MIN_WITNESS_COUNT, peers.size() / 2 + 1);
-  }
-
-  /** Returns whether the disk was empty, and all {@code witnesses} know of no earlier process. */
-  boolean isFirstStart(List<NodeId> witnesses) {
+  /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
+  boolean isFirstStart(List<NodeId> peers) {
     return recoveredPosition.equals(LogPosition.EMPTY)
         && !isRolledBack
-        && recordedPositions.keySet().containsAll(witnesses);
+        && peers.stream()
+            .map(replies::get)
+            .allMatch(reply -> reply != null && reply.claim().predecessorCount() == 0);
   }
 
   private void reportToAllPeers() {
@@ -75,20 +82,25 @@ final class DiskCheck {
     if (!pendingPeers.add(peer)) {
       return;
     }
-    LogPosition position = context.store().getDurablePosition();
+    var report = new Report(lineage.id(), context.store().getDurablePosition());
     Futures.detachFuture(
         context.loop(),
         context
             .node()
             .rpc()
-            .call(peer, PositionRegistry.REPORT, position, REPORT_TIMEOUT_MS)
-            .whenComplete((recorded, failure) -> pendingPeers.remove(peer))
-            .thenAccept(recorded -> handleRecordedPosition(peer, recorded)));
+            .call(peer, PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS)
+            .whenComplete((reply, failure) -> pendingPeers.remove(peer))
+            .thenAccept(reply -> handleReply(peer, reply)));
   }
 
-  private void handleRecordedPosition(NodeId peer, RecordedPosition recorded) {
-    recordedPositions.put(peer, recorded);
-    LogPosition remembered = recorded.position();
-    isRolledBack |= remembered != null && remembered.compareTo(recoveredPosition) > 0;
+  private void handleReply(NodeId peer, Reply reply) {
+    Reply previous = replies.put(peer, reply);
+    if (previous != null) {
+      if (reply.claim().predecessorCount() > previous.claim().predecessorCount()) {
+        conflictListener.accept(peer);
+      }
+    } else if (!lineage.isContinued() && reply.position() != null) {
+      isRolledBack |= reply.position().compareTo(recoveredPosition) > 0;
+    }
   }
 }

@@ -12,18 +12,19 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers how far each peer's disk has advanced, so that the peer can detect a rollback.
+ * Answers each peer's {@link DiskCheck}. It remembers roughly how far the peer's disk has advanced,
+ * which can reveal a rollback for {@link DataLossDetector} but can never rule one out.
  *
  * <p>Thread ownership: the event loop.
  */
 final class PositionRegistry {
-  /** {@code position} is the last one reported by an earlier process, or null if none did. */
-  record RecordedPosition(@Nullable LogPosition position) {}
+  record Report(long lineageId, LogPosition durablePosition) {}
 
-  /** Reports the caller's durable position. */
-  static final RpcMethod<LogPosition, RecordedPosition> REPORT =
-      RpcMethod.ofJson(
-          60, "repair.position", TrafficClass.CONTROL, LogPosition.class, RecordedPosition.class);
+  /** {@code position} is the last one reported by another process, or null if none did. */
+  record Reply(@Nullable LogPosition position, LineageClaims.Claim claim) {}
+
+  static final RpcMethod<Report, Reply> REPORT =
+      RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
 
   /** {@code previous} belongs to an earlier incarnation than {@code latest}. */
   record History(LogPosition latest, @Nullable LogPosition previous) {}
@@ -36,10 +37,12 @@ final class PositionRegistry {
   private final NodeContext context;
   private final Map<String, History> histories = new TreeMap<>();
   private final BlobWriter<Saved> blob;
+  private final LineageClaims claims;
   private boolean hasUnsavedOffsets;
 
   PositionRegistry(NodeContext context) {
     this.context = context;
+    this.claims = new LineageClaims(context.blobs());
     this.blob =
         new BlobWriter<>(context, "repair-peer-positions", Saved.class, () -> new Saved(histories));
     Saved saved = blob.readBlob();
@@ -49,13 +52,7 @@ final class PositionRegistry {
   }
 
   void start() {
-    context
-        .rpc()
-        .register(
-            REPORT,
-            (sender, position) ->
-                CompletableFuture.completedFuture(
-                    new RecordedPosition(recordReport(sender, position))));
+    context.rpc().register(REPORT, this::handleReport);
     context
         .loop()
         .scheduleRepeating(
@@ -68,7 +65,14 @@ final class PositionRegistry {
             });
   }
 
-  private @Nullable LogPosition recordReport(NodeId sender, LogPosition position) {
+  private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
+    LogPosition remembered = recordPosition(sender, report.durablePosition());
+    return claims
+        .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
+        .thenApply(claim -> new Reply(remembered, claim));
+  }
+
+  private @Nullable LogPosition recordPosition(NodeId sender, LogPosition position) {
     History history = histories.get(sender.name());
     if (history == null || position.incarnation() > history.latest().incarnation()) {
       LogPosition previous = history == null ? null : history.latest();

@@ -1,0 +1,11 @@
+package dev.weir.core.store;
+
+/**
+ * A series of processes, each of which provably found on its disk everything that the one before
+ * had made durable: every log commit and every blob. The proof lies outside the data directory, in
+ * memory that a reboot erases, so no copy or snapshot of the disk includes it.
+ *
+ * @param id random, and new whenever a process starts without that proof
+ * @param isContinued whether an earlier process had the same {@code id}
+ */
+public record DiskLineage(long id, boolean isContinued) {}

@@ -1,0 +1,123 @@
+package dev.weir.storage;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records in an {@link EvidenceFile} what the data directory must hold: the last durable log commit
+ * and a digest of each blob. The next process continues the {@link DiskLineage} only if it finds
+ * all of that.
+ *
+ * <p>Invariant: the I/O thread that makes a change durable records it before it tells the event
+ * loop, so no acknowledgement precedes its record.
+ */
+public final class DiskEvidence implements FileBlobStore.WriteListener {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskEvidence.class);
+
+  private static final int LINEAGE_OFFSET = 0;
+  private static final int INCARNATION_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 16;
+
+  /** Each blob has a slot of two digests: its durable content, and that of its latest write. */
+  private static final int FIRST_SLOT_OFFSET = 32;
+
+  private static final int SLOT_BYTES = 16;
+  private static final long NO_DIGEST = 0;
+
+  private final Map<String, Integer> slotOffsets = new HashMap<>();
+  private final ByteBuffer record;
+
+  private DiskEvidence(ByteBuffer record) {
+    this.record = record;
+  }
+
+  /**
+   * Compares the stores with the previous process's record, and starts this process's. Blocks, and
+   * must precede all writes. If {@code file} is unusable, every start begins a new lineage.
+   */
+  public static DiskLineage startRecording(EvidenceFile file, LogStore store, FileBlobStore blobs) {
+    var lineage = new DiskLineage(new SecureRandom().nextLong(), false);
+    try {
+      ByteBuffer previous = file.readRecord();
+      if (previous == null) {
+        LOG.info("no process has used the data directory since the host started; catching up");
+      } else if (hasCommits(previous, store.getRecoveredPosition())
+          && hasBlobs(previous, blobs.getContents())) {
+        lineage = new DiskLineage(previous.getLong(LINEAGE_OFFSET), true);
+      } else {
+        LOG.warn("the data directory lacks what the previous process wrote to it; catching up");
+      }
+      ByteBuffer record = file.createRecord();
+      var evidence = new DiskEvidence(record);
+      blobs.getContents().forEach(evidence::beforeWrite);
+      blobs.getContents().keySet().forEach(evidence::afterWrite);
+      LogPosition position = store.getDurablePosition();
+      record.putLong(LINEAGE_OFFSET, lineage.id()).putLong(SEQUENCE_OFFSET, position.offset());
+      // Last, because it makes the record valid.
+      record.putLong(INCARNATION_OFFSET, position.incarnation());
+      blobs.setWriteListener(evidence);
+      store.resources.logWriter.setSyncListener(
+          sequence -> record.putLong(SEQUENCE_OFFSET, sequence));
+    } catch (IOException e) {
+      // A remaining record names an earlier incarnation. It would match a restored copy, which the
+      // peers then rule out, because this process claims the name with another lineage.
+      lineage = new DiskLineage(new SecureRandom().nextLong(), false);
+      LOG.warn(
+          "cannot keep the evidence that the data directory is intact, so after each restart this"
+              + " node needs both other replicas to catch up: {}",
+          e.toString());
+    }
+    return lineage;
+  }
+
+  private static boolean hasCommits(ByteBuffer record, LogPosition recovered) {
+    return !recovered.equals(LogPosition.EMPTY)
+        && recovered.incarnation() == record.getLong(INCARNATION_OFFSET)
+        && recovered.offset() >= record.getLong(SEQUENCE_OFFSET);
+  }
+
+  private static boolean hasBlobs(ByteBuffer record, Map<String, byte[]> contents) {
+    Set<Long> unmatchedDigests = new HashSet<>();
+    contents.forEach((name, content) -> unmatchedDigests.add(computeDigest(name, content)));
+    for (int offset = FIRST_SLOT_OFFSET; offset < EvidenceFile.RECORD_BYTES; offset += SLOT_BYTES) {
+      long durableDigest = record.getLong(offset);
+      boolean isFound =
+          unmatchedDigests.remove(durableDigest)
+              || unmatchedDigests.remove(record.getLong(offset + Long.BYTES));
+      if (!isFound && durableDigest != NO_DIGEST) {
+        return false;
+      }
+    }
+    return unmatchedDigests.isEmpty();
+  }
+
+  private static long computeDigest(String name, byte[] content) {
+    return Hashing.xxh3_64().hashStream().putString(name).putBytes(content).getAsLong() | 1;
+  }
+
+  @Override
+  public void beforeWrite(String name, byte[] content) {
+    record.putLong(getSlotOffset(name) + Long.BYTES, computeDigest(name, content));
+  }
+
+  @Override
+  public void afterWrite(String name) {
+    int offset = getSlotOffset(name);
+    record.putLong(offset, record.getLong(offset + Long.BYTES));
+  }
+
+  private synchronized int getSlotOffset(String name) {
+    int nextOffset = FIRST_SLOT_OFFSET + slotOffsets.size() * SLOT_BYTES;
+    return slotOffsets.computeIfAbsent(name, unused -> nextOffset);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.weir.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.storage.io.DurableFiles;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shared memory behind {@link DiskEvidence}: a file on {@code tmpfs}, which outlives a process
+ * but not a reboot. It holds a record of {@link #RECORD_BYTES}, and then the data directory's path.
+ * Deleting it is always safe.
+ */
+public final class EvidenceFile {
+  static final int RECORD_BYTES = 4096;
+
+  private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+  private final Path dataDirectory;
+  private final String fileName;
+
+  public EvidenceFile(Path dataDirectory, NodeDescriptor node) {
+    this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
+    // Containers can share the memory and use one path for different directories.
+    String key =
+        "%s %s:%d %s".formatted(node.id(), node.host(), node.clientPort(), this.dataDirectory);
+    this.fileName = UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString();
+  }
+
+  /** Returns the record that the previous process left, if any. */
+  @Nullable ByteBuffer readRecord() throws IOException {
+    byte[] content = readContent(openDirectory().resolve(fileName));
+    return content.length > RECORD_BYTES ? ByteBuffer.wrap(content) : null;
+  }
+
+  /** Replaces the record by a mapped one of zeros, and deletes those of deleted directories. */
+  ByteBuffer createRecord() throws IOException {
+    Path directory = openDirectory();
+    for (Path other : DurableFiles.listFiles(directory)) {
+      byte[] content = readContent(other);
+      int pathBytes = content.length - RECORD_BYTES;
+      if (pathBytes > 0
+          && !new File(new String(content, RECORD_BYTES, pathBytes, UTF_8)).exists()) {
+        Files.deleteIfExists(other);
+      }
+    }
+    Path file = directory.resolve(fileName);
+    byte[] path = dataDirectory.toString().getBytes(UTF_8);
+    // A new inode, which no other process has mapped. Writing allocates its pages, so a store to
+    // the mapping cannot fail on a full file system.
+    Files.deleteIfExists(file);
+    Files.write(
+        file, ByteBuffer.allocate(RECORD_BYTES + path.length).put(RECORD_BYTES, path).array());
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, RECORD_BYTES);
+    }
+  }
+
+  private static byte[] readContent(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    }
+  }
+
+  /** Returns this user's private directory of records, and creates it if necessary. */
+  static Path openDirectory() throws IOException {
+    String type = Files.getFileStore(SHARED_MEMORY).type();
+    if (!type.equals("tmpfs")) {
+      throw new IOException(SHARED_MEMORY + " has file system type=" + type + ", expected tmpfs");
+    }
+    Object userId = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+    Path directory = SHARED_MEMORY.resolve("weir-" + userId);
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Object ownerId = Files.getAttribute(directory, "unix:uid", NOFOLLOW_LINKS);
+    if (!ownerId.equals(userId)) {
+      throw new IOException(directory + " has owner uid=" + ownerId + ", expected " + userId);
+    }
+    return directory;
+  }
+}
