@@ -9,16 +9,29 @@ public final class Slots {
 
   private Slots() {}
 
-  /**
-   * Returns the slot of {@code key}. If at least one byte lies between the first opening brace and
-   * the next closing brace (a hash tag), only those bytes are hashed.
-   */
+  /** Returns the slot of {@code key}. Of a key with a hash tag, only the tag is hashed. */
   public static int getSlot(byte[] key) {
-    int open = findByte(key, 0, '{');
-    int close = findByte(key, open + 1, '}');
-    boolean hasTag = close < key.length && close > open + 1;
-    int crc = hasTag ? computeCrc16(key, open + 1, close) : computeCrc16(key, 0, key.length);
+    int tagEnd = findTagEnd(key);
+    int crc =
+        tagEnd < 0
+            ? computeCrc16(key, 0, key.length)
+            : computeCrc16(key, findTagStart(key), tagEnd);
     return crc & (SLOT_COUNT - 1);
+  }
+
+  /** Returns the index of the first byte of the hash tag, for a {@code key} that has one. */
+  public static int findTagStart(byte[] key) {
+    return findByte(key, 0, '{') + 1;
+  }
+
+  /**
+   * Returns the index of the brace that closes the hash tag of {@code key}, or -1. A hash tag is
+   * one or more bytes between the first opening brace and the next closing brace.
+   */
+  public static int findTagEnd(byte[] key) {
+    int start = findTagStart(key);
+    int end = findByte(key, start, '}');
+    return end < key.length && end > start ? end : -1;
   }
 
   /** Returns an index of at least {@code bytes.length} if {@code target} is absent. */

@@ -12,13 +12,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's locked data directory, checked for its format version and node name. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT_VERSION = "1";
+  private static final String FORMAT_VERSION = "2";
+  private static final List<String> READABLE_FORMAT_VERSIONS = List.of("1", FORMAT_VERSION);
   private static final String IDENTITY_FILE = "identity";
 
   /** Closing any descriptor of a file releases the process's POSIX lock, so never open it twice. */
@@ -84,25 +86,33 @@ public final class DataDirectory implements AutoCloseable {
             "data directory %s has a store or blobs entry but no %s file: restore the file or use an empty directory"
                 .formatted(path, IDENTITY_FILE));
       }
-      identity.setProperty("format_version", FORMAT_VERSION);
       identity.setProperty("node_name", nodeName);
-      var text = new StringWriter();
-      identity.store(text, "Weir data directory");
-      DurableFiles.replaceFile(file, text.toString().getBytes(UTF_8));
+      writeIdentity(file, identity);
       return;
     }
     identity.load(new StringReader(new String(Files.readAllBytes(file), UTF_8)));
-    String formatVersion = identity.getProperty("format_version");
-    if (!FORMAT_VERSION.equals(formatVersion)) {
+    String formatVersion = identity.getProperty("format_version", "");
+    if (!READABLE_FORMAT_VERSIONS.contains(formatVersion)) {
       throw new IOException(
-          "%s has format_version=%s, but this release reads format_version=%s"
-              .formatted(file, formatVersion, FORMAT_VERSION));
+          "%s has format_version=%s, but this release reads only the formats %s"
+              .formatted(file, formatVersion, READABLE_FORMAT_VERSIONS));
     }
     String storedName = identity.getProperty("node_name");
     if (!nodeName.equals(storedName)) {
       throw new IOException(
           "data directory %s belongs to node '%s', not '%s'".formatted(path, storedName, nodeName));
     }
+    // Before any other file changes, so that an older release refuses a partly migrated directory.
+    if (!formatVersion.equals(FORMAT_VERSION)) {
+      writeIdentity(file, identity);
+    }
+  }
+
+  private static void writeIdentity(Path file, Properties identity) throws IOException {
+    identity.setProperty("format_version", FORMAT_VERSION);
+    var text = new StringWriter();
+    identity.store(text, "Weir data directory");
+    DurableFiles.replaceFile(file, text.toString().getBytes(UTF_8));
   }
 
   /** Returns the directory for {@code LogStore}. */

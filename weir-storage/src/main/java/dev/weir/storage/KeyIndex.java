@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -32,10 +33,10 @@ final class KeyIndex {
   /** Splits a batch over the reader threads, since a cold lookup waits for the disk. */
   private static final int KEYS_PER_TASK = 64;
 
-  /** A tree under reconstruction. It covers the keys whose unsigned hash is below nextHash. */
+  /** A tree under reconstruction. It covers the keys outside {@code remaining}. */
   static final class TreeRebuild {
     final HashTree tree = new HashTree();
-    long nextHash;
+    KeyRange remaining = KeyRange.ALL;
   }
 
   /** Receives the current state of the key at {@code keyIndex}, and may replace it. */
@@ -248,7 +249,7 @@ final class KeyIndex {
     }
     keyCount += summary.getKeyCount();
     TreeRebuild rebuild = rebuilds.get(partitionIndex);
-    if (rebuild != null && Long.compareUnsigned(key.getHash(), rebuild.nextHash) < 0) {
+    if (rebuild != null && !rebuild.remaining.contains(key)) {
       rebuild.tree.updateKey(key, oldState, stored);
     }
     cache.putState(partitionIndex, key, stored, flags);

@@ -1,6 +1,9 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
@@ -8,34 +11,33 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.KeyIndex.TreeRebuild;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Lists a partition's keys by hash or by write time, and rebuilds its tree. Event loop only. */
+/**
+ * Lists a partition's keys in key order or by write time, and rebuilds its tree. Event loop only.
+ */
 final class KeyScanner {
-  private static final long MAX_HASH = -1;
   private static final int MAX_BUCKETS_PER_PAGE = 64;
 
-  // The first byte of a cursor. A hash or a row key follows.
+  // The first byte of a cursor by write time. A key or a row key follows.
   private static final byte ALL_KEYS = 0;
   private static final byte DIRTY_KEYS = 1;
   private static final byte LISTED_KEYS = 2;
 
-  /** All keys from some hash up to {@code lastHash}, inclusive, with their locations. */
-  record HashPage(List<KeyEntry> entries, long lastHash) {}
-
-  private record StoredStates(NavigableMap<Key, KeyState> states, long lastHash) {}
+  private record StoredStates(NavigableMap<Key, KeyState> states, @Nullable Key lastKey) {}
 
   private static final class ListedKeys {
     final Set<Key> keys = new LinkedHashSet<>();
@@ -55,79 +57,48 @@ final class KeyScanner {
     this.index = index;
   }
 
-  /**
-   * Returns up to {@code limit} keys, current in the task that completes the future. Keys with
-   * equal hashes share a page, even beyond the limit.
-   */
-  CompletableFuture<HashPage> readPage(
-      int partitionIndex, long firstHash, long lastHash, int limit) {
+  /** Returns the first page of {@code range}, current in the task that completes the future. */
+  CompletableFuture<KeyPage> readPage(
+      int partitionIndex, KeyRange range, PageLimit limit, IoExecutor readers) {
     long generation = index.cache.getDurableGeneration();
-    return resources
-        .backgroundReaders
-        .call(() -> readStoredStates(partitionIndex, firstHash, lastHash, limit))
+    return readers
+        .call(
+            () -> {
+              var states = new TreeMap<Key, KeyState>(range.getScanOrder());
+              return new StoredStates(
+                  states, resources.database.copyStates(partitionIndex, range, limit, states));
+            })
         .thenCompose(
-            stored -> {
-              if (index.cache.getDurableGeneration() != generation) {
-                return readPage(partitionIndex, firstHash, lastHash, limit);
-              }
-              long endHash =
-                  index.cache.copyDirtyStates(
-                      partitionIndex, firstHash, stored.lastHash(), limit, stored.states());
-              return CompletableFuture.completedFuture(cutPage(stored.states(), endHash, limit));
-            });
+            stored ->
+                index.cache.getDurableGeneration() == generation
+                    ? CompletableFuture.completedFuture(
+                        addDirtyStates(partitionIndex, range, limit, stored))
+                    : readPage(partitionIndex, range, limit, readers));
   }
 
-  private StoredStates readStoredStates(
-      int partitionIndex, long firstHash, long lastHash, int limit) throws IOException {
-    var states = new TreeMap<Key, KeyState>();
-    long[] endHash = {lastHash};
-    resources.database.scanRows(
-        Rows.encodePrefix(Rows.STATE, partitionIndex, firstHash),
-        lastHash == MAX_HASH
-            ? Rows.encodePrefix(Rows.STATE, partitionIndex + 1)
-            : Rows.encodePrefix(Rows.STATE, partitionIndex, lastHash + 1),
-        row -> {
-          Key key = Rows.decodeStateKey(row.key());
-          if (states.size() >= limit && key.getHash() != states.lastKey().getHash()) {
-            endHash[0] = key.getHash() - 1;
-            return false;
-          }
-          states.put(key, Rows.decodeState(row.value()));
-          return true;
-        });
-    return new StoredStates(states, endHash[0]);
+  /** Reads a page of up to {@code keyLimit} keys as background work. */
+  CompletableFuture<KeyPage> readPage(int partitionIndex, KeyRange range, int keyLimit) {
+    return readPage(
+        partitionIndex, range, PageLimit.ofKeyCount(keyLimit), resources.backgroundReaders);
   }
 
-  private static HashPage cutPage(NavigableMap<Key, KeyState> states, long lastHash, int limit) {
-    var entries = new ArrayList<KeyEntry>();
-    for (Map.Entry<Key, KeyState> entry : states.entrySet()) {
-      long hash = entry.getKey().getHash();
-      if (Long.compareUnsigned(hash, lastHash) > 0) {
-        break;
-      }
-      if (entries.size() >= limit && hash != entries.get(entries.size() - 1).key().getHash()) {
-        return new HashPage(entries, hash - 1);
-      }
-      if (!entry.getValue().isEmpty()) {
-        entries.add(new KeyEntry(entry.getKey(), entry.getValue()));
-      }
-    }
-    return new HashPage(entries, lastHash);
+  private KeyPage addDirtyStates(
+      int partitionIndex, KeyRange range, PageLimit limit, StoredStates stored) {
+    NavigableMap<Key, KeyState> states = stored.states();
+    Key cutKey =
+        index.cache.copyDirtyStates(partitionIndex, range.endAt(stored.lastKey()), limit, states);
+    Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
+    return limit.cutPage(lastKey == null ? states : states.headMap(lastKey, true), lastKey);
   }
 
   private static byte[] encodeCursor(byte phase, byte[] position) {
     return ByteBuffer.allocate(1 + position.length).put(phase).put(position).array();
   }
 
-  private static byte[] encodeCursor(byte phase, long hash) {
-    return encodeCursor(phase, ByteBuffer.allocate(Long.BYTES).putLong(hash).array());
-  }
-
-  private static long decodeHash(byte[] cursor) {
-    if (cursor.length != 1 + Long.BYTES) {
-      throw createCursorError(cursor);
-    }
-    return ByteBuffer.wrap(cursor).getLong(1);
+  /** Returns the keys that follow a cursor of the phase ALL_KEYS or DIRTY_KEYS. */
+  private static KeyRange decodeRemainingRange(byte @Nullable [] cursor) {
+    return KeyRange.ALL.startAfter(
+        cursor == null ? null : new Key(Arrays.copyOfRange(cursor, 1, cursor.length)));
   }
 
   private static StoreException createCursorError(byte[] cursor) {
@@ -145,25 +116,25 @@ final class KeyScanner {
   }
 
   CompletableFuture<ScanPage> scanByHash(
+      int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
+    KeyRange range =
+        KeyRange.ofHashes(firstHash, lastHash).startAfter(cursor == null ? null : new Key(cursor));
+    return scanInKeyOrder(partitionIndex, range, limit, state -> true, Key::getBytes);
+  }
+
+  private CompletableFuture<ScanPage> scanInKeyOrder(
       int partitionIndex,
-      long firstHash,
-      long lastHash,
-      byte @Nullable [] cursor,
+      KeyRange range,
       int limit,
-      Predicate<KeyState> filter) {
-    long nextHash = cursor == null ? firstHash : decodeHash(cursor);
-    if (Long.compareUnsigned(nextHash, lastHash) > 0) {
-      return CompletableFuture.completedFuture(new ScanPage(List.of(), null));
-    }
-    return readPage(partitionIndex, nextHash, lastHash, limit)
+      Predicate<KeyState> filter,
+      Function<Key, byte[]> cursorEncoder) {
+    return readPage(partitionIndex, range, limit)
         .thenApply(
             page ->
                 toScanPage(
                     page.entries(),
                     filter,
-                    page.lastHash() == lastHash
-                        ? null
-                        : encodeCursor(ALL_KEYS, page.lastHash() + 1)));
+                    page.lastKey() == null ? null : cursorEncoder.apply(page.lastKey())));
   }
 
   /**
@@ -187,7 +158,12 @@ final class KeyScanner {
     boolean isFullScan = cursor != null && cursor[0] == ALL_KEYS;
     // After the watermark was lowered, the rows below its former value are gone.
     if (isFullScan || !summary.isListedFrom(Math.max(fromMs, summary.getWatermarkMs()))) {
-      return scanByHash(partitionIndex, 0, MAX_HASH, isFullScan ? cursor : null, limit, filter);
+      return scanInKeyOrder(
+          partitionIndex,
+          decodeRemainingRange(isFullScan ? cursor : null),
+          limit,
+          filter,
+          key -> encodeCursor(ALL_KEYS, key.getBytes()));
     }
     byte[] firstRowKey = Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, Rows.getBucket(fromMs));
     if (cursor != null && cursor[0] == LISTED_KEYS) {
@@ -196,15 +172,17 @@ final class KeyScanner {
       }
       firstRowKey = Arrays.copyOfRange(cursor, 1, cursor.length);
     } else if (index.cache.mayHaveDirtyTimestamps(partitionIndex, fromMs, toMs)) {
-      var states = new TreeMap<Key, KeyState>();
-      long nextHash = cursor == null ? 0 : decodeHash(cursor);
-      long endHash = index.cache.copyDirtyStates(partitionIndex, nextHash, MAX_HASH, limit, states);
+      KeyPage page =
+          addDirtyStates(
+              partitionIndex,
+              decodeRemainingRange(cursor),
+              PageLimit.ofKeyCount(limit),
+              new StoredStates(new TreeMap<>(), null));
       byte[] nextCursor =
-          endHash == MAX_HASH
+          page.lastKey() == null
               ? encodeCursor(LISTED_KEYS, firstRowKey)
-              : encodeCursor(DIRTY_KEYS, endHash + 1);
-      List<KeyEntry> entries = cutPage(states, endHash, Integer.MAX_VALUE).entries();
-      return CompletableFuture.completedFuture(toScanPage(entries, filter, nextCursor));
+              : encodeCursor(DIRTY_KEYS, page.lastKey().getBytes());
+      return CompletableFuture.completedFuture(toScanPage(page.entries(), filter, nextCursor));
     }
     long[] buckets =
         summary.listLiveBuckets(
@@ -272,19 +250,19 @@ final class KeyScanner {
   CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
     TreeRebuild rebuild =
         index.rebuilds.computeIfAbsent(partitionIndex, unused -> new TreeRebuild());
-    long firstHash = rebuild.nextHash;
-    return readPage(partitionIndex, firstHash, MAX_HASH, keyLimit)
+    KeyRange range = rebuild.remaining;
+    return readPage(partitionIndex, range, keyLimit)
         .thenApply(
             page -> {
               boolean isFinished = index.rebuilds.get(partitionIndex) != rebuild;
-              if (isFinished || rebuild.nextHash != firstHash) {
+              if (isFinished || rebuild.remaining != range) {
                 return isFinished; // A concurrent step covered this range.
               }
               for (KeyEntry entry : page.entries()) {
                 rebuild.tree.updateKey(entry.key(), KeyState.EMPTY, entry.state());
               }
-              rebuild.nextHash = page.lastHash() + 1;
-              if (page.lastHash() != MAX_HASH) {
+              rebuild.remaining = range.startAfter(page.lastKey());
+              if (page.lastKey() != null) {
                 return false;
               }
               index.rebuilds.remove(partitionIndex);

@@ -4,8 +4,11 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -13,6 +16,7 @@ import dev.weir.core.store.StoreStatus;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.IndexMigration;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.io.DiskFaults;
@@ -52,6 +56,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final KeyRemover remover;
   private final ValueReader reader;
   private final KeyScanner scanner;
+  private final RangeReader rangeReader;
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
   private final Maintenance maintenance;
@@ -62,6 +67,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   private LogStore(StoreResources resources) throws IOException {
     this.resources = resources;
+    IndexMigration.migrateIndex(resources.database);
     var recovery = new Recovery(resources);
     recovery.recoverState();
     recoveredPosition = recovery.getRecoveredPosition();
@@ -85,6 +91,7 @@ public final class LogStore implements Store, AutoCloseable {
     remover = new KeyRemover(index);
     reader = new ValueReader(resources, index, dataLoss);
     scanner = new KeyScanner(resources, index);
+    rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index, log, clientWrites);
     maintenance =
@@ -207,6 +214,12 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
+    return runAfter(
+        awaitAnsweredWrites(), () -> rangeReader.readRange(partitionIndex, range, limit));
+  }
+
+  @Override
   public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
     List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
     return runQuery(() -> reader.readStates(owners, ValueReader.Purpose.REPAIR));
@@ -243,9 +256,7 @@ public final class LogStore implements Store, AutoCloseable {
   public CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
     return runQuery(
-        () ->
-            scanner.scanByHash(
-                partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit), state -> true));
+        () -> scanner.scanByHash(partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,8 +46,8 @@ final class Scrubber {
 
   private IntSet sweepSegmentIds = IntSet.of();
   private IntList sweepPartitions = IntList.of();
-  private long sweepHash;
   private ScrubPosition position;
+  private @Nullable Key lastSweptKey;
   private long nextScrubNanos = System.nanoTime();
 
   Scrubber(
@@ -76,7 +78,10 @@ final class Scrubber {
     }
     int partitionIndex = sweepPartitions.getInt(sweepPartitions.size() - 1);
     return scanner
-        .readPage(partitionIndex, sweepHash, -1, (int) Math.max(1, maxBytes / BYTES_PER_SWEPT_KEY))
+        .readPage(
+            partitionIndex,
+            KeyRange.ALL.startAfter(lastSweptKey),
+            (int) Math.max(1, maxBytes / BYTES_PER_SWEPT_KEY))
         .thenCompose(
             page -> {
               List<Key> keys =
@@ -87,8 +92,8 @@ final class Scrubber {
               return evacuateValues(KeyIndex.toPartitionKeys(partitionIndex, keys))
                   .thenApply(
                       unused -> {
-                        sweepHash = page.lastHash() + 1;
-                        if (sweepHash == 0) {
+                        lastSweptKey = page.lastKey();
+                        if (lastSweptKey == null) {
                           sweepPartitions.removeInt(sweepPartitions.size() - 1);
                         }
                         return (page.entries().size() + 1L) * BYTES_PER_SWEPT_KEY;

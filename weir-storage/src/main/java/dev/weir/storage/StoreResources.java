@@ -43,6 +43,7 @@ final class StoreResources implements AutoCloseable {
   final CommitWriter valueWriter;
   final IoExecutor lookupThread;
   final IoExecutor clientReaders;
+  final IoExecutor rangeReaders;
   final IoExecutor backgroundReaders;
 
   /** Repair reads values at random, so its rate follows the depth of the disk queue. */
@@ -76,6 +77,7 @@ final class StoreResources implements AutoCloseable {
     valueWriter = new CommitWriter(files, pages, createExecutor("values", 1), mailbox);
     lookupThread = createExecutor("lookup", 1);
     clientReaders = createExecutor("read", 4);
+    rangeReaders = createExecutor("range", 8);
     backgroundReaders = createExecutor("scan", 4);
     repairReaders = createExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);

@@ -1,5 +1,7 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops the tombstones, expired versions and vector entries that a watermark has passed, by a
@@ -45,13 +48,14 @@ final class TombstoneCollector {
   private static final double MAX_BACKLOG = 0.45;
 
   private static final int NO_PARTITION = -1;
-  private static final long MAX_HASH = -1;
 
-  /** The stored states with something to collect, among the rows up to {@code lastHash}. */
+  /**
+   * The stored states with something to collect, among the rows through {@code lastKey}, or all.
+   */
   private static final class Slice {
     final Map<Key, KeyState> states = new HashMap<>();
     long rowCount;
-    long lastHash = MAX_HASH;
+    @Nullable Key lastKey;
   }
 
   private final StoreResources resources;
@@ -63,7 +67,7 @@ final class TombstoneCollector {
   private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
 
   private int partitionIndex = NO_PARTITION;
-  private long nextHash;
+  private KeyRange remaining = KeyRange.ALL;
 
   /** The key count at the start of the last step, less the keys that it removed. */
   private long lastKeyCount;
@@ -119,21 +123,19 @@ final class TombstoneCollector {
       if (partitionIndex == NO_PARTITION) {
         return CompletableFuture.completedFuture(0L);
       }
-      nextHash = 0;
+      remaining = KeyRange.ALL;
       lastKeyCount = index.getKeyCount();
       scannedWatermarksMs.put(partitionIndex, getWatermarkMs());
     }
     int scannedIndex = partitionIndex;
-    long firstHash = nextHash;
+    KeyRange range = remaining;
     long watermarkMs = getWatermarkMs();
     long keyLimit =
         Math.min(MAX_KEY_LIMIT, Math.max(MIN_KEY_LIMIT, 2 * (index.getKeyCount() - lastKeyCount)));
     lastKeyCount = index.getKeyCount();
     long generation = index.cache.getDurableGeneration();
     return readers
-        .call(
-            () ->
-                readSlice(scannedIndex, firstHash, watermarkMs, maxBytes / BYTES_PER_ROW, keyLimit))
+        .call(() -> readSlice(scannedIndex, range, watermarkMs, maxBytes / BYTES_PER_ROW, keyLimit))
         .thenApply(
             slice -> {
               // A checkpoint may have moved keys past the read. The next step then reads again.
@@ -150,45 +152,41 @@ final class TombstoneCollector {
 
   /** Runs on a reader thread. */
   private Slice readSlice(
-      int scannedIndex, long firstHash, long watermarkMs, long maxRowCount, long keyLimit)
+      int scannedIndex, KeyRange range, long watermarkMs, long maxRowCount, long keyLimit)
       throws IOException {
     var slice = new Slice();
-    resources.database.scanLazily(
-        Rows.encodePrefix(Rows.STATE, scannedIndex, firstHash),
-        Rows.encodePrefix(Rows.STATE, scannedIndex + 1),
+    resources.database.scanStates(
+        scannedIndex,
+        range,
         row -> {
-          if (slice.rowCount >= maxRowCount || slice.states.size() >= keyLimit) {
-            long hash = Rows.decodePosition(row.key());
-            if (hash != firstHash) {
-              slice.lastHash = hash - 1;
-              return false;
-            }
-          }
           slice.rowCount++;
           KeyState state = Rows.decodeState(row.value());
           if (state.getCollectionTimeMs() < watermarkMs) {
             slice.states.put(Rows.decodeStateKey(row.key()), state);
           }
-          return true;
+          if (slice.rowCount >= maxRowCount || slice.states.size() >= keyLimit) {
+            slice.lastKey = Rows.decodeStateKey(row.key());
+          }
+          return slice.lastKey == null;
         });
     return slice;
   }
 
   private void collectSlice(Slice slice) {
-    long lastHash =
+    Key cutKey =
         index.cache.copyDirtyStates(
             partitionIndex,
-            nextHash,
-            slice.lastHash,
-            Math.max(MIN_KEY_LIMIT, slice.states.size()),
+            remaining.endAt(slice.lastKey),
+            PageLimit.ofKeyCount(Math.max(MIN_KEY_LIMIT, slice.states.size())),
             slice.states);
     long watermarkMs = getWatermarkMs(); // It may have been lowered during the read.
     long oldKeyCount = index.getKeyCount();
     slice.states.forEach(
         (key, state) -> collectKey(new PartitionKey(partitionIndex, key), state, watermarkMs));
     lastKeyCount -= oldKeyCount - index.getKeyCount();
-    nextHash = lastHash + 1;
-    if (lastHash == MAX_HASH) {
+    Key lastKey = cutKey == null ? slice.lastKey : cutKey;
+    remaining = remaining.startAfter(lastKey);
+    if (lastKey == null) {
       partitionIndex = NO_PARTITION;
     }
   }

@@ -27,6 +27,7 @@ final class ValueReader {
   /** Who reads, which selects the threads. */
   enum Purpose {
     CLIENT,
+    RANGE,
     REPAIR,
     SCRUB
   }
@@ -78,7 +79,7 @@ final class ValueReader {
         .thenCompose(states -> loadValues(keys, states, purpose));
   }
 
-  private CompletableFuture<List<KeyState>> loadValues(
+  CompletableFuture<List<KeyState>> loadValues(
       List<PartitionKey> keys, List<KeyState> currentStates, Purpose purpose) {
     var states = new ArrayList<KeyState>(keys.size());
     var reads = new ArrayList<FrameRead>(keys.size());
@@ -118,7 +119,11 @@ final class ValueReader {
   }
 
   private IoExecutor getReaders(Purpose purpose) {
-    return purpose == Purpose.CLIENT ? resources.clientReaders : resources.backgroundReaders;
+    return switch (purpose) {
+      case CLIENT -> resources.clientReaders;
+      case RANGE -> resources.rangeReaders;
+      case REPAIR, SCRUB -> resources.backgroundReaders;
+    };
   }
 
   private IoExecutor getValueReaders(Purpose purpose) {

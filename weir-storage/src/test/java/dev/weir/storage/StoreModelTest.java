@@ -104,8 +104,10 @@ class StoreModelTest {
   private CompletableFuture<?> startRandomWrite() {
     nowMs += random.nextInt(40);
     int number = random.nextInt(random.nextBoolean() ? 30 : 6000);
-    // Long keys fill the state cache quickly.
-    var key = new PartitionKey(number % PARTITION_COUNT, Key.of(number + "-".repeat(number % 900)));
+    // Long keys fill the state cache quickly. Two keys in five share a hash tag.
+    String tag = number % 5 < 2 ? "{tag}" : "";
+    var key =
+        new PartitionKey(number % PARTITION_COUNT, Key.of(tag + number + "-".repeat(number % 900)));
     Dot dot =
         Writes.createDot(
             "writer-" + random.nextInt(3), (nowMs - Writes.START_MS) / 500 + random.nextInt(3));
@@ -204,7 +206,8 @@ class StoreModelTest {
     var inRange = new TreeMap<>(expected);
     inRange
         .keySet()
-        .removeIf(key -> Long.compareUnsigned(key.getHash() - firstHash, lastHash - firstHash) > 0);
+        .removeIf(
+            key -> Long.compareUnsigned(key.getOrderHash() - firstHash, lastHash - firstHash) > 0);
     assertThat(
             fixture.collectPages(
                 cursor -> fixture.store.scanByHash(partitionIndex, firstHash, lastHash, cursor, 7)))

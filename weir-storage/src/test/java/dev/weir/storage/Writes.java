@@ -10,7 +10,7 @@ import dev.weir.core.version.VersionVector;
 import java.util.SplittableRandom;
 
 /** Builds client writes whose values follow from their dots, so that any copy can be verified. */
-final class Writes {
+public final class Writes {
   static final long START_MS = 1_800_000_000_000L;
 
   private Writes() {}
@@ -33,7 +33,7 @@ final class Writes {
   }
 
   /** Returns a 1,000-byte write without expiry, stamped {@code sequence} ms after the start. */
-  static KeyState createPut(String writer, long sequence) {
+  public static KeyState createPut(String writer, long sequence) {
     return createPut(createDot(writer, sequence), START_MS + sequence, Version.NEVER_EXPIRES, 1000);
   }
 

@@ -82,7 +82,7 @@ public final class BackupReplica {
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
     checkReadable(sender, request);
     long startCompleteMs = partitions.getCompleteTimeMs(request.partitionIndex());
-    return scanRange(sender, request, null)
+    return scanRange(sender, request, request.afterKey())
         .thenCompose(
             scanned -> {
               Set<KeyEntry> known = new HashSet<>(request.knownEntries());
@@ -107,8 +107,7 @@ public final class BackupReplica {
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */
   private CompletableFuture<BackupPage> scanRange(
-      NodeId sender, ReadRequest request, byte @Nullable [] cursor) {
-    Key afterKey = request.afterKey();
+      NodeId sender, ReadRequest request, @Nullable Key afterKey) {
     Key lastKey = request.lastKey();
     // A bounded range is another replica's page; the slack covers the keys that it lacked.
     int limit = lastKey == null ? PAGE_KEY_COUNT : 2 * PAGE_KEY_COUNT;
@@ -120,19 +119,20 @@ public final class BackupReplica {
             () ->
                 store.scanByHash(
                     request.partitionIndex(),
-                    afterKey == null ? 0 : afterKey.getHash(),
-                    lastKey == null ? -1 : lastKey.getHash(),
-                    cursor,
+                    0,
+                    lastKey == null ? -1 : lastKey.getOrderHash(),
+                    afterKey == null ? null : afterKey.getBytes(),
                     limit))
         .thenCompose(
             page -> {
               List<KeyEntry> entries =
                   page.entries().stream().filter(entry -> request.contains(entry.key())).toList();
-              if (page.nextCursor() == null) {
+              Key scannedKey = page.nextCursor() == null ? null : new Key(page.nextCursor());
+              if (scannedKey == null || !request.contains(scannedKey)) {
                 return CompletableFuture.completedFuture(new BackupPage(entries, null));
               }
               return entries.isEmpty()
-                  ? scanRange(sender, request, page.nextCursor())
+                  ? scanRange(sender, request, scannedKey)
                   : CompletableFuture.completedFuture(
                       new BackupPage(entries, entries.get(entries.size() - 1).key()));
             });

@@ -43,6 +43,13 @@ public interface Store {
     read(partitionIndex, key, Long.MAX_VALUE, callback);
   }
 
+  /**
+   * Reads the first page of {@code range} for a client, without delaying writes or {@link #read}.
+   * It has the values that are live at the limit's time, unless {@link PageLimit#isOversized} holds
+   * for their state.
+   */
+  CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit);
+
   /** As {@link #read}, in the order of {@code keys}, without delaying client reads. */
   CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys);
 
@@ -56,8 +63,9 @@ public interface Store {
   CompletableFuture<Void> sync();
 
   /**
-   * Lists, in {@link Key} order, up to {@code limit} keys whose unsigned hash is from {@code
-   * firstHash} to {@code lastHash}, inclusive. (0, -1) is the whole partition.
+   * Lists, in {@link Key} order, up to {@code limit} keys whose unsigned order hash is from {@code
+   * firstHash} to {@code lastHash}, inclusive. (0, -1) is the whole partition. A cursor is the
+   * bytes of the key after which the scan continues.
    */
   CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit);

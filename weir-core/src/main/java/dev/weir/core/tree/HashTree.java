@@ -76,7 +76,7 @@ public final class HashTree {
   }
 
   private static int getLeafIndex(Key key) {
-    return (int) (key.getHash() >>> (Long.SIZE - LEAF_BITS));
+    return (int) (key.getOrderHash() >>> (Long.SIZE - LEAF_BITS));
   }
 
   public HashTree copy() {
@@ -100,7 +100,7 @@ public final class HashTree {
     return Arrays.stream(leaves).sum();
   }
 
-  /** Returns the leaves. Leaf i covers the key hashes whose top {@link #LEAF_BITS} bits are i. */
+  /** Returns the leaves. Leaf i covers the order hashes whose top {@link #LEAF_BITS} bits are i. */
   public long[] copyLeaves() {
     return leaves.clone();
   }

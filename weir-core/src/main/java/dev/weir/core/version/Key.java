@@ -9,7 +9,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.protocol.Slots;
 import java.util.Arrays;
 
-/** An immutable key, ordered by its unsigned hash and then by its unsigned bytes. */
+/** An immutable key, ordered by its unsigned order hash and then by its unsigned bytes. */
 public final class Key implements Comparable<Key> {
   public static final Codec<Key> CODEC =
       Codec.of(
@@ -21,11 +21,20 @@ public final class Key implements Comparable<Key> {
 
   private final byte[] bytes;
   private final long hash;
+  private final long orderHash;
 
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
     this.hash = HASHER.hashBytesToLong(bytes);
+    int tagEnd = Slots.findTagEnd(bytes);
+    this.orderHash = tagEnd < 0 ? hash : hashTag(bytes, tagEnd);
+  }
+
+  /** Includes the braces, so that a key without a tag stays apart from the tag of equal bytes. */
+  private static long hashTag(byte[] bytes, int tagEnd) {
+    int braceIndex = Slots.findTagStart(bytes) - 1;
+    return HASHER.hashBytesToLong(bytes, braceIndex, tagEnd + 1 - braceIndex);
   }
 
   public static Key of(String text) {
@@ -41,6 +50,20 @@ public final class Key implements Comparable<Key> {
     return hash;
   }
 
+  /**
+   * Returns the hash of the key's hash tag, or {@link #getHash} if it has none. It keeps the keys
+   * of one tag adjacent. Any number of keys can share it, so it cannot serve as a scan's cursor.
+   */
+  public long getOrderHash() {
+    return orderHash;
+  }
+
+  /** Returns a copy of the hash tag without its braces, which is empty if the key has none. */
+  public byte[] getTag() {
+    int tagEnd = Slots.findTagEnd(bytes);
+    return tagEnd < 0 ? new byte[0] : Arrays.copyOfRange(bytes, Slots.findTagStart(bytes), tagEnd);
+  }
+
   /** Computes the slot on every call. */
   public int getSlot() {
     return Slots.getSlot(bytes);
@@ -48,7 +71,7 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int compareTo(Key other) {
-    int order = Long.compareUnsigned(hash, other.hash);
+    int order = Long.compareUnsigned(orderHash, other.orderHash);
     return order != 0 ? order : Arrays.compareUnsigned(bytes, other.bytes);
   }
 

@@ -1,6 +1,9 @@
 package dev.weir.sim.disk;
 
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -60,6 +63,19 @@ final class MemoryPartition {
       }
     }
     return new ScanPage(entries, null);
+  }
+
+  KeyPage readRange(KeyRange range, PageLimit limit) {
+    var selected = new TreeMap<Key, KeyState>(range.getScanOrder());
+    states.forEach(
+        (key, state) -> {
+          if (range.contains(key)) {
+            selected.put(
+                key,
+                limit.isOversized(state) ? stripValues(state) : limit.dropExpiredValues(state));
+          }
+        });
+    return limit.cutPage(selected, null);
   }
 
   static KeyState stripValues(KeyState state) {

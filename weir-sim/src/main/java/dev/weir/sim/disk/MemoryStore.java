@@ -3,8 +3,11 @@ package dev.weir.sim.disk;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
@@ -153,6 +156,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
+    return readDisk(() -> getPartition(partitionIndex).readRange(range, limit));
+  }
+
+  @Override
   public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
     return readKeys(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
   }
@@ -179,8 +187,8 @@ public final class MemoryStore implements Store {
                     limit,
                     disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
                     (key, state) ->
-                        Long.compareUnsigned(key.getHash(), firstHash) >= 0
-                            && Long.compareUnsigned(key.getHash(), lastHash) <= 0));
+                        Long.compareUnsigned(key.getOrderHash(), firstHash) >= 0
+                            && Long.compareUnsigned(key.getOrderHash(), lastHash) <= 0));
   }
 
   @Override

@@ -1,22 +1,15 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.rocksdb.RocksDBException;
@@ -30,8 +23,6 @@ public final class CheckpointWriter {
   /** One key list is one unit of work for a scan. */
   private static final int MAX_KEYS_PER_ROW = 256;
 
-  private static final byte[] DELETED = {};
-
   /** The content of a checkpoint. {@code partitions} includes each one with a dirty entry. */
   public record Checkpoint(Generation generation, List<Snapshot> partitions, Manifest manifest) {}
 
@@ -40,8 +31,8 @@ public final class CheckpointWriter {
   private final Checkpoint checkpoint;
   private final Runnable pacer;
 
-  /** The rows that sort after all state rows. An empty value is a deletion. */
-  private final NavigableMap<byte[], byte[]> laterRows = new TreeMap<>(Arrays::compareUnsigned);
+  /** The rows that sort after all state rows. */
+  private final RowBatch laterRows = new RowBatch();
 
   private int rowNumber;
   private List<Runnable> filterCompletions = List.of();
@@ -64,15 +55,10 @@ public final class CheckpointWriter {
     for (Snapshot partition : checkpoint.partitions()) {
       removeObsoleteRows(partition);
     }
-    putEncodedRow(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
+    laterRows.putEncoded(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
+    laterRows.put(Rows.FORMAT_KEY, Rows.FORMAT_VALUE);
     database.ingestRows(this::writeRows, beforeSync);
     filterCompletions.forEach(Runnable::run);
-  }
-
-  private void putEncodedRow(byte[] key, Consumer<ByteBuf> encoder) {
-    ByteBuf output = Wire.createBuffer(256);
-    encoder.accept(output);
-    laterRows.put(key, ByteBufUtil.getBytes(output));
   }
 
   private void removeObsoleteRows(Snapshot partition) throws IOException {
@@ -106,7 +92,7 @@ public final class CheckpointWriter {
         Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, bucket),
         Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, bucket + 1),
         row -> {
-          laterRows.put(row.key(), DELETED);
+          laterRows.delete(row.key());
           consumer.accept(row.value());
           return true;
         });
@@ -117,19 +103,12 @@ public final class CheckpointWriter {
       writeStates(partition, writer);
       byte[] summaryKey = Rows.encodePrefix(Rows.PARTITION, partition.partitionIndex());
       if (partition.keyCount() == 0 && partition.watermarkMs() == 0) {
-        laterRows.put(summaryKey, DELETED);
+        laterRows.delete(summaryKey);
       } else {
-        putEncodedRow(summaryKey, partition::encode);
+        laterRows.putEncoded(summaryKey, partition::encode);
       }
     }
-    for (Map.Entry<byte[], byte[]> row : laterRows.entrySet()) {
-      if (row.getValue().length == 0) {
-        writer.delete(row.getKey());
-      } else {
-        writer.put(row.getKey(), row.getValue());
-      }
-      pacer.run();
-    }
+    laterRows.writeRows(writer, pacer);
     filterCompletions = filters.writeChanges(writer, pacer);
   }
 
@@ -191,7 +170,7 @@ public final class CheckpointWriter {
 
     private void putRow(long bucket, List<Key> keys) {
       long generation = checkpoint.manifest().generation();
-      putEncodedRow(
+      laterRows.putEncoded(
           Rows.encodeListKey(partitionIndex, bucket, generation, rowNumber++),
           output -> keys.forEach(key -> Key.CODEC.encode(key, output)));
     }

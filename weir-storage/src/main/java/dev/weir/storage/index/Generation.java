@@ -1,16 +1,18 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cache entries that were written between two checkpoints. The event loop owns it until it is
@@ -28,10 +30,9 @@ public final class Generation {
   /** A dirty entry with its encoded state. */
   record Entry(Key key, byte[] state, int flags) {}
 
-  private static final class DirtyList {
-    /** The top 32 bits of each key's hash, and the entry's reference within this generation. */
-    final LongArrayList items = new LongArrayList();
-
+  private final class DirtyList {
+    final DirtyKeys keys =
+        new DirtyKeys(reference -> getChunk(reference).readKey(Chunk.getOffset(reference)));
     long minTimestampMs = Long.MAX_VALUE;
     long maxTimestampMs = Long.MIN_VALUE;
   }
@@ -56,8 +57,7 @@ public final class Generation {
     int oldFlags = chunk.getFlags(offset);
     chunk.setFlags(offset, oldFlags | flags);
     if (oldFlags == 0) {
-      list.items.add(
-          key.getHash() >>> 32 << 32 | Chunk.toReference(chunk.indexInGeneration, offset));
+      list.keys.addKey(key, Chunk.toReference(chunk.indexInGeneration, offset));
     }
     for (int i = 0; i < state.versions().size(); i++) {
       Version version = state.versions().get(i);
@@ -71,26 +71,31 @@ public final class Generation {
     return list != null && list.minTimestampMs < toMs && list.maxTimestampMs >= fromMs;
   }
 
-  /** Returns the items of the dirty entries in a hash range, and a few next to it. */
-  LongArrayList selectItems(int partitionIndex, long firstHash, long lastHash) {
-    var selected = new LongArrayList();
+  private Chunk getChunk(int reference) {
+    return chunks.get(Chunk.getChunkNumber(reference));
+  }
+
+  /** As {@link StateCache#copyDirtyStates}, for this generation. */
+  @Nullable Key copyStates(
+      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
+    var page = new PageCollector(limit, states);
     DirtyList list = dirtyLists.get(partitionIndex);
     if (list != null) {
-      long[] items = list.items.elements();
-      long first = firstHash >>> 32;
-      long last = lastHash >>> 32;
-      for (int i = 0; i < list.items.size(); i++) {
-        if (items[i] >>> 32 >= first && items[i] >>> 32 <= last) {
-          selected.add(items[i]);
-        }
-      }
+      list.keys.scanKeys(
+          range,
+          item -> {
+            Chunk chunk = getChunk(item.reference());
+            int offset = Chunk.getOffset(item.reference());
+            boolean isReplaced = chunk.getFlags(offset) == 0;
+            return isReplaced || page.offerState(item.key(), chunk.readState(offset));
+          });
     }
-    return selected;
+    return page.getLastKey();
   }
 
   /** Passes the item's entry to {@code consumer}, unless a larger entry has replaced it. */
-  void readItem(long item, Consumer<Entry> consumer) {
-    Chunk chunk = chunks.get(Chunk.getChunkNumber((int) item));
+  private void readItem(long item, Consumer<Entry> consumer) {
+    Chunk chunk = getChunk((int) item);
     int offset = Chunk.getOffset((int) item);
     if (chunk.getFlags(offset) != 0) {
       consumer.accept(
@@ -102,10 +107,7 @@ public final class Generation {
   private void prefetchItems(long[] items, int firstIndex) {
     int sum = 0;
     for (int i = firstIndex; i < Math.min(items.length, firstIndex + PREFETCH_COUNT); i++) {
-      sum +=
-          chunks
-              .get(Chunk.getChunkNumber((int) items[i]))
-              .touchEntry(Chunk.getOffset((int) items[i]));
+      sum += getChunk((int) items[i]).touchEntry(Chunk.getOffset((int) items[i]));
     }
     prefetchSum = sum;
   }
@@ -117,16 +119,16 @@ public final class Generation {
 
   /** Visits the partition's dirty entries in key order. */
   <E extends Exception> void visitSorted(int partitionIndex, EntryVisitor<E> visitor) throws E {
-    long[] items = selectItems(partitionIndex, 0, -1).toLongArray();
-    Arrays.setAll(items, i -> items[i] ^ Long.MIN_VALUE); // Signed order becomes unsigned order.
-    Arrays.sort(items);
+    DirtyList list = dirtyLists.get(partitionIndex);
+    long[] items = list == null ? new long[0] : list.keys.listItems();
     var ties = new ArrayList<Entry>();
     for (int i = 0; i < items.length; i++) {
       if (i % PREFETCH_COUNT == 0) {
         prefetchItems(items, i);
       }
       readItem(items[i], ties::add);
-      if (i + 1 == items.length || items[i + 1] >>> 32 != items[i] >>> 32) {
+      if (i + 1 == items.length
+          || DirtyKeys.getHashPrefix(items[i + 1]) != DirtyKeys.getHashPrefix(items[i])) {
         ties.sort(Comparator.comparing(Entry::key));
         for (Entry entry : ties) {
           visitor.visit(entry);

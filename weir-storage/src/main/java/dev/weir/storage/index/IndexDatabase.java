@@ -1,5 +1,8 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.Rows.LazyRow;
 import dev.weir.storage.index.Rows.Row;
@@ -12,7 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -210,6 +215,16 @@ public final class IndexDatabase implements AutoCloseable {
     return states;
   }
 
+  /** As {@link StateCache#copyDirtyStates}, for the stored states. */
+  public @Nullable Key copyStates(
+      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states)
+      throws IOException {
+    var page = new PageCollector(limit, states);
+    scanStates(
+        partitionIndex, range, row -> page.offerState(Rows.decodeStateKey(row.key()), row.value()));
+    return page.getLastKey();
+  }
+
   byte @Nullable [] readValue(byte[] rowKey) throws IOException {
     return runOperation(db -> db.get(rowKey));
   }
@@ -222,17 +237,45 @@ public final class IndexDatabase implements AutoCloseable {
   /** As {@link #scanRows}, for a visitor that seldom needs both the key and the value. */
   public void scanLazily(byte[] firstKey, byte[] endKey, Predicate<LazyRow> visitor)
       throws IOException {
+    scanInDirection(firstKey, endKey, false, visitor);
+  }
+
+  /** As {@link #scanLazily}, over the state rows of {@code range} in its scan order. */
+  public void scanStates(int partitionIndex, KeyRange range, Predicate<LazyRow> visitor)
+      throws IOException {
+    scanInDirection(
+        Rows.encodeStateBound(partitionIndex, range.lower()),
+        Rows.encodeStateBound(partitionIndex, range.upper()),
+        range.isReversed(),
+        visitor);
+  }
+
+  private void scanInDirection(
+      byte[] firstKey, byte[] endKey, boolean isReversed, Predicate<LazyRow> visitor)
+      throws IOException {
+    if (Arrays.compareUnsigned(firstKey, endKey) >= 0) {
+      return;
+    }
     runOperation(
         db -> {
-          try (var upperBound = new Slice(endKey);
+          try (var lowerBound = new Slice(firstKey);
+              var upperBound = new Slice(endKey);
               var readOptions = new ReadOptions();
               RocksIterator rows =
                   db.newIterator(
-                      readOptions.setIterateUpperBound(upperBound).setFillCache(false))) {
+                      readOptions
+                          .setIterateLowerBound(lowerBound)
+                          .setIterateUpperBound(upperBound)
+                          .setFillCache(false))) {
             var row = new IteratorRow(rows);
-            rows.seek(firstKey);
+            if (isReversed) {
+              rows.seekToLast();
+            } else {
+              rows.seekToFirst();
+            }
+            Runnable advance = isReversed ? rows::prev : rows::next;
             while (rows.isValid() && visitor.test(row)) {
-              rows.next();
+              advance.run();
             }
             rows.status();
             return true;

@@ -216,7 +216,7 @@ public final class KeyFilters implements AutoCloseable {
         nextRowKey,
         Rows.encodePrefix(Rows.STATE, current.partitionIndex() + 1),
         row -> {
-          current.filter().addHash(Rows.decodePosition(row.key()));
+          current.filter().addHash(Rows.decodeStateKey(row.key()).getHash());
           pacer.run();
           if (++keyCount[0] < maxKeyCount) {
             return true;

@@ -88,6 +88,22 @@ public final class PartitionSummary {
     return summary;
   }
 
+  /** Encodes the summary for a checkpoint that changes no write-time row. */
+  void encode(ByteBuf output) {
+    createSnapshot(0, LongList.of(), LongList.of()).encode(output);
+  }
+
+  /** Forgets all keys, so that they can be added again. What describes write-time rows stays. */
+  void clearKeys() {
+    tree = new HashTree();
+    dueCounts = new DueCounts();
+    keyCount = 0;
+    for (Bucket bucket : buckets.values()) {
+      bucket.addedCount -= bucket.liveCount;
+      bucket.liveCount = 0;
+    }
+  }
+
   /** Accounts for a key's change of state, and returns whether it gained a version. */
   public boolean updateKey(Key key, KeyState oldState, KeyState newState) {
     isDirty = true;
@@ -180,7 +196,6 @@ public final class PartitionSummary {
   public Snapshot takeSnapshot(int partitionIndex, long nowMs) {
     firstListedBucket =
         keyCount == 0 ? 0 : Math.max(firstListedBucket, Rows.getBucket(getCollectionWatermarkMs()));
-    var fields = new LongArrayList();
     var deleted = new LongArrayList();
     var rewritten = new LongArrayList();
     for (long number : buckets.keySet().toLongArray()) {
@@ -196,9 +211,16 @@ public final class PartitionSummary {
         bucket.addedCount = bucket.liveCount;
         rewritten.add(number);
       }
-      fields.addAll(LongList.of(number, bucket.liveCount, bucket.addedCount));
     }
     isDirty = false;
+    return createSnapshot(partitionIndex, deleted, rewritten);
+  }
+
+  private Snapshot createSnapshot(int partitionIndex, LongList deleted, LongList rewritten) {
+    var fields = new LongArrayList();
+    buckets.forEach(
+        (number, bucket) ->
+            fields.addAll(LongList.of(number, bucket.liveCount, bucket.addedCount)));
     return new Snapshot(
         partitionIndex,
         keyCount,

@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -15,10 +16,11 @@ import java.util.List;
  * The rows of the index database. Integers in row keys are big-endian.
  *
  * <pre>
- * 1 partition:u16 hash:u64 key                         the key's state, with value locations
+ * 1 partition:u16 orderHash:u64 key                    the key's state, with value locations
  * 2 partition:u16 bucket:i64 generation:i64 number:i32 keys with a version stamped in the bucket
  * 3 partition:u16                                      {@link PartitionSummary}
  * 4                                                    {@link Manifest}
+ * 4 0                                                  present unless {@link IndexMigration} is due
  * 5 partition:u16 number:i64                           {@link FilterRows}
  * </pre>
  */
@@ -27,6 +29,8 @@ public final class Rows {
   public static final byte WRITE_TIME = 2;
   static final byte PARTITION = 3;
   static final byte[] MANIFEST_KEY = {4};
+  static final byte[] FORMAT_KEY = {4, 0};
+  static final byte[] FORMAT_VALUE = {2};
   public static final byte FILTER = 5;
 
   private static final int BUCKET_SHIFT = Long.numberOfTrailingZeros(Store.TIME_INDEX_WIDTH_MS);
@@ -79,9 +83,13 @@ public final class Rows {
   }
 
   public static byte[] encodeStateKey(int partitionIndex, Key key) {
-    return createKey(STATE, partitionIndex, Long.BYTES + key.getBytes().length)
-        .putLong(key.getHash())
-        .put(key.getBytes())
+    return encodeStateBound(partitionIndex, KeyBound.below(key));
+  }
+
+  static byte[] encodeStateBound(int partitionIndex, KeyBound bound) {
+    return createKey(STATE, partitionIndex, Long.BYTES + bound.bytes().length)
+        .putLong(bound.orderHash())
+        .put(bound.bytes())
         .array();
   }
 
@@ -97,7 +105,9 @@ public final class Rows {
     return ByteBuffer.wrap(rowKey).getChar(1);
   }
 
-  /** Returns the hash of a state row, the bucket of a key list or the number of a filter row. */
+  /**
+   * Returns the order hash of a state row, the bucket of a key list or the number of a filter row.
+   */
   public static long decodePosition(byte[] rowKey) {
     return ByteBuffer.wrap(rowKey).getLong(POSITION_OFFSET);
   }

@@ -1,12 +1,13 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.codec.Wire;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -253,39 +254,18 @@ public final class StateCache {
   }
 
   /**
-   * Puts into {@code states} the dirty states from {@code firstHash} up to the returned hash, which
-   * is {@code lastHash}, or less where that keeps their number near {@code limit}.
+   * Puts into {@code states} the first dirty states of {@code range}, up to {@code limit} from each
+   * generation. Those after the returned key may be outdated.
+   *
+   * @return the key through which they are complete, or null for the whole range
    */
-  public long copyDirtyStates(
-      int partitionIndex, long firstHash, long lastHash, int limit, Map<Key, KeyState> states) {
-    List<Generation> generations = getDirtyGenerations();
-    var selections = new ArrayList<LongArrayList>();
-    int count = 0;
-    for (Generation generation : generations) {
-      selections.add(generation.selectItems(partitionIndex, firstHash, lastHash));
-      count += selections.get(selections.size() - 1).size();
+  public @Nullable Key copyDirtyStates(
+      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
+    Key lastKey = null;
+    for (Generation generation : getDirtyGenerations()) {
+      Key cutKey = generation.copyStates(partitionIndex, range.endAt(lastKey), limit, states);
+      lastKey = cutKey == null ? lastKey : cutKey;
     }
-    long endHash =
-        count <= limit
-            ? lastHash
-            : firstHash + Long.divideUnsigned(lastHash - firstHash, count) * limit;
-    for (int i = 0; i < generations.size(); i++) {
-      for (var items = selections.get(i).iterator(); items.hasNext(); ) {
-        long item = items.nextLong();
-        if (item >>> 32 <= endHash >>> 32) {
-          generations
-              .get(i)
-              .readItem(
-                  item,
-                  entry -> {
-                    long distance = entry.key().getHash() - firstHash;
-                    if (Long.compareUnsigned(distance, endHash - firstHash) <= 0) {
-                      states.put(entry.key(), Rows.decodeState(entry.state()));
-                    }
-                  });
-        }
-      }
-    }
-    return endHash;
+    return lastKey;
   }
 }

@@ -1,0 +1,105 @@
+package dev.weir.core.store;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import java.util.ArrayList;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a page with the key that reaches any of three limits, so a page has room for at least one.
+ *
+ * @param keyCount counts deleted and expired keys too
+ * @param liveKeyCount counts the keys that have a live value at {@code nowMs}
+ * @param byteCount counts keys, live values and an estimate of the metadata
+ */
+public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowMs) {
+  public static final Codec<PageLimit> CODEC =
+      Codec.of(
+          (limit, output) ->
+              output
+                  .writeInt(limit.keyCount)
+                  .writeInt(limit.liveKeyCount)
+                  .writeInt(limit.byteCount)
+                  .writeLong(limit.nowMs),
+          input ->
+              new PageLimit(input.readInt(), input.readInt(), input.readInt(), input.readLong()));
+
+  private static final int METADATA_BYTES_PER_ACTOR = 64;
+
+  /** The size of a page that is being filled. */
+  public static final class Counter {
+    private final PageLimit limit;
+    private int keyCount;
+    private int liveKeyCount;
+    private long byteCount;
+
+    public Counter(PageLimit limit) {
+      this.limit = limit;
+    }
+
+    public void addKey(Key key, KeyState state) {
+      keyCount++;
+      liveKeyCount += state.countLiveVersions(limit.nowMs) > 0 ? 1 : 0;
+      byteCount +=
+          key.getBytes().length
+              + limit.countLiveBytes(state)
+              + (long) METADATA_BYTES_PER_ACTOR * state.vector().getActorCount();
+    }
+
+    public boolean isFull() {
+      return keyCount > 0
+          && (keyCount >= limit.keyCount
+              || liveKeyCount >= limit.liveKeyCount
+              || byteCount >= limit.byteCount);
+    }
+  }
+
+  public static PageLimit ofKeyCount(int keyCount) {
+    return new PageLimit(keyCount, Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the first page of {@code states}, without the empty ones.
+   *
+   * @param states in scan order, and complete through {@code lastKey}
+   */
+  public KeyPage cutPage(Map<Key, KeyState> states, @Nullable Key lastKey) {
+    var counter = new Counter(this);
+    var entries = new ArrayList<KeyEntry>();
+    for (Map.Entry<Key, KeyState> entry : states.entrySet()) {
+      if (counter.isFull()) {
+        return new KeyPage(entries, entries.get(entries.size() - 1).key());
+      }
+      if (!entry.getValue().isEmpty()) {
+        entries.add(new KeyEntry(entry.getKey(), entry.getValue()));
+        counter.addKey(entry.getKey(), entry.getValue());
+      }
+    }
+    return new KeyPage(entries, lastKey);
+  }
+
+  /** Returns whether the live values of {@code state} alone exceed {@code byteCount}. */
+  public boolean isOversized(KeyState state) {
+    return countLiveBytes(state) > byteCount;
+  }
+
+  /** Returns {@code state} without the values that a read at {@code nowMs} does not show. */
+  public KeyState dropExpiredValues(KeyState state) {
+    return state.mapVersions(
+        version ->
+            version.kind() == Version.Kind.VALUE && !version.isLive(nowMs)
+                ? version.toExpired()
+                : version);
+  }
+
+  private long countLiveBytes(KeyState state) {
+    long liveBytes = 0;
+    for (Version version : state.versions()) {
+      liveBytes += version.isLive(nowMs) ? version.valueLength() : 0;
+    }
+    return liveBytes;
+  }
+}

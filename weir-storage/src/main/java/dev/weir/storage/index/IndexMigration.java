@@ -1,0 +1,93 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Converts an index of format 1 in place, before the log is replayed. Format 1 ordered every state
+ * row by its key's own hash, so the rows of tagged keys move. All summaries are computed again.
+ *
+ * <p>Invariant: each key has exactly one row at all times, because one atomic batch deletes its old
+ * row and writes the new one. The format row comes last, so an interrupted migration is repeated.
+ */
+public final class IndexMigration {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexMigration.class);
+  private static final int MAX_BATCH_BYTES = 8 << 20;
+
+  private final IndexDatabase database;
+  private final int maxBatchBytes;
+  private final Runnable beforeSync;
+  private RowBatch batch = new RowBatch();
+
+  IndexMigration(IndexDatabase database, int maxBatchBytes, Runnable beforeSync) {
+    this.database = database;
+    this.maxBatchBytes = maxBatchBytes;
+    this.beforeSync = beforeSync;
+  }
+
+  /** Does nothing to an index that is empty or has the current format. */
+  public static void migrateIndex(IndexDatabase database) throws IOException {
+    new IndexMigration(database, MAX_BATCH_BYTES, () -> {}).migrateIfDue();
+  }
+
+  void migrateIfDue() throws IOException {
+    if (database.readValue(Rows.FORMAT_KEY) != null
+        || database.readValue(Rows.MANIFEST_KEY) == null) {
+      return;
+    }
+    Map<Integer, PartitionSummary> summaries = Manifest.loadSummaries(database);
+    long remainingKeyCount =
+        summaries.values().stream().mapToLong(PartitionSummary::getKeyCount).sum();
+    try {
+      for (Map.Entry<Integer, PartitionSummary> entry : summaries.entrySet()) {
+        LOG.info("migrating the index to format 2: remainingKeyCount={}", remainingKeyCount);
+        remainingKeyCount -= entry.getValue().getKeyCount();
+        migratePartition(entry.getKey(), entry.getValue());
+      }
+      batch.put(Rows.FORMAT_KEY, Rows.FORMAT_VALUE);
+      ingestBatch();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    LOG.info("migrated the index to format 2");
+  }
+
+  /** One scan reads one snapshot, so it does not meet the rows that it has moved. */
+  private void migratePartition(int partitionIndex, PartitionSummary summary) throws IOException {
+    summary.clearKeys();
+    database.scanStates(
+        partitionIndex,
+        KeyRange.ALL,
+        row -> {
+          byte[] rowKey = row.key();
+          byte[] state = row.value();
+          Key key = Rows.decodeStateKey(rowKey);
+          summary.updateKey(key, KeyState.EMPTY, Rows.decodeState(state));
+          if (Rows.decodePosition(rowKey) != key.getOrderHash()) {
+            batch.delete(rowKey);
+            batch.put(Rows.encodeStateKey(partitionIndex, key), state);
+          }
+          if (batch.getByteCount() >= maxBatchBytes) {
+            ingestBatch();
+          }
+          return true;
+        });
+    batch.putEncoded(Rows.encodePrefix(Rows.PARTITION, partitionIndex), summary::encode);
+  }
+
+  private void ingestBatch() {
+    try {
+      database.ingestRows(writer -> batch.writeRows(writer, () -> {}), beforeSync);
+      database.adjustCompactionRate();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    batch = new RowBatch();
+  }
+}

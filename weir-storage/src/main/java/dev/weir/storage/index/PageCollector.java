@@ -1,0 +1,37 @@
+package dev.weir.storage.index;
+
+import dev.weir.core.store.PageLimit;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the states that a scan offers into a map, until they reach a limit. */
+final class PageCollector {
+  private final PageLimit.Counter counter;
+  private final Map<Key, KeyState> states;
+  private @Nullable Key lastKey;
+  private boolean hasRefusedState;
+
+  PageCollector(PageLimit limit, Map<Key, KeyState> states) {
+    this.counter = new PageLimit.Counter(limit);
+    this.states = states;
+  }
+
+  /** Returns false, and adds nothing, if the page is full. */
+  boolean offerState(Key key, byte[] encodedState) {
+    hasRefusedState = counter.isFull();
+    if (!hasRefusedState) {
+      KeyState state = Rows.decodeState(encodedState);
+      counter.addKey(key, state);
+      states.put(key, state);
+      lastKey = key;
+    }
+    return !hasRefusedState;
+  }
+
+  /** Returns the key at which the page was cut, or null if it took every state. */
+  @Nullable Key getLastKey() {
+    return hasRefusedState ? lastKey : null;
+  }
+}
