@@ -8,6 +8,7 @@ import dev.weir.cli.command.ClusterCommand;
 import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
 import dev.weir.cli.command.NodeCommand;
+import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
 import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
@@ -47,6 +48,7 @@ public final class Main {
           DataCommands.Put.class,
           DataCommands.Get.class,
           DataCommands.Delete.class,
+          RangeCommand.class,
           RepairCommand.class,
           NodeCommand.class,
           TransferCommand.class,

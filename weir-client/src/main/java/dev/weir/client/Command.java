@@ -19,4 +19,12 @@ interface Command<T> {
 
   /** Returns whether executing the command twice has the effect of executing it once. */
   boolean isIdempotent();
+
+  /**
+   * Returns false for a command that is slow by nature. It spends none of the hedge budget that
+   * writes need, and its latency says nothing about its node.
+   */
+  default boolean isHedged() {
+    return true;
+  }
 }

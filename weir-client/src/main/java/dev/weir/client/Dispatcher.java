@@ -34,6 +34,10 @@ final class Dispatcher {
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
   private final HedgePolicy hedgePolicy = new HedgePolicy();
+
+  /** The retry budget of the commands that are not hedged. */
+  private final HedgePolicy unhedgedRetries = new HedgePolicy();
+
   private final Router router = new Router(address -> new Node(address, this));
 
   Dispatcher(
@@ -92,13 +96,17 @@ final class Dispatcher {
       failWithTimeout(operation);
       return;
     }
-    hedgePolicy.addToken();
+    getBudget(operation).addToken();
     Node node = router.selectNode(operation, nowNanos);
     if (node == null) {
       failOperation(operation, router.getRefusal(operation, nowNanos));
     } else {
       startAttempt(operation, node, nowNanos);
     }
+  }
+
+  private HedgePolicy getBudget(Operation<?> operation) {
+    return operation.command.isHedged() ? hedgePolicy : unhedgedRetries;
   }
 
   private static void startAttempt(Operation<?> operation, Node node, long nowNanos) {
@@ -131,6 +139,14 @@ final class Dispatcher {
               ErrorCode.ERR, node + " sent a malformed reply: " + malformed));
       return;
     }
+    if (operation.command.isHedged()) {
+      recordLatency(operation, node, latencyNanos, nowNanos);
+    }
+    finishOperation(operation);
+    operation.future.complete(result);
+  }
+
+  private void recordLatency(Operation<?> operation, Node node, long latencyNanos, long nowNanos) {
     hedgePolicy.recordLatency(latencyNanos);
     Node firstNode = operation.firstNode;
     if (firstNode != null && firstNode != node) {
@@ -138,8 +154,6 @@ final class Dispatcher {
     } else if (operation.sentAttemptCount > 1 || latencyNanos < hedgePolicy.getDelayNanos()) {
       node.health.recordWin();
     }
-    finishOperation(operation);
-    operation.future.complete(result);
   }
 
   private void handleError(
@@ -155,7 +169,7 @@ final class Dispatcher {
     Node next = retryable ? selectNextNode(operation, nowNanos) : null;
     if (next != null
         && next.health.getState() != NodeHealth.State.UNRESPONSIVE
-        && (isHealthier(next, node) || hedgePolicy.tryReserveAttempt())) {
+        && (isHealthier(next, node) || getBudget(operation).tryReserveAttempt())) {
       counters.retries.increment();
       startAttempt(operation, next, nowNanos);
     } else {
@@ -236,7 +250,7 @@ final class Dispatcher {
         index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
         index++) {
       Operation<?> operation = inFlight.get(index);
-      if (operation == null || operation.activeAttemptCount > 1) {
+      if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
       Node next = selectNextNode(operation, nowNanos);

@@ -10,8 +10,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A command that changes no data. {@code arguments} starts with the command name. */
-record QueryCommand<T>(List<byte[]> arguments, Function<Reply, T> parser) implements Command<T> {
+record QueryCommand<T>(List<byte[]> arguments, Function<Reply, T> parser, boolean isHedged)
+    implements Command<T> {
   private static final int FRAMING_BYTES_PER_ARGUMENT = 16;
+
+  QueryCommand(List<byte[]> arguments, Function<Reply, T> parser) {
+    this(arguments, parser, true);
+  }
 
   static <T> QueryCommand<T> create(Function<Reply, T> parser, String... words) {
     return new QueryCommand<>(Stream.of(words).map(word -> word.getBytes(UTF_8)).toList(), parser);

@@ -48,6 +48,18 @@ final class Replies {
         getText(fields.get(0)), List.of(siblings), ReadSource.valueOf(getText(fields.get(2))));
   }
 
+  static RangePage parseRangePage(Reply reply) {
+    List<Reply> fields = getElements(reply);
+    List<RangePage.Entry> entries =
+        getElements(fields.get(1)).stream()
+            .map(Replies::getElements)
+            .map(
+                entry -> new RangePage.Entry(getBytes(entry.get(0)), parseReadResult(entry.get(1))))
+            .toList();
+    return new RangePage(
+        entries, fields.get(0) == Reply.Null.INSTANCE ? null : getText(fields.get(0)));
+  }
+
   private static Sibling parseSibling(List<Reply> fields) {
     boolean hasWriter = fields.get(1) != Reply.Null.INSTANCE;
     return new Sibling(

@@ -144,6 +144,14 @@ public final class WeirClient implements AutoCloseable {
   }
 
   /**
+   * Reads one page of the keys that {@code query} selects. Each key is read as by {@link #get}, but
+   * a page is not a snapshot.
+   */
+  public CompletableFuture<RangePage> getRange(RangeQuery query) {
+    return submitByKey(query.tag, query.createCommand());
+  }
+
+  /**
    * Reads the copy on {@code node} alone, with no coordination, read repair or failover. An
    * unresolved {@code node} is looked up on the calling thread.
    */

@@ -12,7 +12,10 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.range.RangeCoordinator;
+import dev.weir.core.range.RangeReplica;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
@@ -54,6 +57,7 @@ public final class Node {
   private final ClusterAdmin admin;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
+  private final RangeCoordinator ranges;
 
   public Node(NodeContext context) {
     this.context = context;
@@ -81,6 +85,7 @@ public final class Node {
             repair.getPartitionStates(),
             repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
+    ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
     backupReplica =
         new BackupReplica(
             context, topology, scheduler, replica, handoff, repair.getPartitionStates());
@@ -110,6 +115,7 @@ public final class Node {
     coordinator.start();
     admin.start();
     backupReplica.start();
+    new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
     context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);
   }
 
@@ -154,6 +160,10 @@ public final class Node {
 
   public BackupCoordinator getBackup() {
     return backup;
+  }
+
+  public RangeCoordinator getRanges() {
+    return ranges;
   }
 
   public ClusterAdmin getAdmin() {

@@ -11,5 +11,8 @@ public final class Limits {
 
   public static final int MAX_MGET_KEY_COUNT = 10_000;
 
+  /** A larger {@code LIMIT} of a range read has the effect of this one. */
+  public static final int MAX_RANGE_KEY_COUNT = 1_000;
+
   private Limits() {}
 }

@@ -48,7 +48,7 @@ final class NodeServices {
     this.context = context;
     node = new Node(context);
     var registry = new PrometheusRegistry();
-    service = new DataService(loop, node.getCoordinator(), registry);
+    service = new DataService(loop, node.getCoordinator(), node.getRanges(), registry);
     respServer =
         new RespServer(
             context.self(),

@@ -9,7 +9,6 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.client.ReadResult;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
-import dev.weir.client.WeirClientBuilder;
 import dev.weir.client.WeirException;
 import dev.weir.client.WriteOptions;
 import dev.weir.protocol.Limits;
@@ -33,9 +32,6 @@ import picocli.CommandLine.Parameters;
 
 /** {@code weir put}, {@code get} and {@code delete}, through the Java client. */
 public final class DataCommands {
-  /** Longer than the server's deadline, so that the server's own error is the one shown. */
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
-
   private DataCommands() {}
 
   abstract static class KeyCommand implements Callable<Integer> {
@@ -48,19 +44,7 @@ public final class DataCommands {
 
     @Override
     public Integer call() {
-      WeirClientBuilder builder =
-          WeirClient.builder()
-              .seeds(options.host.toString())
-              .eventLoopThreadCount(1)
-              .timeout(options.getTimeout(DEFAULT_TIMEOUT));
-      String password = options.readPassword(CommonOptions.CLIENT_PASSWORD_VARIABLE);
-      if (password != null) {
-        builder.password(password);
-      }
-      if (options.trustFile != null) {
-        builder.trustFile(options.trustFile);
-      }
-      try (WeirClient client = builder.build()) {
+      try (WeirClient client = options.createDataClient()) {
         return execute(client, key.getBytes(UTF_8));
       } catch (IOException e) {
         throw new CommandException(e.toString(), e);
@@ -215,7 +199,7 @@ public final class DataCommands {
     }
 
     /** The same shape as {@code GET /v1/kv/{key}}. */
-    private static ObjectNode toJson(ReadResult result) {
+    static ObjectNode toJson(ReadResult result) {
       ObjectNode reply = JsonNodeFactory.instance.objectNode().put("context", result.context());
       ArrayNode siblings = reply.putArray("siblings");
       for (Sibling sibling : result.siblings()) {

@@ -2,6 +2,8 @@ package dev.weir.cli.command;
 
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.NodeAddress;
+import dev.weir.client.WeirClient;
+import dev.weir.client.WeirClientBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,9 @@ import picocli.CommandLine.Option;
 final class HostOptions extends CommonOptions {
   /** Longer than a node's own waits for its peers, so that its partial result arrives. */
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Longer than the server's deadline, so that the server's own error is the one shown. */
+  private static final Duration DATA_TIMEOUT = Duration.ofSeconds(5);
 
   /** Longer than the wait of `cluster init` for its nodes. */
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(75);
@@ -28,6 +33,22 @@ final class HostOptions extends CommonOptions {
       paramLabel = "FILE",
       description = "PEM certificates to trust; turns TLS on. Default: WEIR_TRUST_FILE.")
   @Nullable Path trustFile;
+
+  WeirClient createDataClient() {
+    WeirClientBuilder builder =
+        WeirClient.builder()
+            .seeds(host.toString())
+            .eventLoopThreadCount(1)
+            .timeout(getTimeout(DATA_TIMEOUT));
+    String password = readPassword(CLIENT_PASSWORD_VARIABLE);
+    if (password != null) {
+      builder.password(password);
+    }
+    if (trustFile != null) {
+      builder.trustFile(trustFile);
+    }
+    return builder.build();
+  }
 
   AdminClient createQueryClient() {
     return createClient(QUERY_TIMEOUT);

@@ -11,7 +11,6 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -42,7 +41,7 @@ public final class BackupCoordinator {
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
     List<NodeId> sources =
-        listOwners(view, placement).stream()
+        view.listOwners(placement, isUsable, context.selfId()).stream()
             .filter(node -> placement.isReplica(node) || placement.isFenced())
             .toList();
     return new PageRead(context, placement, afterKey).readFrom(sources.iterator());
@@ -68,7 +67,7 @@ public final class BackupCoordinator {
     var request = new WriteRequest(partitionIndex, nowMs, new BackupPage(stamped, null));
     var quorum = new Quorum(placement);
     // A sick replica is written only if the quorum needs it. Otherwise it pulls the keys later.
-    List<NodeId> owners = listOwners(view, placement);
+    List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
     List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
     List<NodeId> otherOwners = owners.stream().filter(isUsable.negate()).toList();
     return writeTo(usableOwners, request, quorum)
@@ -102,18 +101,5 @@ public final class BackupCoordinator {
                   }));
     }
     return Futures.awaitAll(calls);
-  }
-
-  /** Returns the replicas and the transfer target: usable nodes first, and among them this one. */
-  private List<NodeId> listOwners(ClusterView view, Placement placement) {
-    List<NodeId> owners = new ArrayList<>(placement.replicas());
-    if (placement.transfer() != null) {
-      owners.add(placement.requireTransfer().target());
-    }
-    owners.removeIf(view::isBanned);
-    owners.sort(
-        Comparator.comparing((NodeId node) -> !isUsable.test(node))
-            .thenComparing(node -> !node.equals(context.selfId())));
-    return owners;
   }
 }

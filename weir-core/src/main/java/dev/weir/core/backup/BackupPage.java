@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Network;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -29,15 +30,13 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   /** The scheduler's cost of one key, beyond its bytes. */
   static final long KEY_COST_BYTES = 128;
 
-  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.VALUES_CODEC);
-
   static final Codec<BackupPage> CODEC =
       Codec.of(
-          (page, output) -> {
-            ENTRIES.encode(page.entries, output);
-            writeOptionalKey(page.lastKey, output);
-          },
-          input -> new BackupPage(ENTRIES.decode(input), readOptionalKey(input)));
+          (page, output) -> KeyPage.VALUES_CODEC.encode(page.toKeyPage(), output),
+          input -> {
+            KeyPage page = KeyPage.VALUES_CODEC.decode(input);
+            return new BackupPage(page.entries(), page.lastKey());
+          });
 
   public BackupPage {
     entries = List.copyOf(entries);
@@ -82,15 +81,8 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
     return this;
   }
 
-  static void writeOptionalKey(@Nullable Key key, ByteBuf output) {
-    output.writeBoolean(key != null);
-    if (key != null) {
-      Key.CODEC.encode(key, output);
-    }
-  }
-
-  static @Nullable Key readOptionalKey(ByteBuf input) {
-    return input.readBoolean() ? Key.CODEC.decode(input) : null;
+  KeyPage toKeyPage() {
+    return new KeyPage(entries, lastKey);
   }
 
   private static long computeCostBytes(KeyEntry entry) {

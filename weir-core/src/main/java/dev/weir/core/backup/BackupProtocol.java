@@ -6,6 +6,7 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,16 +52,16 @@ final class BackupProtocol {
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
                 output.writeLong(request.placementEpoch());
-                BackupPage.writeOptionalKey(request.afterKey(), output);
-                BackupPage.writeOptionalKey(request.lastKey(), output);
+                KeyPage.writeOptionalKey(request.afterKey(), output);
+                KeyPage.writeOptionalKey(request.lastKey(), output);
                 METADATA.encode(request.knownEntries(), output);
               },
               input ->
                   new ReadRequest(
                       Wire.readVarInt(input),
                       input.readLong(),
-                      BackupPage.readOptionalKey(input),
-                      BackupPage.readOptionalKey(input),
+                      KeyPage.readOptionalKey(input),
+                      KeyPage.readOptionalKey(input),
                       METADATA.decode(input))),
           Codec.of(
               (response, output) -> {

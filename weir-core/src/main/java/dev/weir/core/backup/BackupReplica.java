@@ -8,9 +8,9 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.replica.Replica;
-import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -45,7 +45,7 @@ public final class BackupReplica {
 
   private final NodeContext context;
   private final Store store;
-  private final Topology topology;
+  private final CopyGuard guard;
   private final Scheduler scheduler;
   private final Replica replica;
   private final Handoff handoff;
@@ -65,7 +65,7 @@ public final class BackupReplica {
       PartitionStates partitions) {
     this.context = context;
     this.store = context.store();
-    this.topology = topology;
+    this.guard = new CopyGuard(context.selfId(), topology, replica);
     this.scheduler = scheduler;
     this.replica = replica;
     this.handoff = handoff;
@@ -81,7 +81,7 @@ public final class BackupReplica {
 
   private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
     checkReadable(sender, request);
-    long startCompleteMs = partitions.getCompleteTimeMs(request.partitionIndex());
+    Supplier<CopyTimes> times = guard.startRead(request.partitionIndex());
     return scanRange(sender, request, request.afterKey())
         .thenCompose(
             scanned -> {
@@ -93,16 +93,7 @@ public final class BackupReplica {
                   ? CompletableFuture.completedFuture(page)
                   : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
             })
-        .thenApply(
-            page -> {
-              CopyTimes times = replica.getCopyTimes(request.partitionIndex(), startCompleteMs);
-              if (!times.isCompleteToWatermark()) {
-                throw new OperationException(
-                    "node %s reached watermarkMs=%d during the read"
-                        .formatted(context.selfId(), times.watermarkMs()));
-              }
-              return new ReadResponse(times, page);
-            });
+        .thenApply(page -> new ReadResponse(times.get(), page));
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */
@@ -176,25 +167,7 @@ public final class BackupReplica {
   }
 
   private void checkReadable(NodeId sender, ReadRequest request) {
-    checkOwnership(sender, request.partitionIndex());
-    if (replica.getQuorumEpoch(request.partitionIndex()) != request.placementEpoch()) {
-      topology.onEpochMismatch(sender);
-      throw new OperationException(
-          "node %s is not caught up at placementEpoch=%d"
-              .formatted(context.selfId(), request.placementEpoch()));
-    }
-  }
-
-  private void checkOwnership(NodeId sender, int partitionIndex) {
-    ClusterView view = topology.getView();
-    if (view == null
-        || partitionIndex >= view.getPartitionCount()
-        || view.isBanned(sender)
-        || view.isBanned(context.selfId())
-        || !view.getPlacement(partitionIndex).isOwner(context.selfId())) {
-      topology.onEpochMismatch(sender);
-      throw new OperationException("node %s has another ring".formatted(context.selfId()));
-    }
+    guard.checkReadable(sender, request.partitionIndex(), request.placementEpoch());
   }
 
   private CompletableFuture<Long> writeEntries(NodeId sender, WriteRequest request) {
@@ -203,7 +176,7 @@ public final class BackupReplica {
             request.page().getCostBytes(),
             writeTimeoutMs,
             () -> {
-              checkOwnership(sender, partitionIndex);
+              guard.checkOwnership(sender, partitionIndex);
               // As for a client's write. Below the seal it would be dropped, or never repaired.
               long sealMs = partitions.getSealTimeMs(partitionIndex);
               if (request.timestampMs() < sealMs) {

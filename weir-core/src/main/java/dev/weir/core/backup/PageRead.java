@@ -4,17 +4,14 @@ import dev.weir.core.backup.BackupProtocol.ReadRequest;
 import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.CopyTimes;
-import dev.weir.core.replica.ReplicaCopy;
+import dev.weir.core.replica.PageCopy;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +23,11 @@ import org.jspecify.annotations.Nullable;
  * falls.
  */
 final class PageRead {
-  private record Copy(NodeId node, CopyTimes times, BackupPage page) {}
-
   private final NodeContext context;
   private final Placement placement;
   private final @Nullable Key afterKey;
   private final Quorum quorum;
-  private final List<Copy> copies = new ArrayList<>();
+  private final List<PageCopy> copies = new ArrayList<>();
   private @Nullable Key lastKey;
 
   PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
@@ -76,39 +71,14 @@ final class PageRead {
 
   private void addCopy(NodeId source, ReadResponse response) {
     quorum.recordSuccess(source);
-    copies.add(new Copy(source, response.times(), response.page()));
+    copies.add(new PageCopy(source, response.times(), response.page().toKeyPage()));
     if (response.page().lastKey() != null) {
       lastKey = response.page().lastKey();
     }
   }
 
   private BackupPage mergeCopies() {
-    var statesByKey = new TreeMap<Key, KeyState[]>();
-    for (int i = 0; i < copies.size(); i++) {
-      for (KeyEntry entry : copies.get(i).page().entries()) {
-        if (lastKey == null || entry.key().compareTo(lastKey) <= 0) {
-          statesByKey.computeIfAbsent(entry.key(), key -> new KeyState[copies.size()])[i] =
-              entry.state();
-        }
-      }
-    }
-    List<KeyEntry> entries = new ArrayList<>();
-    statesByKey.forEach(
-        (key, states) -> {
-          List<ReplicaCopy> keyCopies = new ArrayList<>();
-          for (int i = 0; i < states.length; i++) {
-            Copy copy = copies.get(i);
-            keyCopies.add(
-                new ReplicaCopy(
-                    copy.node(),
-                    Objects.requireNonNullElse(states[i], KeyState.EMPTY),
-                    copy.times()));
-          }
-          KeyState merged = ReplicaCopy.mergeCopies(keyCopies);
-          if (!merged.versions().isEmpty()) {
-            entries.add(new KeyEntry(key, merged));
-          }
-        });
+    List<KeyEntry> entries = PageCopy.mergeCopies(copies, Comparator.naturalOrder()).entries();
     return new BackupPage(entries, lastKey).truncate(BackupProtocol.MAX_PAGE_BYTES);
   }
 }

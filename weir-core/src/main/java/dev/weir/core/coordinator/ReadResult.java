@@ -19,7 +19,8 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
   private static final Comparator<Version> NEWEST_FIRST =
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
-  static ReadResult of(long clusterId, Key key, KeyState state, long nowMs, ReadSource source) {
+  public static ReadResult of(
+      long clusterId, Key key, KeyState state, long nowMs, ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.versions());
     siblings.removeIf(version -> !version.isLive(nowMs));
     siblings.sort(NEWEST_FIRST);

@@ -7,5 +7,7 @@ public enum TrafficClass {
   /** Membership, ring views and operator commands. */
   CONTROL,
   /** Repair, handoff and transfer. */
-  BACKGROUND
+  BACKGROUND,
+  /** Range reads, whose large replies must not delay a write. */
+  RANGE
 }

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +166,19 @@ public final class ClusterView {
 
   public boolean isBanned(NodeId node) {
     return roster.isBanned(node);
+  }
+
+  /** Returns the owners that are not banned: usable ones first, and among them {@code selfId}. */
+  public List<NodeId> listOwners(Placement placement, Predicate<NodeId> isUsable, NodeId selfId) {
+    List<NodeId> owners = new ArrayList<>(placement.replicas());
+    if (placement.transfer() != null) {
+      owners.add(placement.requireTransfer().target());
+    }
+    owners.removeIf(this::isBanned);
+    owners.sort(
+        Comparator.comparing((NodeId node) -> !isUsable.test(node))
+            .thenComparing(node -> !node.equals(selfId)));
+    return owners;
   }
 
   public List<NodeId> getBannedIds() {

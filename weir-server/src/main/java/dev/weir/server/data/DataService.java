@@ -4,6 +4,9 @@ import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.range.RangeCoordinator;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
@@ -22,18 +25,25 @@ import java.util.List;
 public final class DataService {
   private final NettyEventLoop loop;
   private final Coordinator coordinator;
+  private final RangeCoordinator ranges;
   private final DistributionDataPoint writeDurations;
   private final DistributionDataPoint readDurations;
+  private final DistributionDataPoint rangeDurations;
   private int inFlightCount;
   private boolean isDraining;
 
-  public DataService(NettyEventLoop loop, Coordinator coordinator, PrometheusRegistry registry) {
+  public DataService(
+      NettyEventLoop loop,
+      Coordinator coordinator,
+      RangeCoordinator ranges,
+      PrometheusRegistry registry) {
     this.loop = loop;
     this.coordinator = coordinator;
+    this.ranges = ranges;
     Histogram durations =
         Histogram.builder()
             .name("weir_request_duration_seconds")
-            .help("Time from receipt to result of successful requests, per key.")
+            .help("Time from receipt to result of successful requests, per key or page.")
             .labelNames("operation")
             .classicOnly()
             .classicUpperBounds(0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2)
@@ -41,6 +51,7 @@ public final class DataService {
             .register(registry);
     writeDurations = durations.labelValues("write");
     readDurations = durations.labelValues("read");
+    rangeDurations = durations.labelValues("range");
   }
 
   /** Call once per client command, before its writes and reads. Throws during a drain. */
@@ -61,6 +72,11 @@ public final class DataService {
       Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
     coordinator.read(
         key, allowsStale, receivedNanos, trackRequest(readDurations, receivedNanos, callback));
+  }
+
+  public void readRange(
+      RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
+    ranges.readRange(query, receivedNanos, trackRequest(rangeDurations, receivedNanos, callback));
   }
 
   public void readLocal(Key key, ResultCallback<ReadResult> callback) {

@@ -2,8 +2,10 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -11,6 +13,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.data.DataService;
+import dev.weir.server.data.RangeArguments;
 import dev.weir.server.data.WriteArguments;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +22,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** {@code /v1/kv/{key}}: the data commands over HTTP. */
+/** {@code /v1/kv/{key}} and {@code /v1/range/{tag}}: the data commands over HTTP. */
 public final class DataRoutes {
   private static final String PATH = "/v1/kv/{key}";
 
   private record WriteBody(WriteOutcome outcome) {}
 
   private record ReadBody(String context, List<SiblingBody> siblings, ReadSource source) {}
+
+  private record RangeBody(@Nullable String cursor, List<EntryBody> entries) {}
+
+  private record EntryBody(byte[] key, @JsonUnwrapped ReadBody read) {}
 
   /** The sequence is a string because JavaScript's numbers end at 2^53. */
   private record SiblingBody(
@@ -40,7 +47,8 @@ public final class DataRoutes {
     router
         .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
         .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
-        .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call));
+        .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call))
+        .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call));
   }
 
   private static CompletableFuture<HttpReply> write(
@@ -72,6 +80,25 @@ public final class DataRoutes {
     return reply;
   }
 
+  private static CompletableFuture<HttpReply> readRange(DataService service, HttpCall call) {
+    call.checkParameterNames(Set.of("tag", "prefix", "from", "to", "order", "limit", "cursor"));
+    service.admitRequest(call.receivedNanos());
+    Map<String, byte[]> parameters = call.parameters();
+    var arguments =
+        new RangeArguments(
+            call.requireBytes("tag"),
+            parameters.get("prefix"),
+            parameters.get("from"),
+            parameters.get("to"),
+            parameters.get("order"),
+            parameters.get("limit"),
+            parameters.get("cursor"));
+    var reply = new CompletableFuture<HttpReply>();
+    service.readRange(
+        arguments.toQuery(), call.receivedNanos(), createCallback(reply, DataRoutes::describePage));
+    return reply;
+  }
+
   private static Key admitCall(DataService service, HttpCall call, Set<String> parameterNames) {
     call.checkParameterNames(parameterNames);
     service.admitRequest(call.receivedNanos());
@@ -79,12 +106,29 @@ public final class DataRoutes {
   }
 
   private static HttpReply describeResult(ReadResult result) {
-    List<SiblingBody> siblings =
-        result.siblings().stream().map(DataRoutes::describeSibling).toList();
-    return HttpReply.ofJson(
-            siblings.isEmpty() ? 404 : 200,
-            new ReadBody(new String(result.context(), US_ASCII), siblings, result.source()))
-        .withValueBytes(result.siblings().stream().mapToLong(Version::valueLength).sum());
+    return HttpReply.ofJson(result.siblings().isEmpty() ? 404 : 200, createReadBody(result))
+        .withValueBytes(countValueBytes(result));
+  }
+
+  private static HttpReply describePage(RangeResult page) {
+    List<EntryBody> entries =
+        page.entries().stream()
+            .map(entry -> new EntryBody(entry.key().getBytes(), createReadBody(entry.result())))
+            .toList();
+    return HttpReply.ofJson(200, new RangeBody(RangeArguments.encodeCursor(page), entries))
+        .withValueBytes(
+            page.entries().stream().mapToLong(entry -> countValueBytes(entry.result())).sum());
+  }
+
+  private static ReadBody createReadBody(ReadResult result) {
+    return new ReadBody(
+        new String(result.context(), US_ASCII),
+        result.siblings().stream().map(DataRoutes::describeSibling).toList(),
+        result.source());
+  }
+
+  private static long countValueBytes(ReadResult result) {
+    return result.siblings().stream().mapToLong(Version::valueLength).sum();
   }
 
   private static SiblingBody describeSibling(Version sibling) {

@@ -1,5 +1,8 @@
 package dev.weir.server.resp;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import java.util.Locale;
@@ -12,6 +15,7 @@ enum Command {
   KV_MGET(Kind.KEYLESS_READ, 1, Integer.MAX_VALUE),
   KV_DEL(Kind.WRITE, 1, 7),
   GET(Kind.READ, 1, 1),
+  KV_RANGE(Kind.READ, 1, 13),
   KV_LOCAL(Kind.READ, 1, 1),
   KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
   KV_REPLICAS(Kind.READ, 1, 1),

@@ -62,6 +62,7 @@ record CommandDispatcher(
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
       case KV_MGET -> data.startMultiRead(session, call, arguments);
+      case KV_RANGE -> data.startRangeRead(session, call, arguments);
       case KV_LOCALSEQ -> data.startSequenceRead(session, call, arguments);
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       case SET ->

@@ -105,6 +105,15 @@ final class DataCommands {
     return null;
   }
 
+  @Nullable ReplyWriter startRangeRead(Session session, Call call, byte[][] arguments) {
+    if (!admitCall(session, call)) {
+      return QUEUE_FULL;
+    }
+    session.sequencer.submitAfterWrites(
+        new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));
+    return null;
+  }
+
   /** Bypasses the sequencer, so it need not see the connection's unanswered writes. */
   @Nullable ReplyWriter startSequenceRead(Session session, Call call, byte[][] arguments) {
     if (!admitCall(session, call)) {
@@ -148,28 +157,8 @@ final class DataCommands {
   }
 
   private static WriteArguments parseWriteOptions(byte[][] arguments, int firstIndex) {
-    byte[][] values = new byte[WRITE_OPTIONS.size()][];
-    for (int index = firstIndex; index < arguments.length; index += 2) {
-      int optionIndex = findWriteOption(arguments[index]);
-      if (index + 1 == arguments.length) {
-        throw new RequestException(WRITE_OPTIONS.get(optionIndex) + " needs a value");
-      }
-      if (values[optionIndex] != null) {
-        throw new RequestException(WRITE_OPTIONS.get(optionIndex) + " is given twice");
-      }
-      values[optionIndex] = arguments[index + 1];
-    }
+    byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, firstIndex);
     return new WriteArguments(values[0], values[1], values[2], values[3]);
-  }
-
-  private static int findWriteOption(byte[] name) {
-    for (int index = 0; index < WRITE_OPTIONS.size(); index++) {
-      if (matchesKeyword(name, WRITE_OPTIONS.get(index))) {
-        return index;
-      }
-    }
-    throw new RequestException(
-        "unknown option " + Arguments.quoteArgument(name) + "; expected one of " + WRITE_OPTIONS);
   }
 
   private final class Write extends KeySequencer.Operation implements ResultCallback<WriteOutcome> {
@@ -257,11 +246,7 @@ final class DataCommands {
       if (result.source() == ReadSource.QUORUM) {
         session.recordQuorum(startedNanos, loop.getNanos());
       }
-      long replyBytes = result.context().length;
-      for (Version sibling : result.siblings()) {
-        replyBytes +=
-            SIBLING_OVERHEAD_BYTES + sibling.valueLength() + sibling.dot().actor().id().length;
-      }
+      long replyBytes = estimateResultBytes(result);
       if (!session.replies.tryReserve(call, replyBytes)) {
         receiver.accept(ReplyQueue.REPLIES_FULL);
       } else if (command == Command.GET) {
@@ -337,7 +322,16 @@ final class DataCommands {
             RespWriter.writeBulkString(output, Objects.requireNonNull(siblings.get(0).value()));
   }
 
-  private static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {
+  static long estimateResultBytes(ReadResult result) {
+    long replyBytes = result.context().length;
+    for (Version sibling : result.siblings()) {
+      replyBytes +=
+          SIBLING_OVERHEAD_BYTES + sibling.valueLength() + sibling.dot().actor().id().length;
+    }
+    return replyBytes;
+  }
+
+  static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {
     RespWriter.writeArrayHeader(output, 3);
     RespWriter.writeBulkString(output, result.context());
     RespWriter.writeArrayHeader(output, result.siblings().size());

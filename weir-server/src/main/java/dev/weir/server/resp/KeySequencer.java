@@ -2,6 +2,7 @@ package dev.weir.server.resp;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class KeySequencer {
     private final long keyHash;
     private final boolean isWrite;
     private boolean holdsLock;
+    private @Nullable WriteGroup writeGroup;
 
     Operation(long keyHash, boolean isWrite) {
       this.keyHash = keyHash;
@@ -39,6 +41,12 @@ final class KeySequencer {
     @Nullable ArrayDeque<Operation> waiters;
   }
 
+  /** The unfinished writes between two range reads, and the read that follows them. */
+  private static final class WriteGroup {
+    int writeCount;
+    @Nullable Operation nextRead;
+  }
+
   private static final long READ_WINDOW_BYTES = 4 << 20;
   private static final int MIN_READ_WINDOW = 4;
   private static final int MAX_READ_WINDOW = 1024;
@@ -48,6 +56,8 @@ final class KeySequencer {
   private final Long2ObjectOpenHashMap<KeyLock> locks = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
   private final ArrayDeque<Operation> readyReads = new ArrayDeque<>();
+  private final ArrayDeque<WriteGroup> closedGroups = new ArrayDeque<>();
+  private WriteGroup openGroup = new WriteGroup();
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
   private int runningReadCount;
   private int operationCount;
@@ -71,8 +81,29 @@ final class KeySequencer {
     return operationCount;
   }
 
+  /** Submits a read of unknown keys. It waits for all earlier writes, and no write waits for it. */
+  void submitAfterWrites(Operation read) {
+    operationCount++;
+    openGroup.nextRead = read;
+    closedGroups.add(openGroup);
+    openGroup = new WriteGroup();
+    releaseFinishedGroups();
+    startReadyOperations();
+  }
+
+  private void releaseFinishedGroups() {
+    while (!closedGroups.isEmpty() && closedGroups.element().writeCount == 0) {
+      readyReads.add(Objects.requireNonNull(closedGroups.remove().nextRead));
+    }
+  }
+
   void submitOperation(Operation operation) {
     operationCount++;
+    // On a shared connection, the earlier writes are those of other callers.
+    if (operation.isWrite && doReadsHoldLocks) {
+      operation.writeGroup = openGroup;
+      openGroup.writeCount++;
+    }
     KeyLock lock = locks.get(operation.keyHash);
     if (lock == null) {
       lock = new KeyLock();
@@ -99,6 +130,10 @@ final class KeySequencer {
     operationCount--;
     if (!operation.isWrite) {
       runningReadCount--;
+    }
+    if (operation.writeGroup != null) {
+      operation.writeGroup.writeCount--;
+      releaseFinishedGroups();
     }
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);

@@ -8,8 +8,12 @@ import dev.weir.core.backup.BackupPage;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -66,6 +70,13 @@ class FrameFuzzTest {
     cluster.callNode(
         first,
         node -> node.getBackup().restoreEntries(cluster.getView(), partitionIndex, page.entries()));
+    var range = new Response<RangeResult>();
+    var query = new RangeQuery(Key.of("{key0}"), KeyRange.ALL, 3);
+    first
+        .getLoop()
+        .execute(
+            () -> first.getNode().getRanges().readRange(query, first.getLoop().getNanos(), range));
+    cluster.waitForResponse(range).getResult();
     cluster.callNode(first, node -> node.getAdmin().startRepair(true));
     cluster.callNode(first, node -> node.getAdmin().verifyReplicas(cluster.getView(), 30_000));
     cluster.waitUntilConverged();

@@ -1,0 +1,97 @@
+package dev.weir.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Selects keys that share a hash tag, in the order of their unsigned bytes. Immutable.
+ *
+ * <pre>{@code
+ * RangeQuery.ofTag("17").from("{17}:1800000000000").descending().limit(120)
+ * }</pre>
+ */
+public final class RangeQuery {
+  private static final byte[] NAME = "KV.RANGE".getBytes(UTF_8);
+
+  final byte[] tag;
+  private final Map<String, byte[]> options;
+
+  private RangeQuery(byte[] tag, Map<String, byte[]> options) {
+    this.tag = tag;
+    this.options = options;
+  }
+
+  /** Selects all keys with the hash tag {@code tag}, which may be given with its braces. */
+  public static RangeQuery ofTag(byte[] tag) {
+    return new RangeQuery(tag, Map.of());
+  }
+
+  /** As {@link #ofTag(byte[])}, in UTF-8. */
+  public static RangeQuery ofTag(String tag) {
+    return ofTag(tag.getBytes(UTF_8));
+  }
+
+  /** Selects only the keys that start with {@code prefix}. */
+  public RangeQuery prefix(byte[] prefix) {
+    return withOption("PREFIX", prefix);
+  }
+
+  /** As {@link #prefix(byte[])}, in UTF-8. */
+  public RangeQuery prefix(String prefix) {
+    return prefix(prefix.getBytes(UTF_8));
+  }
+
+  /** Sets the inclusive lower bound, in either direction. {@code key} must have the tag. */
+  public RangeQuery from(byte[] key) {
+    return withOption("FROM", key);
+  }
+
+  /** As {@link #from(byte[])}, in UTF-8. */
+  public RangeQuery from(String key) {
+    return from(key.getBytes(UTF_8));
+  }
+
+  /** Sets the inclusive upper bound, in either direction. {@code key} must have the tag. */
+  public RangeQuery to(byte[] key) {
+    return withOption("TO", key);
+  }
+
+  /** As {@link #to(byte[])}, in UTF-8. */
+  public RangeQuery to(String key) {
+    return to(key.getBytes(UTF_8));
+  }
+
+  /** Reads the highest key first. */
+  public RangeQuery descending() {
+    return withOption("ORDER", "DESC".getBytes(UTF_8));
+  }
+
+  /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
+  public RangeQuery limit(long keyCount) {
+    if (keyCount < 1) {
+      throw new IllegalArgumentException("the limit must be at least 1, got " + keyCount);
+    }
+    return withOption("LIMIT", Long.toString(keyCount).getBytes(UTF_8));
+  }
+
+  /** Continues after the page of this query that returned {@code cursor}. */
+  public RangeQuery after(String cursor) {
+    return withOption("CURSOR", cursor.getBytes(UTF_8));
+  }
+
+  private RangeQuery withOption(String name, byte[] value) {
+    var changedOptions = new LinkedHashMap<>(options);
+    changedOptions.put(name, value);
+    return new RangeQuery(tag, changedOptions);
+  }
+
+  Command<RangePage> createCommand() {
+    List<byte[]> arguments = new ArrayList<>(List.of(NAME, tag));
+    options.forEach((name, value) -> arguments.addAll(List.of(name.getBytes(UTF_8), value)));
+    return new QueryCommand<>(arguments, Replies::parseRangePage, false);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.weir.core.range;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.range.RangeProtocol.Request;
+import dev.weir.core.range.RangeProtocol.Response;
+import dev.weir.core.replica.PageCopy;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the start of a range from a quorum of replicas in parallel, and merges their pages. While
+ * the quorum is late, it asks every replica that has no request pending, at growing intervals.
+ *
+ * <p>Invariant: all merged pages come from replicas that were caught up in one placement epoch.
+ */
+final class QuorumScan {
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  /** What all scans of one node share. */
+  record Dependencies(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {}
+
+  /**
+   * The merged page.
+   *
+   * @param omittedKey the page's last key, if a replica omitted its state; it then has no entry
+   */
+  record Result(KeyPage page, @Nullable Key omittedKey) {}
+
+  private final Dependencies dependencies;
+  private final EventLoop loop;
+  private final KeyRange range;
+  private final PageLimit limit;
+  private final long deadlineNanos;
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
+  private final Map<NodeId, Response> responses = new LinkedHashMap<>();
+  private final Map<NodeId, String> failures = new LinkedHashMap<>();
+  private Placement placement;
+
+  // Masks of Placement.getOwnerBit. The owners in failedMask are not asked until the next hedge.
+  private int pendingMask;
+  private int answeredMask;
+  private int failedMask;
+
+  QuorumScan(
+      Dependencies dependencies,
+      int partitionIndex,
+      KeyRange range,
+      PageLimit limit,
+      long deadlineNanos) {
+    this.dependencies = dependencies;
+    this.loop = dependencies.context().loop();
+    this.range = range;
+    this.limit = limit;
+    this.deadlineNanos = deadlineNanos;
+    this.placement = getView().getPlacement(partitionIndex);
+  }
+
+  CompletableFuture<Result> start() {
+    askOwners(false);
+    scheduleHedge(HEDGE_DELAY_NANOS);
+    return result;
+  }
+
+  private ClusterView getView() {
+    return Objects.requireNonNull(dependencies.topology().getView());
+  }
+
+  private long getRemainingNanos() {
+    return Math.max(0, deadlineNanos - loop.getNanos());
+  }
+
+  private void scheduleHedge(long delayNanos) {
+    Cancellable timer =
+        loop.schedule(Math.min(delayNanos, getRemainingNanos()), () -> runHedge(delayNanos));
+    result.whenComplete((page, failure) -> timer.cancel());
+  }
+
+  private void runHedge(long delayNanos) {
+    if (getRemainingNanos() == 0) {
+      result.completeExceptionally(
+          new RangeException(
+              ErrorCode.UNAVAILABLE,
+              "%d of the replicas %s answered and are caught up, which is no quorum: %s"
+                  .formatted(responses.size(), placement.replicas(), failures.values())));
+      return;
+    }
+    Placement latest = getView().getPlacement(placement.partitionIndex());
+    if (latest.epoch() != placement.epoch()) {
+      placement = latest;
+      responses.clear();
+      pendingMask = 0;
+      answeredMask = 0;
+    }
+    failedMask = 0;
+    askOwners(true);
+    scheduleHedge(2 * delayNanos);
+  }
+
+  private void askOwners(boolean asksAll) {
+    NodeId selfId = dependencies.context().selfId();
+    for (NodeId owner : getView().listOwners(placement, dependencies.isUsable(), selfId)) {
+      boolean isNeeded = asksAll || !placement.isQuorum(pendingMask | answeredMask);
+      boolean isAsked =
+          (placement.getOwnerBit(owner) & (pendingMask | answeredMask | failedMask)) != 0;
+      if (isNeeded && !isAsked && (placement.isReplica(owner) || placement.isFenced())) {
+        askOwner(owner);
+      }
+    }
+  }
+
+  private void askOwner(NodeId owner) {
+    pendingMask |= placement.getOwnerBit(owner);
+    var request = new Request(placement.partitionIndex(), placement.epoch(), range, limit);
+    long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
+    CompletableFuture<Response> call =
+        dependencies.context().rpc().call(owner, RangeProtocol.READ, request, timeoutMs);
+    // A call to a stalled replica would otherwise retain this scan's pages until its timeout.
+    result.whenComplete((page, failure) -> call.cancel(false));
+    call.handle(
+            (response, failure) -> {
+              if (!result.isDone() && request.placementEpoch() == placement.epoch()) {
+                pendingMask &= ~placement.getOwnerBit(owner);
+                if (failure == null) {
+                  handleResponse(owner, response);
+                } else {
+                  handleFailure(owner, failure);
+                }
+              }
+              return true;
+            })
+        .exceptionally(result::completeExceptionally);
+  }
+
+  private void handleResponse(NodeId owner, Response response) {
+    answeredMask |= placement.getOwnerBit(owner);
+    responses.put(owner, response);
+    if (placement.isQuorum(answeredMask)) {
+      result.complete(mergeResponses());
+    }
+  }
+
+  private void handleFailure(NodeId owner, Throwable failure) {
+    failedMask |= placement.getOwnerBit(owner);
+    failures.put(owner, String.valueOf(failure.getMessage()));
+    askOwners(false);
+  }
+
+  private Result mergeResponses() {
+    List<PageCopy> copies = new ArrayList<>();
+    responses.forEach(
+        (node, response) -> copies.add(new PageCopy(node, response.times(), response.page())));
+    KeyPage page = PageCopy.mergeCopies(copies, range.getScanOrder());
+    Key lastKey = page.lastKey();
+    if (responses.values().stream()
+        .noneMatch(
+            response ->
+                response.omitsLastKey() && Objects.equals(response.page().lastKey(), lastKey))) {
+      return new Result(page, null);
+    }
+    List<KeyEntry> entries =
+        page.entries().stream().filter(entry -> !Objects.equals(entry.key(), lastKey)).toList();
+    return new Result(new KeyPage(entries, lastKey), lastKey);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.core.range;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The entry point for range reads. Each key of a page has the guarantees of a quorum read; a page
+ * is not a snapshot. Range reads have their own admission, peer connections and disk threads.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class RangeCoordinator {
+  /** Bounds the memory of the pages in flight. */
+  private static final int MAX_RUNNING_COUNT = 32;
+
+  /** Keeps a partition without a quorum from taking all permits. */
+  private static final int MAX_RUNNING_COUNT_PER_PARTITION = 4;
+
+  private final QuorumScan.Dependencies dependencies;
+  private final NodeContext context;
+  private final Coordinator coordinator;
+  private final long timeoutNanos;
+  private final ReadQueue nodeQueue;
+  private final Map<Integer, ReadQueue> partitionQueues = new HashMap<>();
+
+  public RangeCoordinator(
+      NodeContext context, Topology topology, Predicate<NodeId> isUsable, Coordinator coordinator) {
+    this.dependencies = new QuorumScan.Dependencies(context, topology, isUsable);
+    this.context = context;
+    this.coordinator = coordinator;
+    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS));
+    nodeQueue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+  }
+
+  /** {@code receivedNanos} is the loop's time at which the request's deadline starts. */
+  public void readRange(
+      RangeQuery query, long receivedNanos, ResultCallback<RangeResult> callback) {
+    Futures.detachFuture(
+        context.loop(),
+        Futures.startAction(() -> admitQuery(query, receivedNanos))
+            .handle(
+                (result, failure) -> {
+                  if (failure == null) {
+                    callback.onSuccess(result);
+                  } else {
+                    reportFailure(OperationException.unwrap(failure), callback);
+                  }
+                  return true;
+                }));
+  }
+
+  private CompletableFuture<RangeResult> admitQuery(RangeQuery query, long receivedNanos) {
+    ClusterView view = dependencies.topology().getView();
+    if (view == null || view.isBanned(context.selfId())) {
+      throw new RangeException(
+          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " is not a member of a cluster");
+    }
+    Supplier<CompletableFuture<RangeResult>> read =
+        () ->
+            new RangeOperation(dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
+                .readPage();
+    return partitionQueues
+        .computeIfAbsent(
+            view.getPartitionIndex(query.tagKey().getSlot()),
+            unused -> new ReadQueue(context.loop(), MAX_RUNNING_COUNT_PER_PARTITION))
+        .submitRead(
+            getMaxWaitNanos(receivedNanos),
+            () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
+  }
+
+  /** Leaves half of the timeout for the read itself. */
+  private long getMaxWaitNanos(long receivedNanos) {
+    return receivedNanos + timeoutNanos / 2 - context.loop().getNanos();
+  }
+
+  private void reportFailure(Throwable cause, ResultCallback<RangeResult> callback) {
+    if (cause instanceof RangeException failure) {
+      callback.onFailure(failure.code, String.valueOf(failure.getMessage()));
+    } else {
+      context.loop().reportRequestFailure("range read", cause);
+      callback.onFailure(
+          ErrorCode.UNAVAILABLE, "internal error; see the log of node " + context.selfId());
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.weir.core.range;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.replica.CopyTimes;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.PageLimit;
+
+/** The request from a {@link QuorumScan} to a {@link RangeReplica}. */
+final class RangeProtocol {
+  record Request(int partitionIndex, long placementEpoch, KeyRange range, PageLimit limit) {}
+
+  /**
+   * A replica's page, with the live values.
+   *
+   * @param omitsLastKey the page has no entry for its last key, whose values are too large for it
+   */
+  record Response(CopyTimes times, KeyPage page, boolean omitsLastKey) {}
+
+  static final RpcMethod<Request, Response> READ =
+      new RpcMethod<>(
+          112,
+          "range.read",
+          TrafficClass.RANGE,
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                KeyRange.CODEC.encode(request.range(), output.writeLong(request.placementEpoch()));
+                PageLimit.CODEC.encode(request.limit(), output);
+              },
+              input ->
+                  new Request(
+                      Wire.readVarInt(input),
+                      input.readLong(),
+                      KeyRange.CODEC.decode(input),
+                      PageLimit.CODEC.decode(input))),
+          Codec.of(
+              (response, output) -> {
+                CopyTimes.CODEC.encode(response.times(), output);
+                KeyPage.VALUES_CODEC.encode(response.page(), output);
+                output.writeBoolean(response.omitsLastKey());
+              },
+              input ->
+                  new Response(
+                      CopyTimes.CODEC.decode(input),
+                      KeyPage.VALUES_CODEC.decode(input),
+                      input.readBoolean())));
+
+  private RangeProtocol() {}
+}

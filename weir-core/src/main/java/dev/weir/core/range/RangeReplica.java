@@ -1,0 +1,65 @@
+package dev.weir.core.range;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.range.RangeProtocol.Request;
+import dev.weir.core.range.RangeProtocol.Response;
+import dev.weir.core.replica.CopyGuard;
+import dev.weir.core.replica.CopyTimes;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.PageLimit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Serves pages of range reads from the local store. Thread ownership: the event loop. */
+public final class RangeReplica {
+  /** Bounds the pages that can queue ahead of a write on the event loop. */
+  private static final int MAX_RUNNING_COUNT = 2;
+
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeContext context;
+  private final CopyGuard guard;
+  private final ReadQueue queue;
+
+  public RangeReplica(NodeContext context, CopyGuard guard) {
+    this.context = context;
+    this.guard = guard;
+    this.queue = new ReadQueue(context.loop(), MAX_RUNNING_COUNT);
+  }
+
+  public void start() {
+    context
+        .rpc()
+        .registerQuery(
+            RangeProtocol.READ,
+            (sender, request) -> queue.submitRead(MAX_WAIT_NANOS, () -> readPage(sender, request)));
+  }
+
+  private CompletableFuture<Response> readPage(NodeId sender, Request request) {
+    int partitionIndex = request.partitionIndex();
+    guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+    Supplier<CopyTimes> times = guard.startRead(partitionIndex);
+    return context
+        .store()
+        .readRange(partitionIndex, request.range(), request.limit())
+        .thenApply(
+            page -> {
+              guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+              return createResponse(times.get(), page, request.limit());
+            });
+  }
+
+  private static Response createResponse(CopyTimes times, KeyPage page, PageLimit limit) {
+    List<KeyEntry> entries = page.entries();
+    for (int i = 0; i < entries.size(); i++) {
+      if (limit.isOversized(entries.get(i).state())) {
+        return new Response(times, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
+      }
+    }
+    return new Response(times, page, false);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.weir.core.range;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
+import dev.weir.protocol.ErrorCode;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs a limited number of reads at a time, in order. Thread ownership: the event loop. */
+@SuppressWarnings("CollectionUndefinedEquality") // Futures have identity.
+final class ReadQueue {
+  private static final int MAX_WAITING_COUNT = 1024;
+
+  private final EventLoop loop;
+  private final int maxRunningCount;
+  private final Set<CompletableFuture<Void>> waitingGrants = new LinkedHashSet<>();
+  private int runningCount;
+
+  ReadQueue(EventLoop loop, int maxRunningCount) {
+    this.loop = loop;
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  /** Fails with {@code OVERLOADED} unless {@code read} can start within {@code maxWaitNanos}. */
+  <T> CompletableFuture<T> submitRead(long maxWaitNanos, Supplier<CompletableFuture<T>> read) {
+    return acquirePermit(maxWaitNanos)
+        .thenCompose(
+            granted ->
+                Futures.startAction(read)
+                    .whenComplete((result, failure) -> loop.execute(this::releasePermit)));
+  }
+
+  private CompletableFuture<Void> acquirePermit(long maxWaitNanos) {
+    var grant = new CompletableFuture<Void>();
+    if (runningCount < maxRunningCount) {
+      runningCount++;
+      grant.complete(null);
+    } else if (waitingGrants.size() >= MAX_WAITING_COUNT || maxWaitNanos <= 0) {
+      refuseGrant(grant);
+    } else {
+      waitingGrants.add(grant);
+      grant.thenRun(loop.schedule(maxWaitNanos, () -> refuseGrant(grant))::cancel);
+    }
+    return grant;
+  }
+
+  private void refuseGrant(CompletableFuture<Void> grant) {
+    waitingGrants.remove(grant);
+    grant.completeExceptionally(
+        new RangeException(ErrorCode.OVERLOADED, "too many range reads are running; retry later"));
+  }
+
+  private void releasePermit() {
+    if (waitingGrants.isEmpty()) {
+      runningCount--;
+      return;
+    }
+    CompletableFuture<Void> grant = waitingGrants.iterator().next();
+    waitingGrants.remove(grant);
+    grant.complete(null);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.OperationException;
+import java.util.function.Supplier;
+
+/**
+ * Checks that this node's copy of a partition counts in a quorum, for requests that span many keys.
+ * Each check throws {@link OperationException}. Thread ownership: the event loop.
+ */
+public record CopyGuard(NodeId selfId, Topology topology, Replica replica) {
+  /** The copy must pass before and after a read, or the result could lack acknowledged writes. */
+  public void checkReadable(NodeId sender, int partitionIndex, long placementEpoch) {
+    checkOwnership(sender, partitionIndex);
+    if (replica.getQuorumEpoch(partitionIndex) != placementEpoch) {
+      topology.onEpochMismatch(sender);
+      throw new OperationException(
+          "node %s is not caught up at placementEpoch=%d".formatted(selfId, placementEpoch));
+    }
+  }
+
+  public void checkOwnership(NodeId sender, int partitionIndex) {
+    ClusterView view = topology.getView();
+    if (view == null
+        || partitionIndex >= view.getPartitionCount()
+        || view.isBanned(sender)
+        || view.isBanned(selfId)
+        || !view.getPlacement(partitionIndex).isOwner(selfId)) {
+      topology.onEpochMismatch(sender);
+      throw new OperationException("node %s has another ring".formatted(selfId));
+    }
+  }
+
+  /** Call before a read. The result gives the times of that read, after it. */
+  public Supplier<CopyTimes> startRead(int partitionIndex) {
+    long startCompleteMs = replica.getCopyTimes(partitionIndex, Long.MAX_VALUE).completeMs();
+    return () -> {
+      CopyTimes times = replica.getCopyTimes(partitionIndex, startCompleteMs);
+      if (!times.isCompleteToWatermark()) {
+        throw new OperationException(
+            "node %s reached watermarkMs=%d during the read"
+                .formatted(selfId, times.watermarkMs()));
+      }
+      return times;
+    };
+  }
+}

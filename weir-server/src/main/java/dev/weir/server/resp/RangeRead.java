@@ -1,0 +1,93 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.RangeArguments;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** One {@code KV.RANGE}. Thread ownership: the event loop only. */
+final class RangeRead extends KeySequencer.Operation implements ResultCallback<RangeResult> {
+  private static final List<String> OPTIONS =
+      List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR");
+
+  private final EventLoop loop;
+  private final DataService service;
+  private final Session session;
+  private final Call call;
+  private final RangeQuery query;
+
+  RangeRead(EventLoop loop, DataService service, Session session, Call call, RangeQuery query) {
+    super(query.tagKey().getHash(), false);
+    this.loop = loop;
+    this.service = service;
+    this.session = session;
+    this.call = call;
+    this.query = query;
+  }
+
+  static RangeQuery parseQuery(byte[][] arguments) {
+    byte[][] values = CommandOptions.parseOptions(OPTIONS, arguments, 2);
+    return new RangeArguments(
+            arguments[1], values[0], values[1], values[2], values[3], values[4], values[5])
+        .toQuery();
+  }
+
+  @Override
+  void start() {
+    if (session.replies.isOpen()) {
+      call.startedNanos = loop.getNanos();
+      service.readRange(query, session.getDeadlineStartNanos(call), this);
+    } else {
+      onFailure(ErrorCode.ERR, "the connection is closed");
+    }
+  }
+
+  @Override
+  public void onSuccess(RangeResult page) {
+    session.recordQuorum(call.startedNanos, loop.getNanos());
+    long replyBytes = 0;
+    for (RangeResult.Entry entry : page.entries()) {
+      replyBytes +=
+          entry.key().getBytes().length + DataCommands.estimateResultBytes(entry.result());
+    }
+    session.sequencer.recordResult(replyBytes);
+    finishRead(
+        session.replies.tryReserve(call, replyBytes)
+            ? (output, version) -> writePage(output, version, page)
+            : ReplyQueue.REPLIES_FULL);
+  }
+
+  @Override
+  public void onFailure(ErrorCode code, String message) {
+    session.recordFailure(code, loop.getNanos());
+    finishRead(ReplyWriter.ofError(code, message));
+  }
+
+  private void finishRead(ReplyWriter reply) {
+    session.replies.finishCall(call, reply);
+    session.sequencer.finishOperation(this);
+  }
+
+  private static void writePage(ByteBuf output, RespVersion version, RangeResult page) {
+    RespWriter.writeArrayHeader(output, 2);
+    String cursor = RangeArguments.encodeCursor(page);
+    if (cursor == null) {
+      RespWriter.writeNull(output, version);
+    } else {
+      RespWriter.writeBulkString(output, cursor);
+    }
+    RespWriter.writeArrayHeader(output, page.entries().size());
+    for (RangeResult.Entry entry : page.entries()) {
+      RespWriter.writeArrayHeader(output, 2);
+      RespWriter.writeBulkString(output, entry.key().getBytes());
+      DataCommands.writeResult(output, version, entry.result());
+    }
+  }
+}
