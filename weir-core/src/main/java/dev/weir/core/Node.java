@@ -1,6 +1,8 @@
 package dev.weir.core;
 
 import dev.weir.core.admin.ClusterAdmin;
+import dev.weir.core.admin.FanOut;
+import dev.weir.core.admin.LastCopyTracker;
 import dev.weir.core.admin.NodeActivity;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
@@ -55,6 +57,7 @@ public final class Node {
   private final Replica replica;
   private final Coordinator coordinator;
   private final ClusterAdmin admin;
+  private final LastCopyTracker lastCopies;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
   private final RangeCoordinator ranges;
@@ -62,10 +65,12 @@ public final class Node {
   public Node(NodeContext context) {
     this.context = context;
     topology = new Membership(context);
-    operations = new ClusterOperations(context, topology);
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
     repair = new Repair(context, topology, scheduler, health::isUsable);
+    var fanOut = new FanOut(context, topology);
+    lastCopies = new LastCopyTracker(context, topology, repair, fanOut);
+    operations = new ClusterOperations(context, topology, lastCopies);
     transfers = new TransferExecutor(context, topology, repair, scheduler, operations);
     hintReceiver =
         new HintReceiver(
@@ -98,6 +103,7 @@ public final class Node {
             health,
             repair,
             handoff,
+            fanOut,
             () -> NodeActivity.of(coordinator.getStatus(), scheduler.getStatus()));
   }
 
@@ -114,6 +120,7 @@ public final class Node {
     replica.start();
     coordinator.start();
     admin.start();
+    lastCopies.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
     context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);

@@ -12,6 +12,9 @@ import picocli.CommandLine.Parameters;
 /** {@code weir node}. */
 @Command(name = "node", description = "Add, remove and replace members.")
 public final class NodeCommand {
+  private static final String ACCEPT_DATA_LOSS_HELP =
+      "Give up the node even if it may hold the last copy of acknowledged writes.";
+
   @Command(name = "add", description = "Join started nodes, and move their share to them.")
   void addNodes(
       @Parameters(paramLabel = "NAME", arity = "1..*", description = "Started with --seeds.")
@@ -28,9 +31,12 @@ public final class NodeCommand {
               names = "--force",
               description = "For a destroyed node: copy from the other replicas.")
           boolean force,
+      @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
+          boolean acceptDataLoss,
       @Mixin ChangeOptions change,
       @Mixin HostOptions host) {
-    change.requestChange(host, getPath(name, "remove"), Map.of("force", force));
+    change.requestChange(
+        host, getPath(name, "remove"), Map.of("force", force, "accept_data_loss", acceptDataLoss));
   }
 
   @Command(name = "replace", description = "Move a node's partitions to a started node.")
@@ -41,12 +47,16 @@ public final class NodeCommand {
               paramLabel = "NEW_NAME",
               description = "Default: the only node that is started but not joined.")
           @Nullable String replacement,
+      @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
+          boolean acceptDataLoss,
       @Mixin ChangeOptions change,
       @Mixin HostOptions host) {
     change.requestChange(
         host,
         getPath(name, "replace"),
-        replacement == null ? Map.of() : Map.of("with", replacement));
+        replacement == null
+            ? Map.of("accept_data_loss", acceptDataLoss)
+            : Map.of("accept_data_loss", acceptDataLoss, "with", replacement));
   }
 
   private static String getPath(String name, String action) {

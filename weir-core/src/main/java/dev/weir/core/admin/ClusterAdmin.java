@@ -81,12 +81,13 @@ public final class ClusterAdmin {
       PeerHealth health,
       Repair repair,
       Handoff handoff,
+      FanOut fanOut,
       Supplier<NodeActivity> activity) {
     this.context = context;
     this.topology = membership;
     this.operations = operations;
     this.repair = repair;
-    this.fanOut = new FanOut(context, membership);
+    this.fanOut = fanOut;
     this.inspector = new NodeInspector(context, membership, health, repair, handoff, activity);
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the event loop.
  */
-final class FanOut {
+public final class FanOut {
   /** Results decoded per event loop task. */
   private static final int DECODE_BATCH_SIZE = 32;
 
@@ -50,7 +50,7 @@ final class FanOut {
   /** A bypass repeats a request. Without this map, the copies would double at each level. */
   private final Map<Long, CompletableFuture<List<Outcome>>> runningQueries = new HashMap<>();
 
-  FanOut(NodeContext context, Topology topology) {
+  public FanOut(NodeContext context, Topology topology) {
     this.context = context;
     this.topology = topology;
   }

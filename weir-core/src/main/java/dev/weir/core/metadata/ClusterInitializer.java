@@ -74,6 +74,7 @@ final class ClusterInitializer {
                 || now - reservedNanos > RESERVATION_NANOS);
     if (available) {
       reservedBy = initiator;
+      views.isNewMember = true;
       reservedNanos = now;
     }
     return available;

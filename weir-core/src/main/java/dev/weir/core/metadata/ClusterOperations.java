@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,12 +52,12 @@ public final class ClusterOperations implements TransferLog {
   private final CommandServer server;
   private final CommandClient client;
 
-  public ClusterOperations(NodeContext context, Membership membership) {
+  public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck) {
     this.context = context;
     this.membership = membership;
     this.initializer = new ClusterInitializer(context, membership.getViewStore());
     this.monitor = new TransferMonitor(context, membership);
-    this.server = new CommandServer(context, membership.getViewStore(), monitor);
+    this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck);
     this.client = new CommandClient(context, membership);
   }
 
@@ -107,7 +108,13 @@ public final class ClusterOperations implements TransferLog {
 
   /** Starts a removal, which is finished when the view no longer lists {@code node}. */
   public CompletableFuture<OperationResult> removeNode(NodeId node, boolean force, boolean dryRun) {
-    return client.sendCommand(new Command.RemoveNode(node, force, dryRun));
+    return removeNode(node, force, false, dryRun);
+  }
+
+  /** With {@code acceptDataLoss}, a forced removal skips the {@link DataLossCheck}. */
+  public CompletableFuture<OperationResult> removeNode(
+      NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun) {
+    return client.sendCommand(new Command.RemoveNode(node, force, acceptDataLoss, dryRun));
   }
 
   /**
@@ -117,17 +124,25 @@ public final class ClusterOperations implements TransferLog {
    */
   public CompletableFuture<OperationResult> replaceNode(
       NodeId node, @Nullable NodeId replacement, boolean dryRun) {
+    return replaceNode(node, replacement, false, dryRun);
+  }
+
+  /** With {@code acceptDataLoss}, the replacement skips the {@link DataLossCheck}. */
+  public CompletableFuture<OperationResult> replaceNode(
+      NodeId node, @Nullable NodeId replacement, boolean acceptDataLoss, boolean dryRun) {
+    Function<NodeDescriptor, CompletableFuture<OperationResult>> replaceWith =
+        successor ->
+            client.sendCommand(new Command.ReplaceNode(node, successor, acceptDataLoss, dryRun));
     if (replacement != null && !replacement.equals(node)) {
       return resolveNodes(List.of(replacement), context.loop().getNanos())
-          .thenCompose(
-              found -> client.sendCommand(new Command.ReplaceNode(node, found.get(0), dryRun)));
+          .thenCompose(found -> replaceWith.apply(found.get(0)));
     }
     return listDiscoveredNodes()
         .thenCompose(
             discovered -> {
               for (NodeDescriptor candidate : discovered) {
                 if (candidate.id().equals(node)) {
-                  return client.sendCommand(new Command.UpdateNode(candidate, dryRun));
+                  return replaceWith.apply(candidate);
                 }
               }
               if (replacement != null || discovered.size() != 1) {
@@ -136,7 +151,7 @@ public final class ClusterOperations implements TransferLog {
                     "cannot choose a replacement for node %s among the unjoined nodes %s; start one, and name it if there are several"
                         .formatted(node, discovered.stream().map(NodeDescriptor::id).toList()));
               }
-              return client.sendCommand(new Command.ReplaceNode(node, discovered.get(0), dryRun));
+              return replaceWith.apply(discovered.get(0));
             });
   }
 

@@ -23,9 +23,12 @@ import java.util.List;
 sealed interface Command {
   record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements Command {}
 
-  record RemoveNode(NodeId node, boolean force, boolean dryRun) implements Command {}
+  record RemoveNode(NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun)
+      implements Command {}
 
-  record ReplaceNode(NodeId node, NodeDescriptor replacement, boolean dryRun) implements Command {}
+  record ReplaceNode(
+      NodeId node, NodeDescriptor replacement, boolean acceptDataLoss, boolean dryRun)
+      implements Command {}
 
   /** Records the new address or zone of a member. */
   record UpdateNode(NodeDescriptor node, boolean dryRun) implements Command {}

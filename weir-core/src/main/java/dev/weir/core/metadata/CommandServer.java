@@ -30,13 +30,16 @@ final class CommandServer {
   private final ViewStore views;
   private final LocalVoter voter;
   private final TransferMonitor monitor;
+  private final DataLossCheck lossCheck;
   private @Nullable MetadataLeader leader;
 
-  CommandServer(NodeContext context, ViewStore views, TransferMonitor monitor) {
+  CommandServer(
+      NodeContext context, ViewStore views, TransferMonitor monitor, DataLossCheck lossCheck) {
     this.context = context;
     this.views = views;
     this.voter = new LocalVoter(context, views);
     this.monitor = monitor;
+    this.lossCheck = lossCheck;
     context.rpc().register(RUN_COMMAND, (sender, command) -> runCommand(command));
     context
         .rpc()
@@ -92,7 +95,7 @@ final class CommandServer {
 
   private CompletableFuture<OperationResult> dispatchCommand(
       MetadataLeader current, Command command) {
-    var membership = new MembershipCommands(context.loop(), current, monitor);
+    var membership = new MembershipCommands(context.loop(), current, monitor, lossCheck);
     var transfers = new TransferCommands(current, monitor);
     if (command instanceof Command.AddNodes add) {
       return membership.addNodes(add);

@@ -186,7 +186,10 @@ final class Discovery {
               "is a member at another address, and this data directory is empty; if this process"
                   + " succeeds that one, run: weir node replace "
                   + context.selfId());
-      case UNKNOWN -> problem = null;
+      case UNKNOWN -> {
+        problem = null;
+        views.isNewMember = true;
+      }
     }
   }
 

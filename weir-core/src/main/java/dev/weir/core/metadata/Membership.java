@@ -90,6 +90,11 @@ public final class Membership implements Topology {
     return new Status(state, problem, views.getEpoch(), views.getDurableEpoch());
   }
 
+  /** Returns whether no earlier process was a member under this node's name. */
+  public boolean isNewMember() {
+    return views.isNewMember;
+  }
+
   ViewStore getViewStore() {
     return views;
   }

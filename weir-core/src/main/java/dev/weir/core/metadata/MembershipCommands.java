@@ -30,11 +30,14 @@ final class MembershipCommands {
   private final EventLoop loop;
   private final MetadataLeader leader;
   private final TransferMonitor monitor;
+  private final DataLossCheck lossCheck;
 
-  MembershipCommands(EventLoop loop, MetadataLeader leader, TransferMonitor monitor) {
+  MembershipCommands(
+      EventLoop loop, MetadataLeader leader, TransferMonitor monitor, DataLossCheck lossCheck) {
     this.loop = loop;
     this.leader = leader;
     this.monitor = monitor;
+    this.lossCheck = lossCheck;
   }
 
   /** Adding a leaving member cancels its removal. */
@@ -70,7 +73,12 @@ final class MembershipCommands {
     }
     Roster roster = markDeparting(view, view.getRoster(), node, command.force());
     if (command.force()) {
-      return changeRoster(view, roster, "remove " + node + " by force", command.dryRun());
+      checkSurvivors(roster, view.getPlacements());
+      return checkDataLoss(view, node, command.acceptDataLoss())
+          .thenCompose(
+              note ->
+                  changeRoster(
+                      view, roster, "remove " + node + " by force" + note, command.dryRun()));
     }
     return checkReachable(node)
         .thenCompose(
@@ -92,6 +100,14 @@ final class MembershipCommands {
     NodeId node = command.node();
     NodeId replacement = command.replacement().id();
     checkNotBanned(view, replacement);
+    if (replacement.equals(node)) {
+      // The successor has an empty directory, so the member's disk is given up.
+      var update = new Command.UpdateNode(command.replacement(), command.dryRun());
+      return getMember(view, node).descriptor().equals(command.replacement())
+          ? updateNode(update)
+          : checkDataLoss(view, node, command.acceptDataLoss())
+              .thenCompose(note -> updateNode(update));
+    }
     if (view.getMember(replacement) != null) {
       if (view.isBanned(node) || view.getRoster().hasState(node, MemberState.LEAVING)) {
         return confirmUnchanged("node " + node + " is replaced already");
@@ -113,7 +129,12 @@ final class MembershipCommands {
                   "replace %s%s by %s"
                       .formatted(
                           node, lost ? " (unreachable, so removed by force)" : "", replacement);
-              return changeRoster(view, roster, action, command.dryRun());
+              checkSurvivors(roster, view.getPlacements());
+              return lost && !view.isBanned(node)
+                  ? checkDataLoss(view, node, command.acceptDataLoss())
+                      .thenCompose(
+                          note -> changeRoster(view, roster, action + note, command.dryRun()))
+                  : changeRoster(view, roster, action, command.dryRun());
             });
   }
 
@@ -129,6 +150,28 @@ final class MembershipCommands {
     Roster roster = view.getRoster().withMember(new Member(node, member.state()));
     return changeRoster(
         view, roster, "move node " + node.id() + " to " + address, command.dryRun());
+  }
+
+  /** Every command that gives up a member's disk passes here. Returns a note for its message. */
+  private CompletableFuture<String> checkDataLoss(
+      ClusterView view, NodeId node, boolean acceptDataLoss) {
+    if (acceptDataLoss) {
+      return CompletableFuture.completedFuture(", accepting data loss");
+    }
+    return lossCheck
+        .listRisks(view, node)
+        .thenApply(
+            risks -> {
+              if (!risks.isEmpty()) {
+                throw new ClusterOperationException(
+                    REFUSED,
+                    ("acknowledged writes could be lost, because node %1$s may hold their last copy: %2$s."
+                            + " Bring back every node that still has its disk, and retry. If the disk of %1$s is"
+                            + " destroyed, add --accept-data-loss")
+                        .formatted(node, String.join("; ", risks)));
+              }
+              return "";
+            });
   }
 
   private static Roster markDeparting(ClusterView view, Roster roster, NodeId node, boolean lost) {

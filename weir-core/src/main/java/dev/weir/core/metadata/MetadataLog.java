@@ -22,7 +22,6 @@ import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
-import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import java.time.Clock;
 import java.time.Instant;
@@ -33,7 +32,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +46,6 @@ final class MetadataLog {
       new MessageType<>(25, TrafficClass.CONTROL, RaftJson.createCodec(Envelope.class));
 
   private static final String GROUP_ID = "metadata";
-  private static final byte[] NO_UPDATE = new byte[0];
 
   /** The log is rewritten on every append, so snapshots are frequent. */
   private static final RaftConfig CONFIG =
@@ -67,7 +64,8 @@ final class MetadataLog {
   private final RecoveryFences fences;
   private final Voter self;
   private final RaftNode raft;
-  private @Nullable ClusterView committedView;
+  private final ViewStateMachine stateMachine =
+      new ViewStateMachine(this::publishView, this::failNode);
   private RaftRole role = RaftRole.FOLLOWER;
   private boolean stopped;
 
@@ -90,7 +88,7 @@ final class MetadataLog {
             .setConfig(CONFIG)
             .setExecutor(new LoopExecutor())
             .setTransport(new DurableTransport())
-            .setStateMachine(new ViewStateMachine())
+            .setStateMachine(stateMachine)
             .setStore(storage)
             .setRandom(new Random(context.loop().getRandom().nextLong()))
             .setClock(new MonotonicClock(context.loop()))
@@ -128,7 +126,7 @@ final class MetadataLog {
 
   /** Returns null until the first leader has proposed epoch 1. */
   @Nullable ClusterView getCommittedView() {
-    return committedView;
+    return stateMachine.getCommittedView();
   }
 
   RaftGroupMembers getCommittedMembers() {
@@ -196,7 +194,7 @@ final class MetadataLog {
 
   /** Commits an empty entry: on success this node was the leader and has applied all before it. */
   CompletableFuture<Boolean> confirmLeadership() {
-    return proposeUpdate(NO_UPDATE);
+    return proposeUpdate(ViewStateMachine.NO_UPDATE);
   }
 
   CompletableFuture<RaftGroupMembers> changeMembers(Voter voter, MembershipChangeMode mode) {
@@ -223,44 +221,21 @@ final class MetadataLog {
     return translated;
   }
 
-  private final class ViewStateMachine implements StateMachine {
-    @Override
-    public Object runOperation(long commitIndex, Object operation) {
-      byte[] update = ((ViewUpdate) operation).bytes();
-      if (update.length == 0) {
-        return true;
-      }
-      ClusterView next = ViewCodec.applyUpdate(committedView, update);
-      if (next != null) {
-        committedView = next;
-        context.loop().execute(() -> publishView(next, update));
-      }
-      return next != null;
-    }
+  private void publishView(ClusterView view, byte[] update) {
+    context
+        .loop()
+        .execute(
+            () -> {
+              views.applyUpdates(List.of(update));
+              if (views.getEpoch() < view.getEpoch()) {
+                views.applyUpdates(List.of(ViewCodec.encodeSnapshot(view)));
+              }
+            });
+  }
 
-    private void publishView(ClusterView view, byte[] update) {
-      views.applyUpdates(List.of(update));
-      if (views.getEpoch() < view.getEpoch()) {
-        views.applyUpdates(List.of(ViewCodec.encodeSnapshot(view)));
-      }
-    }
-
-    @Override
-    public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
-      chunkConsumer.accept(
-          new ViewUpdate(
-              committedView == null ? NO_UPDATE : ViewCodec.encodeSnapshot(committedView)));
-    }
-
-    @Override
-    public void installSnapshot(long commitIndex, List<Object> chunks) {
-      runOperation(commitIndex, chunks.get(0));
-    }
-
-    @Override
-    public Object getNewTermOperation() {
-      return new ViewUpdate(NO_UPDATE);
-    }
+  private void failNode(Throwable cause) {
+    stop();
+    context.loop().fail(new IllegalStateException("cannot apply the metadata log", cause));
   }
 
   private final class DurableTransport implements Transport {

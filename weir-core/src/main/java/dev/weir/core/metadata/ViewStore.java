@@ -52,6 +52,11 @@ final class ViewStore {
   private boolean needsSnapshot = true;
   private boolean persisting;
 
+  /**
+   * Whether this process has seen that its name was no member's, so its empty disk lost nothing.
+   */
+  boolean isNewMember;
+
   /** Loads the stored view. Throws {@link IllegalArgumentException} if it is another node's. */
   ViewStore(NodeContext context) {
     this.context = context;

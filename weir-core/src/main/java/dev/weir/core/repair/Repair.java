@@ -18,6 +18,7 @@ import dev.weir.core.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -71,6 +72,11 @@ public final class Repair {
 
   public PartitionStates getPartitionStates() {
     return context.partitions();
+  }
+
+  /** See {@link Exchange#getSyncLagsMs}. */
+  public Map<NodeId, Long> getSyncLagsMs() {
+    return exchange.getSyncLagsMs();
   }
 
   public CatchUp getCatchUp() {

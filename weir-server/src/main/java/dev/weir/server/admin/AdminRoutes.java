@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** The operator API under {@code /v1}; docs/cli.md describes it. Handlers run on the event loop. */
 public final class AdminRoutes {
   private static final String DRY_RUN = "dry_run";
+  private static final String ACCEPT_DATA_LOSS = "accept_data_loss";
   private static final long DEFAULT_VERIFY_TIMEOUT_MS = 300_000;
   private static final long MAX_VERIFY_TIMEOUT_MS = 86_400_000;
 
@@ -95,16 +96,22 @@ public final class AdminRoutes {
         });
     router.addAction(
         "/v1/nodes/{name}/remove",
-        Set.of("name", "force", DRY_RUN),
-        call -> operations.removeNode(getNode(call), call.getFlag("force"), call.getFlag(DRY_RUN)));
+        Set.of("name", "force", ACCEPT_DATA_LOSS, DRY_RUN),
+        call ->
+            operations.removeNode(
+                getNode(call),
+                call.getFlag("force"),
+                call.getFlag(ACCEPT_DATA_LOSS),
+                call.getFlag(DRY_RUN)));
     router.addAction(
         "/v1/nodes/{name}/replace",
-        Set.of("name", "with", DRY_RUN),
+        Set.of("name", "with", ACCEPT_DATA_LOSS, DRY_RUN),
         call -> {
           String replacement = call.getParameter("with");
           return operations.replaceNode(
               getNode(call),
               replacement == null ? null : new NodeId(replacement),
+              call.getFlag(ACCEPT_DATA_LOSS),
               call.getFlag(DRY_RUN));
         });
   }

@@ -46,7 +46,7 @@ final class Operator {
     repeatUntil(
         () -> cluster.getView().isBanned(node),
         force ? "remove node by force" : "remove node",
-        target -> target.getOperations().removeNode(node, force, false));
+        target -> target.getOperations().removeNode(node, force, force, false));
   }
 
   void hangTransfers(int count) {

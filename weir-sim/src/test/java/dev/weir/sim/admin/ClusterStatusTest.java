@@ -113,7 +113,7 @@ class ClusterStatusTest {
 
     cluster.callNode(
         cluster.getHost(5),
-        node -> node.getOperations().removeNode(lost.get(0).getId(), true, false));
+        node -> node.getOperations().removeNode(lost.get(0).getId(), true, true, false));
     cluster.runFor(RECOVERY_TIME);
     assertLossesOf(lost, placements);
   }

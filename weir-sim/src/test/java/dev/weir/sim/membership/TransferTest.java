@@ -239,7 +239,7 @@ class TransferTest {
     cluster.getHost(3).cutPower();
     cluster.getHost(4).cutPower();
 
-    driver.runOperation(it -> it.removeNode(new NodeId("n3"), true, false));
+    driver.runOperation(it -> it.removeNode(new NodeId("n3"), true, true, false));
 
     assertThat(driver.expectFailure(REFUSED, it -> it.removeNode(new NodeId("n4"), true, false)))
         .contains("together");

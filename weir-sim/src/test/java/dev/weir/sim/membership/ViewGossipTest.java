@@ -33,7 +33,13 @@ class ViewGossipTest {
   private GossipNode startNode(int index) {
     var process = TestProcesses.startProcess(simulator, network, index);
     var membership = new Membership(process.context());
-    var operations = new ClusterOperations(process.context(), membership);
+    var operations =
+        new ClusterOperations(
+            process.context(),
+            membership,
+            (view, node) -> {
+              throw new AssertionError("no node is removed");
+            });
     membership.start();
     operations.start();
     return new GossipNode(process, membership, operations);

@@ -58,6 +58,8 @@ final class BucketTracker {
 
   private static final Mismatch NO_MISMATCH = new Mismatch(0, 0, 0);
 
+  final SyncLag lag = new SyncLag();
+
   private Cursor cursor;
 
   /** By bucket start. */

@@ -19,11 +19,10 @@ import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -57,7 +56,7 @@ public final class Exchange {
   private final SyncQueue queue;
   private final ExchangeSource source;
   private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
-  private final Set<NodeId> peersInRound = new HashSet<>();
+  private final Map<NodeId, Long> roundStartNanos = new HashMap<>();
 
   public Exchange(
       RepairContext context, PartitionSync sync, CatchUp catchUp, Watermarks watermarks) {
@@ -82,6 +81,24 @@ public final class Exchange {
         .flatMap(byPeer -> byPeer.values().stream())
         .mapToLong(tracker -> tracker.getConfirmedBuckets().size())
         .sum();
+  }
+
+  /**
+   * Returns a lag for each peer: in the partitions that they share, this node has all that the peer
+   * had that long ago. An unknown lag is {@link Long#MAX_VALUE}.
+   */
+  public Map<NodeId, Long> getSyncLagsMs() {
+    Map<NodeId, Long> lagsMs = new TreeMap<>();
+    for (int partitionIndex : context.getOwnedPartitions()) {
+      for (NodeId peer : context.getOtherReplicas(partitionIndex)) {
+        BucketTracker tracker = trackers.getOrDefault(partitionIndex, Map.of()).get(peer);
+        lagsMs.merge(
+            peer,
+            tracker == null ? Long.MAX_VALUE : tracker.lag.getLagMs(loop.getNanos()),
+            Math::max);
+      }
+    }
+    return lagsMs;
   }
 
   private boolean isBehind(int partitionIndex) {
@@ -128,7 +145,7 @@ public final class Exchange {
     }
     cursorsByPeer.forEach(
         (peer, cursors) -> {
-          if (peersInRound.add(peer)) {
+          if (roundStartNanos.putIfAbsent(peer, loop.getNanos()) == null) {
             Futures.detachFuture(
                 loop,
                 Futures.forEachItem(
@@ -136,7 +153,7 @@ public final class Exchange {
                         Futures.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
                         1,
                         chunk -> exchangeSummaries(peer, chunk))
-                    .whenComplete((result, failure) -> peersInRound.remove(peer)));
+                    .whenComplete((result, failure) -> roundStartNanos.remove(peer)));
           }
         });
   }
@@ -203,6 +220,10 @@ public final class Exchange {
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
     tracker.recordRound(summary.position(), differences, summary.isBehind());
+    Long requestNanos = roundStartNanos.get(peer);
+    if (requestNanos != null) {
+      tracker.lag.recordRound(requestNanos, summary.position(), tracker.getCursor());
+    }
     if (tracker.getConfirmedBuckets().isEmpty()) {
       return;
     }

@@ -1,0 +1,271 @@
+package dev.weir.core.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.weir.core.admin.FanOut.Command;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.metadata.DataLossCheck;
+import dev.weir.core.metadata.Membership;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which members may hold the last copy of an acknowledged write.
+ *
+ * <p>Any two members can acknowledge a write. So once a disk may have lost data, every other member
+ * may hold a last copy, until it is <em>confirmed</em>: it has delivered the hints that it had at
+ * the loss, and its peers have synced its partitions past that moment. A node tracks the losses of
+ * its own disk, and the voters track that of a banned node.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class LastCopyTracker implements DataLossCheck {
+  /** A write that the lost disk acknowledged can reach its second node until its deadline. */
+  private static final long IN_FLIGHT_MS = 2_000;
+
+  /** Fits into the timeout of a call to the metadata leader. */
+  private static final long QUERY_TIMEOUT_MS = 2_500;
+
+  /** After a power loss every member polls, so the interval grows with their number. */
+  private static final long POLL_INTERVAL_MS_PER_MEMBER = 40;
+
+  private static final long MIN_POLL_INTERVAL_MS = 250;
+
+  /** {@code confirmedLineageId} is null while a member is unconfirmed. */
+  record Saved(@Nullable Long confirmedLineageId) {}
+
+  private record Holders(List<NodeId> nodes) {}
+
+  /** The reasons why the node in the request may hold a last copy. */
+  private record Risks(int notCaughtUpPartitionCount, boolean unconfirmed) {}
+
+  /** Lists the nodes that may hold data, older than the argument in ms, that an owner lacks. */
+  private static final Command<Long, Holders> LIST_HOLDERS =
+      Command.ofJson("list-holders", Long.class, Holders.class);
+
+  private static final Command<NodeId, Risks> GET_RISKS =
+      Command.ofJson("get-risks", NodeId.class, Risks.class);
+
+  private static final class Loss {
+    final long nanos;
+    final Set<NodeId> confirmedNodes = new HashSet<>();
+
+    Loss(long nanos) {
+      this.nanos = nanos;
+    }
+  }
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final Repair repair;
+  private final FanOut fanOut;
+  private final HintAge hintAge;
+  private final BlobWriter<Saved> blob;
+  private @Nullable Loss loss;
+  private @Nullable ClusterView lastView;
+
+  public LastCopyTracker(NodeContext context, Membership membership, Repair repair, FanOut fanOut) {
+    this.context = context;
+    this.membership = membership;
+    this.repair = repair;
+    this.fanOut = fanOut;
+    this.hintAge = new HintAge(context, membership);
+    this.blob =
+        new BlobWriter<>(
+            context,
+            "last-copies",
+            Saved.class,
+            () -> new Saved(loss == null ? context.lineage().id() : null));
+  }
+
+  public void start() {
+    hintAge.start();
+    fanOut.registerCommand(LIST_HOLDERS, ageMs -> completedFuture(listHolders(ageMs)));
+    fanOut.registerCommand(GET_RISKS, node -> completedFuture(getRisks(node)));
+    context.store().addDataLossListener(partitionIndex -> recordLoss());
+    membership.addListener(this::followView);
+    followView();
+    pollMembers();
+  }
+
+  long getHintAgeMs() {
+    return hintAge.getAgeMs();
+  }
+
+  /**
+   * Returns the members that may hold the last copy of a write, after a loss that this node tracks.
+   */
+  List<NodeId> listUnconfirmedNodes() {
+    ClusterView view = membership.getView();
+    Loss current = loss;
+    if (view == null || current == null) {
+      return List.of();
+    }
+    return view.getMembers().stream()
+        .map(Member::id)
+        .filter(node -> !view.isBanned(node) && !current.confirmedNodes.contains(node))
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
+    return fanOut
+        .callMembers(view, GET_RISKS, node, QUERY_TIMEOUT_MS)
+        .thenApply(result -> describeRisks(node, result));
+  }
+
+  private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
+    Set<NodeId> silent = new TreeSet<>(result.unreachableNodes());
+    Set<NodeId> notCaughtUp = new TreeSet<>();
+    Set<NodeId> tracking = new TreeSet<>();
+    result
+        .responses()
+        .forEach(
+            (member, risks) -> {
+              if (risks.notCaughtUpPartitionCount() > 0) {
+                notCaughtUp.add(member);
+              } else if (risks.unconfirmed()) {
+                tracking.add(member);
+              }
+            });
+    List<String> risks = new ArrayList<>();
+    BiConsumer<Set<NodeId>, String> addRisk =
+        (members, format) -> {
+          members.remove(node);
+          if (!members.isEmpty()) {
+            risks.add(format.formatted(DataLossSummary.formatList(members), node));
+          }
+        };
+    addRisk.accept(
+        silent, "no answer came from %s, which may have acknowledged writes together with %s");
+    addRisk.accept(
+        notCaughtUp, "%s may have lost data, and cannot count as caught up before a sync from %s");
+    addRisk.accept(
+        tracking,
+        "%s recorded a possible loss of copies (an erased or restored disk, a reboot, corruption or a forced removal), and %s is not known to have replicated its writes and hints since then");
+    return risks;
+  }
+
+  private Risks getRisks(NodeId node) {
+    ClusterView view = requireView();
+    long notCaughtUpCount =
+        view.getOwnedPartitions(context.selfId()).stream()
+            .filter(index -> view.getPlacement(index).isOwner(node))
+            .filter(index -> !repair.getCatchUp().isCaughtUp(index))
+            .count();
+    return new Risks((int) notCaughtUpCount, listUnconfirmedNodes().contains(node));
+  }
+
+  private Holders listHolders(long ageMs) {
+    List<NodeId> nodes = new ArrayList<>();
+    repair
+        .getSyncLagsMs()
+        .forEach(
+            (peer, lagMs) -> {
+              if (lagMs > ageMs) {
+                nodes.add(peer);
+              }
+            });
+    // A transfer target acknowledges writes, but neither hands them off nor is compared with a
+    // replica.
+    if (hintAge.getAgeMs() > ageMs
+        || requireView().getTransferringPlacements().stream()
+            .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
+      nodes.add(context.selfId());
+    }
+    return new Holders(nodes);
+  }
+
+  private ClusterView requireView() {
+    ClusterView view = membership.getView();
+    if (view == null) {
+      throw new OperationException("node " + context.selfId() + " has no ring");
+    }
+    return view;
+  }
+
+  private void followView() {
+    ClusterView view = membership.getView();
+    ClusterView previous = lastView;
+    lastView = view;
+    if (view == null) {
+      return;
+    }
+    if (previous != null) {
+      if (view.getControl().voters().stream()
+              .anyMatch(voter -> voter.node().equals(context.selfId()))
+          && view.getRoster().getMembers(MemberState.LOST).stream()
+              .anyMatch(member -> !previous.isBanned(member.id()))) {
+        recordLoss();
+      }
+    } else if (membership.isNewMember()) {
+      blob.requestWrite();
+    } else if (!new Saved(context.lineage().id()).equals(blob.readBlob())) {
+      recordLoss();
+    }
+  }
+
+  private void recordLoss() {
+    loss = new Loss(context.loop().getNanos());
+    blob.requestWrite();
+  }
+
+  private void pollMembers() {
+    ClusterView view = membership.getView();
+    long intervalMs =
+        MIN_POLL_INTERVAL_MS
+            + (view == null ? 0 : view.getMembers().size() * POLL_INTERVAL_MS_PER_MEMBER);
+    Futures.detachFuture(
+        context.loop(),
+        confirmMembers(view, loss)
+            .whenComplete(
+                (unused, failure) -> context.loop().scheduleMillis(intervalMs, this::pollMembers)));
+  }
+
+  private CompletableFuture<Void> confirmMembers(
+      @Nullable ClusterView view, @Nullable Loss tracked) {
+    if (view == null || tracked == null || view.isBanned(context.selfId())) {
+      return completedFuture(null);
+    }
+    long ageMs =
+        TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - tracked.nanos) - IN_FLIGHT_MS;
+    return ageMs < 0
+        ? completedFuture(null)
+        : fanOut
+            .callMembers(view, LIST_HOLDERS, ageMs, QUERY_TIMEOUT_MS)
+            .thenAccept(result -> recordHolders(view, tracked, result.responses()));
+  }
+
+  private void recordHolders(ClusterView view, Loss tracked, Map<NodeId, Holders> responses) {
+    Set<NodeId> confirmed = new HashSet<>(responses.keySet());
+    responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));
+    for (Placement placement : view.getPlacements()) {
+      if (placement.replicas().stream()
+          .anyMatch(node -> !responses.containsKey(node) && !view.isBanned(node))) {
+        placement.replicas().forEach(confirmed::remove);
+      }
+    }
+    tracked.confirmedNodes.addAll(confirmed);
+    if (listUnconfirmedNodes().isEmpty()) {
+      loss = null;
+      blob.requestWrite();
+    }
+  }
+}

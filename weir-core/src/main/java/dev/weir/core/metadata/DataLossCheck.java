@@ -1,0 +1,13 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds out whether a member's disk may hold the last copy of an acknowledged write. */
+@FunctionalInterface
+public interface DataLossCheck {
+  /** Returns, for the operator, each reason why it may. It needs no reply from {@code node}. */
+  CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node);
+}
