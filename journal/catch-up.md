@@ -1,5 +1,7 @@
 # When a returning node counts for reads
 
+The rule that peers confirm an intact disk was later found unsafe, and [disk-evidence.md](disk-evidence.md) replaces it.
+
 ## Problem
 
 A read merges two replicas, so it sees an acknowledged write only if each replica still holds what it

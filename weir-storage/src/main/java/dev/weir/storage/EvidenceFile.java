@@ -41,14 +41,13 @@ public final class EvidenceFile {
 
   /** Returns the record that the previous process left, if any. */
   @Nullable ByteBuffer readRecord() throws IOException {
-    byte[] content = readContent(openDirectory().resolve(fileName));
+    byte[] content = readContent(resolvePath());
     return content.length > RECORD_BYTES ? ByteBuffer.wrap(content) : null;
   }
 
   /** Replaces the record by a mapped one of zeros, and deletes those of deleted directories. */
   ByteBuffer createRecord() throws IOException {
-    Path directory = openDirectory();
-    for (Path other : DurableFiles.listFiles(directory)) {
+    for (Path other : DurableFiles.listFiles(openDirectory())) {
       byte[] content = readContent(other);
       int pathBytes = content.length - RECORD_BYTES;
       if (pathBytes > 0
@@ -56,7 +55,7 @@ public final class EvidenceFile {
         Files.deleteIfExists(other);
       }
     }
-    Path file = directory.resolve(fileName);
+    Path file = resolvePath();
     byte[] path = dataDirectory.toString().getBytes(UTF_8);
     // A new inode, which no other process has mapped. Writing allocates its pages, so a store to
     // the mapping cannot fail on a full file system.
@@ -68,6 +67,10 @@ public final class EvidenceFile {
     }
   }
 
+  Path resolvePath() throws IOException {
+    return openDirectory().resolve(fileName);
+  }
+
   private static byte[] readContent(Path file) throws IOException {
     try {
       return Files.readAllBytes(file);
@@ -77,7 +80,7 @@ public final class EvidenceFile {
   }
 
   /** Returns this user's private directory of records, and creates it if necessary. */
-  static Path openDirectory() throws IOException {
+  private static Path openDirectory() throws IOException {
     String type = Files.getFileStore(SHARED_MEMORY).type();
     if (!type.equals("tmpfs")) {
       throw new IOException(SHARED_MEMORY + " has file system type=" + type + ", expected tmpfs");

@@ -224,6 +224,9 @@ final class HealthRules {
           "%s is a member, but has no ring: %s. Next: check its --seeds and its log",
           report.name(),
           report.problem() != null ? report.problem() : "no peer has sent it one yet");
+    } else if (report.problem() != null) {
+      state = NodeState.UNJOINED;
+      addCheck(HealthCode.NOT_JOINED, "%s", report.problem());
     }
     return state;
   }

@@ -7,9 +7,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HangFault;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.TransferState;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.transfer.TransferLog;
 import dev.weir.core.transfer.TransferMonitor;
@@ -27,8 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The operator commands on membership and transfers. They work on any node, are idempotent, and
@@ -37,13 +33,11 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterOperations implements TransferLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterOperations.class);
   public static final List<Setting<?>> SETTINGS = TransferPlanner.SETTINGS;
 
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
-  private static final long DESCRIPTOR_CHECK_INTERVAL_MS = 1_000;
 
   private final NodeContext context;
   private final Membership membership;
@@ -64,29 +58,7 @@ public final class ClusterOperations implements TransferLog {
   public void start() {
     monitor.start();
     server.start();
-    publishOwnDescriptor();
-  }
-
-  /** Records the address and zone of a member that has restarted with other ones. */
-  private void publishOwnDescriptor() {
-    ClusterView view = membership.getView();
-    Member member =
-        view == null || view.isBanned(context.selfId()) ? null : view.getMember(context.selfId());
-    Runnable checkAgain =
-        () ->
-            context.loop().scheduleMillis(DESCRIPTOR_CHECK_INTERVAL_MS, this::publishOwnDescriptor);
-    if (member == null || member.descriptor().equals(context.self())) {
-      checkAgain.run();
-      return;
-    }
-    Futures.handleOutcome(
-        context.loop(),
-        client.sendCommand(new Command.UpdateNode(context.self(), false)),
-        result -> checkAgain.run(),
-        failure -> {
-          LOGGER.warn("cannot record this node's new address or zone: {}", failure.getMessage());
-          checkAgain.run();
-        });
+    new DescriptorPublisher(context, membership, client).start();
   }
 
   /**
@@ -142,7 +114,12 @@ public final class ClusterOperations implements TransferLog {
             discovered -> {
               for (NodeDescriptor candidate : discovered) {
                 if (candidate.id().equals(node)) {
-                  return replaceWith.apply(candidate);
+                  // A rebooted voter may need the successor's report before any command can commit.
+                  var recipients = acceptDataLoss && !dryRun ? List.of(node) : List.<NodeId>of();
+                  return context
+                      .rpc()
+                      .callAll(recipients, VoterRecovery.APPOINT, candidate, QUERY_TIMEOUT_MS)
+                      .thenCompose(unused -> replaceWith.apply(candidate));
                 }
               }
               if (replacement != null || discovered.size() != 1) {

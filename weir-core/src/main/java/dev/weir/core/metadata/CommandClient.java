@@ -89,7 +89,10 @@ final class CommandClient {
         new ClusterOperationException(
             NO_QUORUM,
             ("no leader among the metadata voters %s confirmed the command within %d ms; it may still"
-                    + " take effect, and reads and writes do not depend on the voters")
+                    + " take effect, and reads and writes do not depend on the voters. Start"
+                    + " the voters that are down. For a destroyed one, start a node with its name and"
+                    + " an empty directory, and if its address differs, run"
+                    + " `weir node replace NAME --accept-data-loss`")
                 .formatted(membership.listVoters(), elapsedMs)));
   }
 

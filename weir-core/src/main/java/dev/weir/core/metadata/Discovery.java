@@ -52,7 +52,7 @@ final class Discovery {
 
   private record Announcement(NodeDescriptor node, long nanos) {}
 
-  private static final RpcMethod<NodeDescriptor, AnnounceReply> ANNOUNCE =
+  static final RpcMethod<NodeDescriptor, AnnounceReply> ANNOUNCE =
       RpcMethod.ofJson(
           22, "announce node", TrafficClass.CONTROL, NodeDescriptor.class, AnnounceReply.class);
   static final RpcMethod<Boolean, KnownNodes> LIST_KNOWN_NODES =

@@ -30,6 +30,7 @@ final class LocalVoter {
   private final ViewStore views;
   private final RaftStorage storage;
   private final RecoveryFences fences;
+  private final RecoveryNumbers numbers;
   private final VoterRecovery recovery;
   private final LeaderTracker leaders;
   private @Nullable MetadataLog log;
@@ -41,14 +42,15 @@ final class LocalVoter {
     this.storage = new RaftStorage(context);
     this.leaders = new LeaderTracker(context.loop());
     this.fences = new RecoveryFences(context.blobs());
-    this.recovery = new VoterRecovery(context, storage, fences);
+    this.numbers = new RecoveryNumbers(context);
+    this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
     context
         .messenger()
         .register(
             MetadataLog.RAFT_MESSAGE,
             (sender, envelope) -> {
               if (log != null) {
-                log.receive(envelope);
+                log.receive(sender, envelope);
               }
             });
     context
@@ -93,7 +95,7 @@ final class LocalVoter {
   private void finishRecovery(Voter self, boolean recovered) {
     if (recovered && self.equals(findSelf())) {
       LOGGER.info("joined the metadata log");
-      log = new MetadataLog(context, views, storage, fences, self);
+      log = new MetadataLog(context, views, storage, fences, numbers, self);
       recovering = false;
     } else {
       context

@@ -40,6 +40,7 @@ public final class Membership implements Topology {
   private final ViewStore views;
   private final ViewGossip gossip;
   private final Discovery discovery;
+  private final AddressGuard addressGuard;
   private final Set<NodeId> foreignNodes = new TreeSet<>();
   private Roster registeredRoster = new Roster(List.of(), List.of());
 
@@ -49,6 +50,7 @@ public final class Membership implements Topology {
     this.views = new ViewStore(context);
     this.gossip = new ViewGossip(context, views);
     this.discovery = new Discovery(context, views, gossip);
+    this.addressGuard = new AddressGuard(context);
     views.addListener(this::configureNetwork);
     context.messenger().addForeignFrameListener(this::onForeignFrame);
     configureNetwork();
@@ -86,7 +88,9 @@ public final class Membership implements Topology {
             ? State.UNJOINED
             : view.isBanned(context.selfId()) ? State.REMOVED : State.MEMBER;
     String problem =
-        isSurroundedByForeignNodes() ? describeForeignCluster() : discovery.getProblem();
+        isSurroundedByForeignNodes()
+            ? describeForeignCluster()
+            : view == null ? discovery.getProblem() : addressGuard.getProblem();
     return new Status(state, problem, views.getEpoch(), views.getDurableEpoch());
   }
 
@@ -112,6 +116,7 @@ public final class Membership implements Topology {
 
   private void configureNetwork() {
     ClusterView view = getView();
+    addressGuard.followView(view);
     if (view == null || view.getRoster().equals(registeredRoster)) {
       return;
     }

@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MetadataLog {
   /** {@code recipient} keeps a message for an earlier generation from reaching a later one. */
-  record Envelope(Voter recipient, long fenceId, RaftMessage message) {}
+  record Envelope(
+      Voter recipient, long fenceId, Map<String, Long> recoveryNumbers, RaftMessage message) {}
 
   static final MessageType<Envelope> RAFT_MESSAGE =
       new MessageType<>(25, TrafficClass.CONTROL, RaftJson.createCodec(Envelope.class));
@@ -62,6 +64,7 @@ final class MetadataLog {
   private final ViewStore views;
   private final RaftStorage storage;
   private final RecoveryFences fences;
+  private final RecoveryNumbers numbers;
   private final Voter self;
   private final RaftNode raft;
   private final ViewStateMachine stateMachine =
@@ -74,8 +77,10 @@ final class MetadataLog {
       ViewStore views,
       RaftStorage storage,
       RecoveryFences fences,
+      RecoveryNumbers numbers,
       Voter self) {
     this.fences = fences;
+    this.numbers = numbers;
     this.context = context;
     this.views = views;
     this.storage = storage;
@@ -102,9 +107,9 @@ final class MetadataLog {
     stopped = true;
   }
 
-  /** MicroRaft terminates itself when its removal commits. */
+  /** Returns whether this voter's removal has committed, or another process has superseded it. */
   boolean isTerminated() {
-    return RaftNodeStatus.isTerminal(raft.getStatus());
+    return RaftNodeStatus.isTerminal(raft.getStatus()) || !numbers.isRecovered(self);
   }
 
   Voter getSelf() {
@@ -133,8 +138,10 @@ final class MetadataLog {
     return raft.getCommittedMembers();
   }
 
-  void receive(Envelope envelope) {
-    if (envelope.recipient().equals(self)) {
+  void receive(NodeId sender, Envelope envelope) {
+    numbers.mergeNumbers(envelope.recoveryNumbers());
+    if (envelope.recipient().equals(self)
+        && !numbers.isSuperseded(sender, envelope.recoveryNumbers())) {
       if (fences.recordReceivedFence(envelope.fenceId())) {
         stepDown();
       }
@@ -242,14 +249,13 @@ final class MetadataLog {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
       Voter recipient = RaftMember.toVoter(target);
-      storage.runWhenDurable(
-          () ->
-              context
-                  .messenger()
-                  .send(
-                      recipient.node(),
-                      RAFT_MESSAGE,
-                      new Envelope(recipient, fences.getFenceId(recipient.node()), message)));
+      storage.runWhenDurable(() -> runUnlessStopped(() -> sendEnvelope(recipient, message)));
+    }
+
+    private void sendEnvelope(Voter recipient, RaftMessage message) {
+      long fenceId = fences.getFenceId(recipient.node());
+      var envelope = new Envelope(recipient, fenceId, numbers.copyNumbers(), message);
+      context.messenger().send(recipient.node(), RAFT_MESSAGE, envelope);
     }
 
     /** Used only to choose followers as snapshot sources, which is disabled. */
@@ -274,11 +280,12 @@ final class MetadataLog {
     public void schedule(Runnable task, long delay, TimeUnit unit) {
       context.loop().schedule(unit.toNanos(delay), () -> runUnlessStopped(task));
     }
+  }
 
-    private void runUnlessStopped(Runnable task) {
-      if (!stopped) {
-        task.run();
-      }
+  /** A superseded run stops at once, because its messages would carry its successor's number. */
+  private void runUnlessStopped(Runnable task) {
+    if (!stopped && numbers.isRecovered(self)) {
+      task.run();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,17 @@ final class RaftStorage implements RaftStore {
     } else if (waiting.size() < MAX_WAITING_COUNT) {
       waiting.addLast(new WaitingTask(version, task));
     }
+  }
+
+  /** Completes once the present state is durable. */
+  CompletableFuture<Void> awaitDurable() {
+    var durable = new CompletableFuture<Void>();
+    if (durableVersion == version) {
+      durable.complete(null);
+    } else {
+      waiting.addLast(new WaitingTask(version, () -> durable.complete(null)));
+    }
+    return durable;
   }
 
   private void writeState() {

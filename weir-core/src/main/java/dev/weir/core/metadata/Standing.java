@@ -21,9 +21,6 @@ enum Standing {
     if (member == null) {
       return UNKNOWN;
     }
-    NodeDescriptor known = member.descriptor();
-    return known.host().equals(node.host()) && known.clientPort() == node.clientPort()
-        ? MEMBER
-        : ADDRESS_CONFLICT;
+    return view.hasAddressConflict(node) ? ADDRESS_CONFLICT : MEMBER;
   }
 }

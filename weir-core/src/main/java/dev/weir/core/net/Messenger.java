@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,8 @@ public final class Messenger {
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
+  private IntPredicate sendFilter = id -> true;
+  private IntPredicate receiveFilter = id -> true;
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -55,6 +58,12 @@ public final class Messenger {
   /** Returns 0 until this node has joined a cluster. */
   public long getClusterId() {
     return clusterId;
+  }
+
+  /** From now on, drops the frames to and from other nodes whose message id a filter rejects. */
+  public void setFilters(IntPredicate sendFilter, IntPredicate receiveFilter) {
+    this.sendFilter = sendFilter;
+    this.receiveFilter = receiveFilter;
   }
 
   public <M> void register(MessageType<M> type, BiConsumer<NodeId, M> handler) {
@@ -80,14 +89,15 @@ public final class Messenger {
       loop.execute(() -> route.handler().accept(selfId, message));
       return true;
     }
-    return network.send(
-        destination,
-        type.trafficClass(),
-        output -> {
-          int startIndex = output.writerIndex();
-          type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
-          output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
-        });
+    return sendFilter.test(type.id())
+        && network.send(
+            destination,
+            type.trafficClass(),
+            output -> {
+              int startIndex = output.writerIndex();
+              type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
+              output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
+            });
   }
 
   private int computeChecksum(ByteBuf buffer, int startIndex, int endIndex) {
@@ -121,7 +131,7 @@ public final class Messenger {
       recordMalformedFrame(sender, "wrong checksum or unknown message type");
       return;
     }
-    if (!reportIfForeign(sender, frame.readLong())) {
+    if (!reportIfForeign(sender, frame.readLong()) && receiveFilter.test(route.type().id())) {
       dispatchFrame(route, sender, frame);
     }
   }

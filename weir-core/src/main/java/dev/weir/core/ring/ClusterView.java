@@ -1,5 +1,6 @@
 package dev.weir.core.ring;
 
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.protocol.Slots;
 import java.util.ArrayList;
@@ -196,6 +197,14 @@ public final class ClusterView {
    */
   public List<NodeId> getPeers(NodeId node) {
     return shareCache.computeIfAbsent(node, this::computeShare).peers();
+  }
+
+  /** Returns whether the name of {@code node} belongs to a member at another host or port. */
+  public boolean hasAddressConflict(NodeDescriptor node) {
+    Member member = getMember(node.id());
+    return member != null
+        && !(member.descriptor().host().equals(node.host())
+            && member.descriptor().clientPort() == node.clientPort());
   }
 
   /** Returns, ascending, the partitions of which {@code node} is a replica (not a target). */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owners of one partition.
  *
- * @param epoch rises when a transfer is fenced, committed or aborted, and at no other time
+ * @param epoch rises when a transfer is fenced, committed or aborted, or an owner changes its
+ *     address, and at no other time
  * @param replicas the preferred replicas; during a transfer, the old set. Clients route to the
  *     first. After a forced removal, one may be banned until its transfer commits.
  * @param fallbacks nodes that take hints, in order of preference; never a replica or the target

@@ -46,6 +46,23 @@ public final class ViewEditor {
 
   public void setRoster(Roster roster) {
     this.roster = roster;
+    for (Member member : roster.getMembers()) {
+      if (base.hasAddressConflict(member.descriptor())) {
+        fenceOldAddress(member.id());
+      }
+    }
+  }
+
+  /** A process at the old address counts only in epochs that end before the new one counts. */
+  private void fenceOldAddress(NodeId node) {
+    for (int partitionIndex = 0; partitionIndex < base.getPartitionCount(); partitionIndex++) {
+      Placement old = getPlacement(partitionIndex);
+      if (old.isTransferTarget(node)) {
+        finishTransfer(old, old.replicas());
+      } else if (old.isReplica(node)) {
+        putPlacement(old, old.epoch() + 1, old.replicas(), old.fallbacks(), old.transfer());
+      }
+    }
   }
 
   public void setVoters(List<Voter> voters) {

@@ -259,6 +259,11 @@ public final class PeerNetwork implements Network {
       throw new OperationException("the remote node has this node's name, " + id);
     }
     Peer peer = peers.get(id);
+    if (peer != null
+        && peer.isAddressRegistered
+        && HostPort.of(remote.node()).equals(peer.address)) {
+      return; // The member displaces any other process that uses its name.
+    }
     List<PeerConnection> connections = peer == null ? List.of() : peer.streamConnections().toList();
     for (PeerConnection connection : connections) {
       HostPort connectedAddress = HostPort.of(connection.getRemote().node());

@@ -122,6 +122,22 @@ class PeerNetworkTest {
   }
 
   @Test
+  void registeredAddressDisplacesAnotherProcessWithTheSameName() throws Exception {
+    var a = new TestNode("a");
+    var member = new TestNode("b");
+    var clone = new TestNode("b");
+    a.registerAddress(member.self);
+    clone.registerAddress(a.self);
+    clone.sendUntilReceived(a, "from clone");
+
+    member.registerAddress(a.self);
+    member.sendUntilReceived(a, "from member");
+    a.sendUntilReceived(member, "reply");
+
+    assertThat(clone.received).isEmpty();
+  }
+
+  @Test
   void dialsASeedUntilItStartsAndReconnectsAfterItsRestart() throws Exception {
     NodeDescriptor seed = describeNode("seed", findFreePorts());
     var a = new TestNode(describeNode("a", findFreePorts()), "s", 7, List.of(HostPort.of(seed)));

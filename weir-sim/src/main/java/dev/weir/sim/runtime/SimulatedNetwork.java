@@ -299,10 +299,12 @@ public final class SimulatedNetwork {
       return true;
     }
 
-    /** As {@code PeerNetwork}: one name has working connections at one address only. */
+    /** As {@code PeerNetwork}: a name is connected at one address, the registered one first. */
     private boolean refusesHandshake(Endpoint peer) {
       Route route = routes.get(peer.self.id());
-      return route != null && !resolveAddress(route, peer.address).equals(peer.address);
+      return route != null
+          && !route.address.equals(peer.address)
+          && !resolveAddress(route, peer.address).equals(peer.address);
     }
 
     /** Returns the address of the route's connection if that works, else {@code defaultAddress}. */

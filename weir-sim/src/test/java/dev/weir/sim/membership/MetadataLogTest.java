@@ -127,6 +127,68 @@ class MetadataLogTest {
     assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
   }
 
+  @Test
+  void restartedVoterWithIntactDiskVotesWhileAnotherOfThreeIsDown() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    long epoch = driver.advanceEpoch();
+    driver.cluster.getHost(2).cutPower();
+
+    for (SimulatedHost survivor : driver.cluster.getHosts().subList(0, 2)) {
+      survivor.crash();
+      survivor.start();
+    }
+
+    assertThat(driver.advanceEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void rebootedSurvivorOfThreeRecoversOnceAnEmptyNodeTakesTheLostName() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    driver.writeKeys(20, "value");
+    SimulatedHost lost = driver.cluster.getHost(2);
+    lost.cutPower();
+    driver.cluster.getHost(1).cutPower();
+    driver.cluster.getHost(1).start();
+    assertThat(driver.expectFailure(NO_QUORUM, ClusterOperations::healTransfers))
+        .contains("empty directory");
+
+    driver.cluster.startClone(lost, new DiskImage());
+    driver.cluster.runFor(Duration.ofSeconds(5));
+    // The member may still be running, with entries that the rebooted voter has lost.
+    driver.expectFailure(NO_QUORUM, it -> it.replaceNode(lost.getId(), null, false));
+    driver.runOperation(it -> it.replaceNode(lost.getId(), null, true, false));
+    driver.cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(driver.cluster.readValues(driver.cluster.getHost(1), "key0"))
+        .containsExactly("value");
+  }
+
+  /** An entry is on the clone and two voters. The original then reaches the other two. */
+  @Test
+  void supersededVoterFormsNoMajorityWithVotersThatMissedItsClonesEntry() {
+    var driver = new ClusterDriver(SimulatedCluster.builder());
+    SimulatedCluster cluster = driver.cluster;
+    SimulatedHost leader = driver.waitForLeader();
+    List<SimulatedHost> followers = driver.getVoters().stream().filter(it -> it != leader).toList();
+    SimulatedHost original = followers.get(0);
+    cluster.startClone(original, original.getDisk().getImage().copy());
+    followers.subList(0, 2).forEach(cluster::isolateHost);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cluster.getNetwork().heal();
+    List<SimulatedHost> side = followers.subList(0, 3);
+    side.forEach(cluster::isolateHost);
+    long epoch = cluster.callNode(leader, it -> it.getOperations().hangTransfers(null, 99)).epoch();
+    for (SimulatedHost sender : side) {
+      side.forEach(receiver -> cluster.getNetwork().unblockLink(sender.getId(), receiver.getId()));
+    }
+    cluster.runFor(Duration.ofSeconds(8));
+    cluster.submitCall(original, node -> node.getOperations().hangTransfers(null, 7));
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(original.getView().getEpoch()).isLessThan(epoch);
+  }
+
   /** The delays are just after the first and the second round of the voter's recovery. */
   @ParameterizedTest
   @ValueSource(ints = {1_500, 2_400})

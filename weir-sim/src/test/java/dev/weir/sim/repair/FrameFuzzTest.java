@@ -50,6 +50,13 @@ class FrameFuzzTest {
     forming.getNetwork().setFrameListener(this::recordFrame);
     forming.callNode(forming.getHost(0), node -> node.getOperations().initCluster(4, 4, false));
     forming.waitUntilConverged();
+    SimulatedHost lost = forming.getHost(3);
+    lost.crash();
+    forming.startClone(lost, new DiskImage());
+    forming.runFor(Duration.ofSeconds(5));
+    forming.callNode(
+        forming.getHost(0),
+        node -> node.getOperations().replaceNode(lost.getId(), null, true, false));
 
     var fixture = new RepairFixture(builder);
     cluster = fixture.cluster;

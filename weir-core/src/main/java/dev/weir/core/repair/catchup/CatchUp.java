@@ -139,7 +139,7 @@ public final class CatchUp {
    * the placement this has no effect, and the partition catches up as a replica.
    */
   public void markCaughtUp(int partitionIndex) {
-    if (!isPlacementDurable(partitionIndex)) {
+    if (!isPlacementDurable(partitionIndex) || hasAddressConflict()) {
       return;
     }
     synced.set(partitionIndex);
@@ -185,6 +185,10 @@ public final class CatchUp {
   }
 
   private void updatePartitions() {
+    if (hasAddressConflict()) {
+      resetAllPartitions();
+      return;
+    }
     diskCheck.reportToNewPeers();
     if (diskCheck.isRolledBack()) {
       lossDetector.recordRollback();
@@ -230,6 +234,11 @@ public final class CatchUp {
             .anyMatch(replica -> diskCheck.isSoleClaimSince(replica, incarnation))) {
       setCaughtUp(partitionIndex);
     }
+  }
+
+  private boolean hasAddressConflict() {
+    ClusterView view = context.topology().getView();
+    return view != null && view.hasAddressConflict(context.node().self());
   }
 
   /** A saved flag must never outlive the view in which it was set. */

@@ -1,0 +1,90 @@
+package dev.weir.core.metadata;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the address and zone of a member that has restarted with other ones.
+ *
+ * <p>A moved directory looks like a copy whose original still runs. A node refuses connections from
+ * an unrecorded address while it is connected to the recorded one, so the process requests the move
+ * only when all its replication peers answer it. Quorums do not depend on that check, because a
+ * move raises the placement epochs. It keeps a copy from displacing a working original.
+ */
+final class DescriptorPublisher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DescriptorPublisher.class);
+  private static final long CHECK_INTERVAL_MS = 1_000;
+  private static final long CALL_TIMEOUT_MS = 1_000;
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final CommandClient client;
+  private @Nullable String lastFailure;
+
+  DescriptorPublisher(NodeContext context, Membership membership, CommandClient client) {
+    this.context = context;
+    this.membership = membership;
+    this.client = client;
+  }
+
+  void start() {
+    Futures.handleOutcome(
+        context.loop(),
+        publishIfChanged(),
+        unused -> finishAttempt(null),
+        failure -> finishAttempt(failure.getMessage()));
+  }
+
+  private void finishAttempt(@Nullable String failure) {
+    if (failure != null && !failure.equals(lastFailure)) {
+      LOGGER.warn("cannot record this node's new address or zone: {}", failure);
+    }
+    lastFailure = failure;
+    context.loop().scheduleMillis(CHECK_INTERVAL_MS, this::start);
+  }
+
+  private CompletableFuture<?> publishIfChanged() {
+    ClusterView view = membership.getView();
+    if (view == null || view.isBanned(context.selfId())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Member member = view.getMember(context.selfId());
+    if (member == null || member.descriptor().equals(context.self())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var command = new Command.UpdateNode(context.self(), false);
+    return view.hasAddressConflict(context.self())
+        ? announceToPeers(view).thenCompose(unused -> client.sendCommand(command))
+        : client.sendCommand(command);
+  }
+
+  /** Fails unless all peers answer. The voters hear it too, so that `node replace` finds it. */
+  private CompletableFuture<Void> announceToPeers(ClusterView view) {
+    List<NodeId> peers = view.getPeers(context.selfId());
+    Set<NodeId> recipients = new TreeSet<>(peers);
+    recipients.addAll(membership.listVoters());
+    return context
+        .rpc()
+        .callAll(recipients, Discovery.ANNOUNCE, context.self(), CALL_TIMEOUT_MS)
+        .thenAccept(
+            replies -> {
+              var silentPeers = peers.stream().filter(peer -> !replies.containsKey(peer)).toList();
+              if (!silentPeers.isEmpty()) {
+                throw new OperationException(
+                    "nodes %s are down, or connected to another process named %s"
+                        .formatted(silentPeers, context.selfId()));
+              }
+            });
+  }
+}

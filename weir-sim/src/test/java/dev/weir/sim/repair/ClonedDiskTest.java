@@ -1,0 +1,153 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClonedDiskTest {
+  private static final String KEY = "key";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final RepairFixture fixture = new RepairFixture(SimulatedCluster.builder());
+  private final SimulatedCluster cluster = fixture.cluster;
+  private final SimulatedHost original = cluster.getReplicas(KEY).get(0);
+  private final SimulatedHost second = cluster.getReplicas(KEY).get(1);
+  private final SimulatedHost third = cluster.getReplicas(KEY).get(2);
+
+  @Test
+  void cloneBehindPartitionStoresWritesButFormsNoQuorum() {
+    partitionNetwork(original, second);
+    SimulatedHost clone = startClone();
+    partitionNetwork(original, second);
+    fixture.runSeconds(15);
+
+    assertThat(cluster.writeValue(original, KEY, "original")).isEqualTo(WriteOutcome.OK);
+    assertReadFails(clone);
+    assertReadFails(third);
+    assertThat(cluster.writeValue(clone, KEY, "clone")).isEqualTo(WriteOutcome.HINTED);
+    assertThat(clone.getNode().getTopology().getStatus().problem())
+        .contains(original.getDescriptor().host(), clone.getDescriptor().host(), "copied");
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("clone");
+    assertThat(isMember(original)).isTrue();
+    clone.crash();
+    assertConvergesWithoutDataLoss();
+  }
+
+  @Test
+  void emptyReplicaDoesNotCatchUpFromClone() {
+    DiskImage image = original.getDisk().getImage().copy();
+    partitionNetwork(original, second);
+    cluster.writeValue(original, KEY, "value");
+    cluster.startClone(original, image);
+    second.replaceDisk(new DiskImage());
+    partitionNetwork(original, cluster.getFallbacks(KEY).get(0));
+    fixture.disableExchange();
+    second.start();
+    fixture.runSeconds(20);
+
+    assertThat(second.getView()).isNotNull();
+    assertThat(fixture.isCaughtUp(second, KEY)).isFalse();
+  }
+
+  @Test
+  void originalThatMissedTheMoveFormsNoQuorumAndReturnsWhenTheCloneStops() {
+    original.getLoop().pause();
+    cluster.isolateHost(original);
+    SimulatedHost clone = startClone();
+    cluster.runUntil(() -> fixture.isCaughtUp(clone, KEY), TIMEOUT);
+    partitionNetwork(original, second);
+    assertThat(cluster.writeValue(clone, KEY, "clone")).isEqualTo(WriteOutcome.OK);
+
+    original.getLoop().resume();
+    for (int i = 0; i < 10; i++) {
+      assertReadFails(original);
+      assertReadFails(second);
+      fixture.runSeconds(0.5);
+    }
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    assertThat(isMember(clone)).isTrue();
+    clone.crash();
+    cluster.runUntil(() -> fixture.isCaughtUp(original, KEY), TIMEOUT);
+    assertThat(cluster.getDurableValues(original, KEY)).containsExactly("clone");
+    assertConvergesWithoutDataLoss();
+  }
+
+  @Test
+  void moveWhileAPeerIsDownNeedsTheOperator() {
+    cluster.getFallbacks(KEY).get(0).crash();
+    original.crash();
+    SimulatedHost moved = startClone();
+    fixture.runSeconds(10);
+    assertThat(isMember(moved)).isFalse();
+
+    cluster.callNode(
+        third, node -> node.getOperations().replaceNode(moved.getId(), null, true, false));
+    cluster.runUntil(() -> fixture.isCaughtUp(moved, KEY), TIMEOUT);
+  }
+
+  /** The copy runs at the original's address, and leaves the original's evidence untouched. */
+  @Test
+  void intactDiskStaysBehindAfterACopyHasServedAtItsAddress() {
+    fixture.disableExchange();
+    fixture.runSeconds(1);
+    var lineage = original.getNode().getContext().lineage();
+    original.cutPower();
+    DiskImage ownImage = original.getDisk().getImage().copy();
+    original.start();
+    fixture.waitUntilCaughtUp();
+    var write = RepairFixture.createWrite("writer", 1, fixture.getNowMs());
+    fixture.storeState(KEY, write, original, second);
+    fixture.runSeconds(0.1);
+    second.crash();
+    original.replaceDisk(ownImage);
+    original.getDisk().getEvidence().recordExit(lineage, ownImage, false);
+
+    for (int i = 0; i < 2; i++) {
+      original.start();
+      assertThat(original.getNode().getContext().lineage().isContinued()).isTrue();
+      fixture.runSeconds(10);
+      assertReadFails(third);
+      original.crash();
+    }
+  }
+
+  private SimulatedHost startClone() {
+    return cluster.startClone(original, original.getDisk().getImage().copy());
+  }
+
+  private boolean isMember(SimulatedHost host) {
+    return !cluster.getView().hasAddressConflict(host.getDescriptor());
+  }
+
+  private void partitionNetwork(SimulatedHost left, SimulatedHost right) {
+    cluster.getNetwork().heal();
+    List.of(left, right).forEach(cluster::isolateHost);
+    cluster.getNetwork().unblockLink(left.getAddress(), right.getAddress());
+    cluster.getNetwork().unblockLink(right.getAddress(), left.getAddress());
+  }
+
+  private void assertReadFails(SimulatedHost coordinator) {
+    assertThat(cluster.waitForResponse(cluster.submitRead(coordinator, KEY, false)).isSuccess())
+        .as("success of a quorum read at %s", coordinator)
+        .isFalse();
+  }
+
+  private void assertConvergesWithoutDataLoss() {
+    fixture.waitUntilCaughtUp();
+    cluster.waitUntilConverged();
+    assertThat(cluster.getHosts())
+        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossDetector().listLosses())
+        .isEmpty();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.weir.storage;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.store.DiskLineage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class DiskEvidenceTest extends StoreTestBase {
+  private static final NodeDescriptor NODE = new NodeDescriptor(new NodeId("n0"), "host", 7400, "");
+
+  private EvidenceFile file;
+  private Path blobDirectory;
+  private FileBlobStore blobs;
+  private DiskLineage first;
+
+  @BeforeEach
+  void writeKeysAndBlob() throws IOException {
+    file = new EvidenceFile(fixture.directory, NODE);
+    blobDirectory = fixture.directory.resolve("blobs");
+    first = startRecording();
+    fixture.writeKeys(0, 3, StoreTestBase::createFirstPut);
+    writeBlob("ring", 1);
+  }
+
+  @AfterEach
+  void closeBlobs() throws IOException {
+    blobs.close();
+  }
+
+  @Test
+  void continuesLineageAcrossRestarts() throws IOException {
+    assertThat(first.isContinued()).isFalse();
+    for (int i = 0; i < 2; i++) {
+      assertThat(restartProcess()).isEqualTo(new DiskLineage(first.id(), true));
+    }
+  }
+
+  @Test
+  void breaksLineageIfTheLastCommitIsCorrupt() throws IOException {
+    fixture.writeKeys(3, 4, StoreTestBase::createFirstPut);
+    fixture.close();
+    String value = new String(createFirstPut(3).versions().get(0).value(), ISO_8859_1);
+    for (Path segment : fixture.listSegments(".log")) {
+      String content = Files.readString(segment, ISO_8859_1);
+      Files.writeString(segment, content.replace(value, "x".repeat(value.length())), ISO_8859_1);
+    }
+
+    assertNewLineage();
+  }
+
+  @Test
+  void breaksLineageIfOnlyABlobIsRolledBack() throws IOException {
+    byte[] oldContent = Files.readAllBytes(blobDirectory.resolve("ring"));
+    writeBlob("ring", 2);
+    Files.write(blobDirectory.resolve("ring"), oldContent);
+
+    assertNewLineage();
+  }
+
+  @Test
+  void breaksLineageIfABlobIsMissing() throws IOException {
+    writeBlob("votes", 1);
+    Files.delete(blobDirectory.resolve("votes"));
+
+    assertNewLineage();
+  }
+
+  @Test
+  void breaksLineageIfTheStoreIsFromAnEarlierProcess() throws IOException {
+    byte[] oldIdentity = Files.readAllBytes(fixture.directory.resolve("identity"));
+    restartProcess();
+    Files.write(fixture.directory.resolve("identity"), oldIdentity);
+
+    assertNewLineage();
+  }
+
+  @Test
+  void breaksLineageWithoutARecord() throws IOException {
+    Files.delete(file.resolvePath());
+
+    assertNewLineage();
+  }
+
+  @Test
+  void deletesTheRecordsOfDeletedDirectories() throws IOException {
+    Path otherDirectory = Files.createDirectory(fixture.directory.resolve("other"));
+    var other = new EvidenceFile(otherDirectory, NODE);
+    other.createRecord();
+    restartProcess();
+    assertThat(other.resolvePath()).exists();
+
+    Files.delete(otherDirectory);
+    restartProcess();
+    assertThat(other.resolvePath()).doesNotExist();
+  }
+
+  private void assertNewLineage() throws IOException {
+    DiskLineage next = restartProcess();
+    assertThat(next.isContinued()).isFalse();
+    assertThat(next.id()).isNotEqualTo(first.id());
+  }
+
+  private void writeBlob(String name, int content) {
+    fixture.loop.call(() -> blobs.put(name, new byte[] {(byte) content}));
+  }
+
+  private DiskLineage restartProcess() throws IOException {
+    blobs.close();
+    fixture.restart();
+    return startRecording();
+  }
+
+  private DiskLineage startRecording() throws IOException {
+    blobs = FileBlobStore.open(blobDirectory, fixture.loop, fixture.faults);
+    return DiskEvidence.startRecording(file, fixture.store, blobs);
+  }
+}
