@@ -37,6 +37,7 @@ final class Dispatcher {
   final NodeContext context;
   final Topology topology;
   final PeerHealth health;
+  final FallbackSelector fallbacks;
   private final Long2ObjectOpenHashMap<Attempt> pendingAttempts = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
 
@@ -51,6 +52,7 @@ final class Dispatcher {
     this.context = context;
     this.topology = topology;
     this.health = health;
+    this.fallbacks = new FallbackSelector(context, health);
     this.nextRequestId = context.loop().getRandom().nextLong();
   }
 

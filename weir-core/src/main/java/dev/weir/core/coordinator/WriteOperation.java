@@ -141,11 +141,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     while (countExpectedCopies(startNanos) < QUORUM_SIZE && sendToNextNode(nowNanos)) {}
+    if (nowNanos - startNanos >= dispatcher.fallbacks.getResponseTimeoutNanos()) {
+      // Needs no hedge budget: it adds no attempt beyond two on responsive nodes.
+      while (sendIfPresent(
+          dispatcher.fallbacks.findResponsivePeer(this, nowNanos), false, nowNanos)) {}
+    }
     if (!hasPendingAttempt() && !sendToNextNode(nowNanos)) {
-      expire();
+      if (attempts.isEmpty() || !dispatcher.fallbacks.hasUntriedMember(this)) {
+        expire();
+      }
     } else if (nowNanos - startNanos >= hedgeDelayNanos
         && countExpectedCopies(nowNanos - hedgeDelayNanos) < QUORUM_SIZE) {
-      Peer next = findNextPeer();
+      Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
       if (next != null && dispatcher.tryAcquireHedge()) {
         sendWrite(next, false, nowNanos);
       }
@@ -248,7 +255,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return false;
   }
 
-  private boolean sharesHost(NodeId left, NodeId right) {
+  boolean sharesHost(NodeId left, NodeId right) {
     if (!view.spansThreeHosts()) {
       return false;
     }
@@ -260,39 +267,22 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   private boolean sendToNextNode(long nowNanos) {
-    Peer peer = findNextPeer();
-    if (peer != null) {
-      sendWrite(peer, false, nowNanos);
-    }
-    return peer != null;
-  }
-
-  /** Prefers usable nodes. A cooled one is still tried when it is the only way to two copies. */
-  private @Nullable Peer findNextPeer() {
-    NodeId selfId = dispatcher.context.selfId();
-    List<NodeId> self = view.getMember(selfId) == null ? List.of() : List.of(selfId);
-    List<List<NodeId>> groups = List.of(placement.replicas(), placement.fallbacks(), self);
-    for (Predicate<Peer> filter : List.<Predicate<Peer>>of(Peer::isUsable, peer -> true)) {
-      for (List<NodeId> nodes : groups) {
-        Peer peer = findFirstPeer(nodes, filter);
-        if (peer != null) {
-          return peer;
-        }
-      }
-    }
-    return null;
+    return sendIfPresent(dispatcher.fallbacks.findNextPeer(this, nowNanos), false, nowNanos);
   }
 
   private boolean sendToFirst(
       List<NodeId> nodes, Predicate<Peer> filter, boolean isSpare, long nowNanos) {
-    Peer peer = findFirstPeer(nodes, filter);
+    return sendIfPresent(findFirstPeer(nodes, filter), isSpare, nowNanos);
+  }
+
+  private boolean sendIfPresent(@Nullable Peer peer, boolean isSpare, long nowNanos) {
     if (peer != null) {
       sendWrite(peer, isSpare, nowNanos);
     }
     return peer != null;
   }
 
-  private @Nullable Peer findFirstPeer(List<NodeId> nodes, Predicate<Peer> filter) {
+  @Nullable Peer findFirstPeer(List<NodeId> nodes, Predicate<Peer> filter) {
     for (int i = 0; i < nodes.size(); i++) {
       Peer peer = findAvailablePeer(nodes.get(i));
       if (peer != null && filter.test(peer)) {
@@ -310,7 +300,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
   }
 
-  private static boolean isDurable(Attempt attempt) {
+  static boolean isDurable(Attempt attempt) {
     return attempt.result != Attempt.Result.NONE;
   }
 }

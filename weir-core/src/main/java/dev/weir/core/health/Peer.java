@@ -139,6 +139,11 @@ public final class Peer {
     return latencyNanos > 0;
   }
 
+  /** Returns whether a write or a probe was reported durable at or after {@code nanos}. */
+  public boolean hasSampleSince(long nanos) {
+    return (hasSample() || intervalSampleCount > 0) && lastSampleNanos - nanos >= 0;
+  }
+
   boolean isSuspect() {
     return slowIntervalCount > 0;
   }

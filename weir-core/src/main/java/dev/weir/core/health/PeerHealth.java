@@ -115,6 +115,17 @@ public final class PeerHealth {
     return peer;
   }
 
+  public List<Peer> listTrackedPeers() {
+    return List.copyOf(peers.values());
+  }
+
+  /** Takes a sample of the durable-write latency of {@code peer}, unless one is being taken. */
+  public void requestProbe(Peer peer) {
+    if (!peer.isProbePending) {
+      sendProbe(peer, context.loop().getNanos());
+    }
+  }
+
   /** Returns {@code HEALTHY} for a node that is not tracked. */
   public PeerState getState(NodeId node) {
     Peer peer = peers.get(node);
