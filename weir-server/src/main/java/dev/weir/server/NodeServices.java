@@ -19,7 +19,6 @@ import dev.weir.server.metrics.MetricsRoute;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.io.DiskFaults;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,8 +46,7 @@ final class NodeServices {
       Executor worker) {
     this.context = context;
     node = new Node(context);
-    var registry = new PrometheusRegistry();
-    service = new DataService(loop, node.getCoordinator(), node.getRanges(), registry);
+    service = new DataService(loop, node.getCoordinator(), node.getRanges());
     respServer =
         new RespServer(
             context.self(),
@@ -66,7 +64,7 @@ final class NodeServices {
             "GET",
             "/metrics",
             Access.OPERATOR,
-            new MetricsRoute(node, loop, network, respServer, registry))
+            new MetricsRoute(node, loop, network, respServer, service))
         .addRoute(
             "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()))
         .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))

@@ -23,6 +23,21 @@ class BackpressureTest extends SharedCluster {
   }
 
   @Test
+  void reportsTheRepliesThatAClientHasNotRead() throws Exception {
+    String series = "weir_client_reply_buffer_bytes";
+    client.call("KV.PUT", "unread", "v".repeat(1 << 15));
+    try (RespTestClient stalled = cluster.connect(0)) {
+      TestSupport.waitUntil(
+          "replies are buffered",
+          () -> {
+            stalled.appendRaw("GET unread\r\n".repeat(16)).flush();
+            return http.readMetric(series) > 0;
+          });
+    }
+    TestSupport.waitUntil("the replies are freed", () -> http.readMetric(series) == 0);
+  }
+
+  @Test
   void keepsOrderedPipelineWithinAdmissionLimit() throws IOException {
     for (int index = 0; index < 3_000; index++) {
       client.appendCommand("KV.PUT", "key" + index, "v");

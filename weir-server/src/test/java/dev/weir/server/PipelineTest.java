@@ -2,13 +2,14 @@ package dev.weir.server;
 
 import static dev.weir.server.RespTestClient.asList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Limits;
+import dev.weir.server.loop.NettyEventLoop;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -61,18 +62,40 @@ class PipelineTest extends SharedCluster {
     }
   }
 
+  /** The loop pauses between reading the commands from the socket and parsing them. */
   @Test
   void shedsUnorderedCommandsThatWaitedForTheLoop() throws Exception {
     client.call("KV.UNORDERED");
-    client.appendRaw("GET absent\r\n".repeat(50_000));
-    cluster.getServer(0).queryNode(node -> slowDownLoop(node.getContext().loop(), 20));
-    client.flush();
-
-    Set<String> outcomes = new HashSet<>();
-    for (int index = 0; index < 50_000; index++) {
-      outcomes.add(String.valueOf(asList(client.readReply()).get(1)));
+    sendAndDelayParsing("GET absent\r\n".repeat(300), 600);
+    for (long index = 0; index < 300; index++) {
+      assertThat(client.readReply()).isEqualTo(List.of(index, "-OVERLOADED short of CPU"));
     }
-    assertThat(outcomes).containsExactlyInAnyOrder("null", "-OVERLOADED short of CPU");
+    assertThat(asList(client.call("GET", "absent")).get(1)).isNull();
+  }
+
+  /** The second command waits for the first, which postpones its deadline. */
+  @Test
+  void measuresLatencyFromTheReceipt() throws Exception {
+    String series = "weir_request_duration_seconds_sum{operation=\"read\"}";
+    double initialSeconds = http.readMetric(series);
+    sendAndDelayParsing("KV.PUT timed v\r\nGET timed\r\n", 200);
+    assertThat(List.of(client.readReply(), client.readReply())).containsExactly("+OK", "v");
+    assertThat(http.readMetric(series) - initialSeconds).isGreaterThanOrEqualTo(0.2);
+  }
+
+  private void sendAndDelayParsing(String commands, long delayMs) {
+    cluster
+        .getServer(0)
+        .queryNode(
+            node -> {
+              var loop = (NettyEventLoop) node.getContext().loop();
+              loop.executeAfterNextRead(
+                  () ->
+                      new CompletableFuture<>()
+                          .completeOnTimeout(true, delayMs, TimeUnit.MILLISECONDS)
+                          .join());
+              return assertDoesNotThrow(() -> client.appendRaw(commands).flush());
+            });
   }
 
   /** Makes each of the next {@code passCount} passes take 50 ms. */
@@ -92,7 +115,7 @@ class PipelineTest extends SharedCluster {
     client.call("KV.PUT", "large", "v".repeat(Limits.MAX_VALUE_BYTES));
     try (RespTestClient stalled = cluster.connect(0)) {
       stalled.appendRaw("GET large\r\n".repeat(500)).flush();
-      TestSupport.waitUntil("replies are buffered", () -> http.readMetric(REPLY_BYTES) > 0);
+      assertThat(stalled.socket.getInputStream().read()).isEqualTo('$');
       TestSupport.waitUntil(
           "the client is disconnected",
           () -> {

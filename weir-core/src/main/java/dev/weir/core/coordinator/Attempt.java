@@ -25,6 +25,10 @@ final class Attempt extends RequestWindow.Slot {
     this.operation = operation;
   }
 
+  RequestWindow getWindow() {
+    return operation.getWindow(peer);
+  }
+
   @Override
   protected void onAbandoned() {
     operation.dispatcher.abandonAttempt(this);

@@ -14,12 +14,14 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The entry point for client reads and writes, on any key. It admits a request and starts its
  * operation. It never waits for this node's disk, the metadata log or background work.
  *
- * <p>{@code receivedNanos} is the loop's time when the request arrived, where its deadline starts.
+ * <p>{@code receivedNanos} is the loop's time when the request arrived. Its latency counts from
+ * there, and so does its deadline unless {@code deadlineStartNanos} is given.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -48,6 +50,7 @@ public final class Coordinator {
       long readRepairCount) {}
 
   private static final long ADMISSION_INTERVAL_MS = 100;
+  private static final int MAX_STALLED_READ_COUNT = 4_096;
 
   /** A process that has no view after this long is waiting for an operator, not for its peers. */
   private static final long MAX_JOIN_NANOS = MILLISECONDS.toNanos(10_000);
@@ -61,6 +64,7 @@ public final class Coordinator {
   private final LocalSequenceReader sequenceReader;
   private final Admission writeAdmission;
   private final Admission readAdmission;
+  private final ReadResources readResources;
   private final StartupQueue waitingWrites;
   private final StartupQueue waitingReads;
   private final RequestMetrics writeMetrics;
@@ -81,6 +85,8 @@ public final class Coordinator {
     writeAdmission =
         new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
     readAdmission = new Admission("reads", maxRequestCount, Long.MAX_VALUE);
+    var stalledReads = new Admission("stalled reads", MAX_STALLED_READ_COUNT, Long.MAX_VALUE);
+    readResources = new ReadResources(readAdmission, stalledReads, readBudget, readRepair);
     waitingWrites = new StartupQueue(context.loop(), writeAdmission, this::isAwaitingViewOrClock);
     waitingReads = new StartupQueue(context.loop(), readAdmission, this::isAwaitingView);
     writeMetrics = new RequestMetrics(context.loop());
@@ -105,11 +111,21 @@ public final class Coordinator {
 
   public void write(
       WriteRequest request, long receivedNanos, ResultCallback<WriteOutcome> callback) {
-    long deadlineNanos = receivedNanos + timeoutNanos;
+    write(request, receivedNanos, receivedNanos, callback);
+  }
+
+  public void write(
+      WriteRequest request,
+      long receivedNanos,
+      long deadlineStartNanos,
+      ResultCallback<WriteOutcome> callback) {
+    long deadlineNanos = deadlineStartNanos + timeoutNanos;
     if (waitingWrites.mustWait(deadlineNanos)) {
       int sizeBytes = request.value() == null ? 0 : request.value().length;
       waitingWrites.addRequest(
-          deadlineNanos, sizeBytes, () -> write(request, receivedNanos, callback));
+          deadlineNanos,
+          sizeBytes,
+          () -> write(request, receivedNanos, deadlineStartNanos, callback));
       return;
     }
     ResultCallback<WriteOutcome> metered =
@@ -119,7 +135,7 @@ public final class Coordinator {
       ClusterView view = getServingView(request.key());
       checkClock();
       Operation.Start<WriteOutcome> start =
-          admitRequest(request.key(), view, writeAdmission, receivedNanos, metered);
+          admitRequest(request.key(), view, writeAdmission, deadlineStartNanos, metered);
       KeyState delta = deltaFactory.createDelta(view.getClusterId(), request);
       operation = new WriteOperation(dispatcher, start, writeAdmission, delta);
     } catch (RefusedException e) {
@@ -137,10 +153,21 @@ public final class Coordinator {
   /** A caller with many keys keeps about a thousand reads in flight, to stay within admission. */
   public void read(
       Key key, boolean allowsStale, long receivedNanos, ResultCallback<ReadResult> callback) {
-    long deadlineNanos = receivedNanos + timeoutNanos;
+    read(key, allowsStale, receivedNanos, receivedNanos, callback);
+  }
+
+  public void read(
+      Key key,
+      boolean allowsStale,
+      long receivedNanos,
+      long deadlineStartNanos,
+      ResultCallback<ReadResult> callback) {
+    long deadlineNanos = deadlineStartNanos + timeoutNanos;
     if (waitingReads.mustWait(deadlineNanos)) {
       waitingReads.addRequest(
-          deadlineNanos, 0, () -> read(key, allowsStale, receivedNanos, callback));
+          deadlineNanos,
+          0,
+          () -> read(key, allowsStale, receivedNanos, deadlineStartNanos, callback));
       return;
     }
     ResultCallback<ReadResult> metered =
@@ -148,9 +175,8 @@ public final class Coordinator {
     ReadOperation operation;
     try {
       Operation.Start<ReadResult> start =
-          admitRequest(key, getServingView(key), readAdmission, receivedNanos, metered);
-      operation =
-          new ReadOperation(dispatcher, start, readAdmission, readBudget, readRepair, allowsStale);
+          admitRequest(key, getServingView(key), readAdmission, deadlineStartNanos, metered);
+      operation = new ReadOperation(dispatcher, start, readResources, allowsStale);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;
@@ -193,10 +219,20 @@ public final class Coordinator {
     return Math.min(writeAdmission.getCountLimit(), readAdmission.getCountLimit());
   }
 
+  /** Returns the number of unfinished writes and quorum reads. */
+  public int getInFlightCount() {
+    return writeAdmission.getActiveCount() + readResources.getInFlightCount();
+  }
+
+  /** Returns the latencies by operation name. */
+  public Map<String, RequestMetrics.Durations> getDurations() {
+    return Map.of("write", writeMetrics.getDurations(), "read", readMetrics.getDurations());
+  }
+
   public Status getStatus() {
     return new Status(
         writeMetrics.getStatus(writeAdmission.getActiveCount()),
-        readMetrics.getStatus(readAdmission.getActiveCount()),
+        readMetrics.getStatus(readResources.getInFlightCount()),
         dispatcher.getHedgeCount(),
         readRepair.getRepairCount());
   }
@@ -229,16 +265,18 @@ public final class Coordinator {
       Key key,
       ClusterView view,
       Admission admission,
-      long receivedNanos,
+      long deadlineStartNanos,
       ResultCallback<T> callback) {
     admission.checkCapacity();
     long nowNanos = context.loop().getNanos();
-    if (nowNanos - receivedNanos >= timeoutNanos) {
+    if (nowNanos - deadlineStartNanos >= timeoutNanos) {
       throw new RefusedException(
           ErrorCode.OVERLOADED,
-          "the request waited " + NANOSECONDS.toMillis(nowNanos - receivedNanos) + " ms to start");
+          "the request waited "
+              + NANOSECONDS.toMillis(nowNanos - deadlineStartNanos)
+              + " ms to start");
     }
-    return new Operation.Start<>(key, view, nowNanos, receivedNanos + timeoutNanos, callback);
+    return new Operation.Start<>(key, view, nowNanos, deadlineStartNanos + timeoutNanos, callback);
   }
 
   private ClusterView getServingView(Key key) {

@@ -29,11 +29,6 @@ final class Dispatcher {
   private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(8);
   static final long MAX_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Hedges add at most this share of requests, after a burst that covers one detection time. */
-  private static final double HEDGES_PER_OPERATION = 0.2;
-
-  private static final double MAX_HEDGE_TOKENS = 2_000;
-
   final NodeContext context;
   final Topology topology;
   final PeerHealth health;
@@ -44,8 +39,8 @@ final class Dispatcher {
   /** Starts at a random value, so that a reply to an earlier process matches no attempt. */
   private long nextRequestId;
 
-  private double hedgeTokens = MAX_HEDGE_TOKENS;
-  private long hedgeCount;
+  private final HedgeBudget writeHedges = new HedgeBudget();
+  private final HedgeBudget readHedges = new HedgeBudget();
   private boolean isTimerScheduled;
 
   Dispatcher(NodeContext context, Topology topology, PeerHealth health) {
@@ -63,7 +58,7 @@ final class Dispatcher {
 
   /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */
   void registerOperation(Operation<?> operation) {
-    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGES_PER_OPERATION);
+    (operation instanceof ReadOperation ? readHedges : writeHedges).recordOperation();
     operations.addLast(operation);
     scheduleTick();
   }
@@ -77,7 +72,7 @@ final class Dispatcher {
       Attempt attempt, MessageType<M> type, M message, int sizeBytes, long nowNanos) {
     Peer peer = attempt.peer;
     if (context.messenger().send(peer.getId(), type, message)) {
-      peer.getWindow().acquire(attempt, sizeBytes, nowNanos);
+      attempt.getWindow().acquire(attempt, sizeBytes, nowNanos);
       pendingAttempts.put(attempt.requestId, attempt);
     }
   }
@@ -94,16 +89,15 @@ final class Dispatcher {
   }
 
   boolean tryAcquireHedge() {
-    if (hedgeTokens < 1) {
-      return false;
-    }
-    hedgeTokens--;
-    hedgeCount++;
-    return true;
+    return writeHedges.tryAcquireHedge();
+  }
+
+  boolean tryAcquireReadHedge() {
+    return readHedges.tryAcquireHedge();
   }
 
   long getHedgeCount() {
-    return hedgeCount;
+    return writeHedges.getHedgeCount() + readHedges.getHedgeCount();
   }
 
   private void handleWriteReply(NodeId sender, WriteReply reply) {
@@ -123,7 +117,7 @@ final class Dispatcher {
     Attempt attempt = takeAttempt(sender, reply.requestId());
     if (attempt != null && attempt.operation instanceof ReadOperation read) {
       long nowNanos = context.loop().getNanos();
-      attempt.peer.recordReply(nowNanos);
+      attempt.peer.recordReadReply(nowNanos);
       read.handleReply(attempt, reply, nowNanos);
     }
   }
@@ -135,7 +129,7 @@ final class Dispatcher {
       return null;
     }
     pendingAttempts.remove(requestId);
-    attempt.peer.getWindow().release(attempt);
+    attempt.getWindow().release(attempt);
     return attempt;
   }
 

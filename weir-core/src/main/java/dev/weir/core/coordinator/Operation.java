@@ -1,6 +1,7 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.health.Peer;
+import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -8,6 +9,7 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,15 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
 
   /** Drops what only an unfinished operation needs; a slow peer's window may keep this object. */
   abstract void releaseResources();
+
+  RequestWindow getWindow(Peer peer) {
+    return peer.getWindow();
+  }
+
+  /** Calls {@link ResultCallback#onStalled}, which may start other operations. */
+  final void notifyStalled() {
+    Objects.requireNonNull(callback).onStalled();
+  }
 
   final boolean isActive() {
     return callback != null;
@@ -100,7 +111,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
       return null;
     }
     Peer peer = dispatcher.health.getPeer(node);
-    return peer.getWindow().isFull() ? null : peer;
+    return getWindow(peer).isFull() ? null : peer;
   }
 
   final Attempt addAttempt(Peer peer) {

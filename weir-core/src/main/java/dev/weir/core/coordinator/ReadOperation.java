@@ -4,6 +4,7 @@ import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.health.Peer;
+import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaCopy;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a {@code QUORUM} result merges counted replies only. Any other replica may hold a
  * value whose tombstone has been collected. No result merges a reply whose values were omitted: the
  * round is repeated once {@link ReadBudget} has room for them.
+ *
+ * <p>Invariant: a stalled read, which waits for unresponsive replicas, holds nothing that another
+ * request needs.
  */
 final class ReadOperation extends Operation<ReadResult> {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -35,9 +39,13 @@ final class ReadOperation extends Operation<ReadResult> {
   /** Leaves time for the values to arrive, so that a reservation outlasts their transfer. */
   private static final long MAX_BUDGET_WAIT_NANOS = MILLISECONDS.toNanos(750);
 
-  private final Admission admission;
-  private final ReadBudget budget;
-  private final ReadRepair readRepair;
+  /** Longer than a collection pause or a ring change, both of which should cause backpressure. */
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** After a pause of this process, every peer looks stalled until its replies have been read. */
+  private static final int MIN_STALL_CHECK_COUNT = 5;
+
+  private final ReadResources resources;
   private final boolean allowsStale;
   private List<ReplicaCopy> countedCopies = new ArrayList<>(QUORUM_SIZE);
   private @Nullable KeyState staleState;
@@ -50,25 +58,23 @@ final class ReadOperation extends Operation<ReadResult> {
   private long roundStartNanos;
   private int roundCount;
   private boolean isRetryUseful;
+  private int checkCount;
+  private boolean isStalled;
 
   ReadOperation(
       Dispatcher dispatcher,
       Start<ReadResult> start,
-      Admission admission,
-      ReadBudget budget,
-      ReadRepair readRepair,
+      ReadResources resources,
       boolean allowsStale) {
     super(dispatcher, start);
-    this.admission = admission;
-    this.budget = budget;
-    this.readRepair = readRepair;
+    this.resources = resources;
     this.allowsStale = allowsStale;
     this.roundStartNanos = startNanos;
   }
 
   void start() {
-    maxValueBytes = ReadBudget.getUnreservedLimitBytes(admission.getActiveCount());
-    admission.acquire(0);
+    maxValueBytes = ReadBudget.getUnreservedLimitBytes(resources.getInFlightCount());
+    resources.running().acquire(0);
     advance(startNanos);
   }
 
@@ -84,9 +90,20 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   @Override
+  RequestWindow getWindow(Peer peer) {
+    return peer.getReadWindow();
+  }
+
+  /** Ticks reach the oldest read first. */
+  @Override
   void advance(long nowNanos) {
+    checkCount++;
     try {
-      advanceRound(nowNanos);
+      if (isStalled && resources.stalled().isFull()) {
+        expire();
+      } else {
+        advanceRound(nowNanos);
+      }
     } catch (RuntimeException e) {
       failWithInternalError(e);
     }
@@ -143,12 +160,75 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     if (!expectsQuorum(nowNanos - dispatcher.getHedgeDelayNanos())) {
       Peer next = findBestPeer(nowNanos);
-      if (next != null && dispatcher.tryAcquireHedge()) {
-        sendRead(next, nowNanos);
-      } else if (next == null) {
+      if (next == null) {
         handleMissingQuorum(nowNanos);
+      } else if (!canFormQuorum(dispatcher.getHedgeDelayNanos(), false, nowNanos)
+          || dispatcher.tryAcquireReadHedge()) {
+        // Replacing a replica that answers no read at all adds no load, so it needs no budget.
+        sendRead(next, nowNanos);
       }
     }
+    if (isActive() && !isStalled && isStallDue(nowNanos)) {
+      isStalled = true;
+      resources.running().release(0);
+      resources.stalled().acquire(0);
+      notifyStalled();
+    }
+  }
+
+  /** Once one read has waited for {@link #STALL_NANOS}, later ones need not repeat that wait. */
+  private boolean isStallDue(long nowNanos) {
+    boolean hasWaited = checkCount >= MIN_STALL_CHECK_COUNT && nowNanos - startNanos >= STALL_NANOS;
+    return (hasWaited || resources.stalled().getActiveCount() > 0)
+        ? !canFormQuorum(STALL_NANOS, true, nowNanos)
+        : !canFormQuorum(Long.MAX_VALUE, true, nowNanos);
+  }
+
+  /**
+   * Returns whether this round forms a quorum if every owner answers that is not silent, and has
+   * made progress on reads within {@code maxStallNanos}.
+   */
+  private boolean canFormQuorum(long maxStallNanos, boolean includesUnasked, long nowNanos) {
+    int askedMask = 0;
+    int ownerMask = 0;
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      int ownerBit = placement.getOwnerBit(attempt.peer.getId());
+      askedMask |= ownerBit;
+      if (attempt.result == Attempt.Result.COUNTED
+          || (attempt.isPending() && isResponsive(attempt.peer, maxStallNanos, nowNanos))) {
+        ownerMask |= ownerBit;
+      }
+    }
+    if (includesUnasked && !placement.isQuorum(ownerMask)) {
+      List<NodeId> owners = new ArrayList<>(placement.replicas());
+      if (placement.isFenced()) {
+        owners.add(placement.requireTransfer().target());
+      }
+      for (NodeId node : owners) {
+        if (isResponsive(dispatcher.health.getPeer(node), maxStallNanos, nowNanos)) {
+          ownerMask |= placement.getOwnerBit(node) & ~askedMask;
+        }
+      }
+    }
+    return placement.isQuorum(ownerMask);
+  }
+
+  private static boolean isResponsive(Peer peer, long maxStallNanos, long nowNanos) {
+    return !peer.isSilent(nowNanos) && peer.getReadStallNanos(nowNanos) < maxStallNanos;
+  }
+
+  /** A silent peer is still asked, but the read waits for it no longer than the hedge delay. */
+  private boolean expectsReply(long nowNanos) {
+    for (int i = 0; i < attempts.size(); i++) {
+      Attempt attempt = attempts.get(i);
+      if (attempt.isPending()
+          && (!attempt.peer.isSilent(nowNanos)
+              || nowNanos - attempt.getSentNanos() < dispatcher.getHedgeDelayNanos())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */
@@ -159,7 +239,7 @@ final class ReadOperation extends Operation<ReadResult> {
     if (lacksClock && !isStaleDue && !isOverdue(nowNanos)) {
       return;
     }
-    readRepair.repairCopies(key, merged, countedCopies);
+    resources.repair().repairCopies(key, merged, countedCopies);
     if (!lacksClock) {
       succeedWith(merged, ReadSource.QUORUM);
     } else if (allowsStale) {
@@ -180,7 +260,7 @@ final class ReadOperation extends Operation<ReadResult> {
       }
     }
     boolean isStaleDue = staleState != null && nowNanos - startNanos >= STALE_DELAY_NANOS;
-    if (isStaleDue || (!isRetryUseful && !hasPendingAttempt())) {
+    if (isStaleDue || (!isRetryUseful && !expectsReply(nowNanos))) {
       if (staleState != null && omittedBytes > 0) {
         waitForBudget(nowNanos);
       } else {
@@ -195,7 +275,9 @@ final class ReadOperation extends Operation<ReadResult> {
   private void waitForBudget(long nowNanos) {
     releaseReservation();
     reservation =
-        budget.reserve(omittedBytes, () -> startRound(dispatcher.context.loop().getNanos()));
+        resources
+            .budget()
+            .reserve(omittedBytes, () -> startRound(dispatcher.context.loop().getNanos()));
     maxValueBytes = reservation.getSizeBytes();
     attempts.clear();
     countedCopies.clear();
@@ -242,7 +324,7 @@ final class ReadOperation extends Operation<ReadResult> {
 
   @Override
   void releaseResources() {
-    admission.release(0);
+    (isStalled ? resources.stalled() : resources.running()).release(0);
     releaseReservation();
     countedCopies = List.of();
     staleState = null;
@@ -279,14 +361,17 @@ final class ReadOperation extends Operation<ReadResult> {
 
   /** The oldest unanswered request shows a stall long before the peer is cooled down. */
   private long estimateCost(Peer peer, long nowNanos) {
-    long cost = peer.getWindow().getOldestAgeNanos(nowNanos);
+    long cost =
+        Math.max(
+            peer.getWindow().getOldestAgeNanos(nowNanos),
+            peer.getReadWindow().getOldestAgeNanos(nowNanos));
     if (peer.getId().equals(dispatcher.context.selfId())) {
       cost -= dispatcher.getHedgeDelayNanos();
     }
     return switch (peer.getState()) {
       case HEALTHY -> cost;
       case PROBING -> cost + Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      case COOLING -> cost + Long.MAX_VALUE / 2;
+      case COOLING -> cost + Long.MAX_VALUE / (peer.isReachable() ? 4 : 2);
     };
   }
 

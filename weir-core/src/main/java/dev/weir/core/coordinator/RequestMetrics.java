@@ -2,7 +2,9 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,29 +29,44 @@ public final class RequestMetrics {
       double p99Ms,
       double maxMs) {}
 
+  /**
+   * The latencies of all successful requests since the process started.
+   *
+   * @param bucketCounts one count for each of {@link #BUCKET_BOUNDS_SECONDS}, not cumulative
+   */
+  public record Durations(List<Long> bucketCounts, double sumSeconds) {}
+
+  /** Inclusive upper bounds. */
+  public static final List<Double> BUCKET_BOUNDS_SECONDS =
+      List.of(
+          0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, Double.POSITIVE_INFINITY);
+
   private static final long MAX_LATENCY_MICROS = TimeUnit.SECONDS.toMicros(10);
 
   private final EventLoop loop;
   private final Map<Enum<?>, long[]> outcomeCounts = new LinkedHashMap<>();
   private Histogram currentLatencies = new Histogram(MAX_LATENCY_MICROS, 2);
   private Histogram lastLatencies = new Histogram(MAX_LATENCY_MICROS, 2);
+  private final long[] bucketCounts = new long[BUCKET_BOUNDS_SECONDS.size()];
+  private double sumSeconds;
+  private int unansweredCount;
   private long intervalStartNanos;
   private double perSecond;
 
-  RequestMetrics(EventLoop loop) {
+  public RequestMetrics(EventLoop loop) {
     this.loop = loop;
     this.intervalStartNanos = loop.getNanos();
   }
 
   /** Returns a callback that records the result and then passes it to {@code callback}. */
-  <T> ResultCallback<T> wrapCallback(
+  public <T> ResultCallback<T> wrapCallback(
       ResultCallback<T> callback, long receivedNanos, Function<T, Enum<?>> getOutcome) {
+    unansweredCount++;
     return new ResultCallback<>() {
       @Override
       public void onSuccess(T result) {
         countOutcome(getOutcome.apply(result));
-        long latencyMicros = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - receivedNanos);
-        currentLatencies.recordValue(Math.max(0, Math.min(MAX_LATENCY_MICROS, latencyMicros)));
+        recordLatency(Math.max(0, loop.getNanos() - receivedNanos));
         callback.onSuccess(result);
       }
 
@@ -58,7 +75,32 @@ public final class RequestMetrics {
         countOutcome(code);
         callback.onFailure(code, message);
       }
+
+      @Override
+      public void onStalled() {
+        callback.onStalled();
+      }
     };
+  }
+
+  private void recordLatency(long latencyNanos) {
+    currentLatencies.recordValue(
+        Math.min(MAX_LATENCY_MICROS, TimeUnit.NANOSECONDS.toMicros(latencyNanos)));
+    double latencySeconds = latencyNanos / 1e9;
+    int bucketIndex = 0;
+    while (latencySeconds > BUCKET_BOUNDS_SECONDS.get(bucketIndex)) {
+      bucketIndex++;
+    }
+    bucketCounts[bucketIndex]++;
+    sumSeconds += latencySeconds;
+  }
+
+  public int getUnansweredCount() {
+    return unansweredCount;
+  }
+
+  public Durations getDurations() {
+    return new Durations(Arrays.stream(bucketCounts).boxed().toList(), sumSeconds);
   }
 
   void closeInterval() {
@@ -84,6 +126,7 @@ public final class RequestMetrics {
   }
 
   private void countOutcome(Enum<?> outcome) {
+    unansweredCount--;
     outcomeCounts.computeIfAbsent(outcome, unused -> new long[1])[0]++;
   }
 }

@@ -26,6 +26,7 @@ public final class Peer {
 
   private final NodeId id;
   private final RequestWindow window;
+  private final RequestWindow readWindow;
   private PeerState state = PeerState.HEALTHY;
   private @Nullable CoolDownReason reason;
   private long stateChangeNanos;
@@ -40,6 +41,7 @@ public final class Peer {
   private int intervalSampleCount;
   private long latencyNanos;
   private long meanLatencyNanos;
+  private long lastReadReplyNanos;
   long lastSampleNanos;
   long lastHeardNanos;
   long lastUsedNanos;
@@ -47,9 +49,11 @@ public final class Peer {
   boolean isProbePending;
   long probeStartNanos;
 
-  Peer(NodeId id, RequestWindow window, long nowNanos) {
+  Peer(NodeId id, RequestWindow window, RequestWindow readWindow, long nowNanos) {
     this.id = id;
     this.window = window;
+    this.readWindow = readWindow;
+    lastReadReplyNanos = nowNanos;
     stateChangeNanos = nowNanos;
     lastSampleNanos = nowNanos;
     lastHeardNanos = nowNanos;
@@ -60,8 +64,42 @@ public final class Peer {
     return id;
   }
 
+  /** Returns the window of the writes. */
   public RequestWindow getWindow() {
     return window;
+  }
+
+  /** Reads have their own window, so that they can neither displace writes nor cool a peer down. */
+  public RequestWindow getReadWindow() {
+    return readWindow;
+  }
+
+  /**
+   * Returns for how long reads have been pending without progress. A cooled peer's replies are no
+   * progress, because a node with a stalled disk still answers from its cache.
+   */
+  public long getReadStallNanos(long nowNanos) {
+    long oldestAgeNanos = readWindow.getOldestAgeNanos(nowNanos);
+    return isUsable() ? Math.min(oldestAgeNanos, nowNanos - lastReadReplyNanos) : oldestAgeNanos;
+  }
+
+  /** Returns whether this peer is unreachable, and has sent nothing for a second. */
+  public boolean isSilent(long nowNanos) {
+    return !isReachable() && nowNanos - lastHeardNanos > PeerHealth.SILENCE_NANOS;
+  }
+
+  public void recordReadReply(long nowNanos) {
+    recordReply(nowNanos);
+    lastReadReplyNanos = nowNanos;
+  }
+
+  void abandonRequests(long minAgeNanos, long nowNanos) {
+    window.abandonRequests(minAgeNanos, nowNanos);
+    readWindow.abandonRequests(minAgeNanos, nowNanos);
+  }
+
+  int getPendingCount() {
+    return window.getPendingCount() + readWindow.getPendingCount();
   }
 
   public PeerState getState() {

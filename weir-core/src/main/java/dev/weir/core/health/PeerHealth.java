@@ -67,7 +67,7 @@ public final class PeerHealth {
 
   private static final long PROBE_TIMEOUT_MS = 1_000;
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(200);
-  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
+  static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long IDLE_PROBE_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long RETENTION_NANOS = MILLISECONDS.toNanos(30_000);
@@ -109,7 +109,8 @@ public final class PeerHealth {
     Peer peer = peers.get(node);
     if (peer == null) {
       var window = new RequestWindow(windowRequestCount, windowBytes);
-      peer = new Peer(node, window, context.loop().getNanos());
+      var readWindow = new RequestWindow(windowRequestCount, windowBytes);
+      peer = new Peer(node, window, readWindow, context.loop().getNanos());
       peers.put(node, peer);
     }
     return peer;
@@ -169,7 +170,7 @@ public final class PeerHealth {
                         peer.getState(),
                         peer.getReason(),
                         peer.getLatencyNanos() / 1e6,
-                        peer.getWindow().getPendingCount()))
+                        peer.getPendingCount()))
             .toList();
     return new Status(coolDownCount, context.clock().isSkewed(), peerStatuses);
   }
@@ -196,7 +197,7 @@ public final class PeerHealth {
     if (peer != null) {
       long nowNanos = context.loop().getNanos();
       coolDown(peer, CoolDownReason.UNREACHABLE, nowNanos);
-      peer.getWindow().abandonRequests(0, nowNanos);
+      peer.abandonRequests(0, nowNanos);
     }
   }
 
@@ -213,7 +214,7 @@ public final class PeerHealth {
       if (!wasPaused) {
         evaluatePeer(peer, nowNanos);
       }
-      peer.getWindow().abandonRequests(REQUEST_TIMEOUT_NANOS, nowNanos);
+      peer.abandonRequests(REQUEST_TIMEOUT_NANOS, nowNanos);
       boolean needsSample =
           !peer.isUsable()
               || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
@@ -269,7 +270,9 @@ public final class PeerHealth {
             peer.getWindow().getOldestAgeNanos(nowNanos),
             peer.isProbePending ? nowNanos - peer.probeStartNanos : 0);
     boolean expectsMessage =
-        waitNanos > SILENCE_NANOS / 2 || isMonitored(peer) || !peer.isReachable();
+        Math.max(waitNanos, peer.getReadWindow().getOldestAgeNanos(nowNanos)) > SILENCE_NANOS / 2
+            || isMonitored(peer)
+            || !peer.isReachable();
     if (expectsMessage && nowNanos - peer.lastHeardNanos > SILENCE_NANOS + medianLatencyNanos) {
       return CoolDownReason.UNREACHABLE;
     }
@@ -345,7 +348,7 @@ public final class PeerHealth {
 
   private boolean isObsolete(Peer peer, long nowNanos) {
     return !isMonitored(peer)
-        && peer.getWindow().getPendingCount() == 0
+        && peer.getPendingCount() == 0
         && nowNanos - peer.lastUsedNanos > RETENTION_NANOS;
   }
 }

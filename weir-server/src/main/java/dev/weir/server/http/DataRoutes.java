@@ -65,6 +65,7 @@ public final class DataRoutes {
     service.write(
         options.toRequest(key, value),
         call.receivedNanos(),
+        /* deadlineStartNanos= */ call.receivedNanos(),
         createCallback(reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
     return reply;
   }
@@ -76,6 +77,7 @@ public final class DataRoutes {
         key,
         call.getFlag("stale"),
         call.receivedNanos(),
+        /* deadlineStartNanos= */ call.receivedNanos(),
         createCallback(reply, DataRoutes::describeResult));
     return reply;
   }
@@ -95,7 +97,10 @@ public final class DataRoutes {
             parameters.get("cursor"));
     var reply = new CompletableFuture<HttpReply>();
     service.readRange(
-        arguments.toQuery(), call.receivedNanos(), createCallback(reply, DataRoutes::describePage));
+        arguments.toQuery(),
+        call.receivedNanos(),
+        /* deadlineStartNanos= */ call.receivedNanos(),
+        createCallback(reply, DataRoutes::describePage));
     return reply;
   }
 

@@ -7,7 +7,6 @@ import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpReply;
 import dev.weir.server.http.Route;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -36,6 +35,6 @@ public record ClusterMetricsRoute(ClusterAdmin admin) implements Route {
       String[] labels = {"node", node.name(), "state", node.state().getLabel()};
       metrics.addGauge("weir_cluster_node_state", "1 for each member's state.", 1, labels);
     }
-    return metrics.encodeText(MetricSnapshots.of());
+    return metrics.encodeText();
   }
 }

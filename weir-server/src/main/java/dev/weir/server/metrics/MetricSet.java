@@ -1,8 +1,11 @@
 package dev.weir.server.metrics;
 
+import dev.weir.core.coordinator.RequestMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +18,7 @@ import java.util.Map;
 final class MetricSet {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
   /** The exposition format appends {@code _total} to {@code name}. */
   MetricSet addCounter(String name, String help, Number value, String... labels) {
@@ -34,20 +38,35 @@ final class MetricSet {
     return this;
   }
 
-  /** Returns these samples and {@code others} in the Prometheus text format. */
-  byte[] encodeText(MetricSnapshots others) {
+  MetricSet addHistogram(
+      String name, String help, RequestMetrics.Durations durations, String... labels) {
+    histograms
+        .computeIfAbsent(name, unused -> HistogramSnapshot.builder().name(name).help(help))
+        .dataPoint(
+            HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(
+                        RequestMetrics.BUCKET_BOUNDS_SECONDS, durations.bucketCounts()))
+                .sum(durations.sumSeconds())
+                .labels(Labels.of(labels))
+                .build());
+    return this;
+  }
+
+  /** Returns the samples in the Prometheus text format. */
+  byte[] encodeText() {
     var text = new ByteArrayOutputStream();
     try {
-      PrometheusTextFormatWriter.create().write(text, toSnapshots(others));
+      PrometheusTextFormatWriter.create().write(text, toSnapshots());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return text.toByteArray();
   }
 
-  private MetricSnapshots toSnapshots(MetricSnapshots others) {
+  private MetricSnapshots toSnapshots() {
     MetricSnapshots.Builder all = MetricSnapshots.builder();
-    others.forEach(all::metricSnapshot);
+    histograms.values().forEach(histogram -> all.metricSnapshot(histogram.build()));
     counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
     gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
     return all.build();

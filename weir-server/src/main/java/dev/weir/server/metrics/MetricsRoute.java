@@ -1,6 +1,8 @@
 package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
+import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.server.data.DataService;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpReply;
 import dev.weir.server.http.Route;
@@ -9,23 +11,20 @@ import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.ProcessSampler;
 import dev.weir.server.resp.RespServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code /metrics}. The event loop only copies status records; the HTTP thread does the rest. */
 public record MetricsRoute(
-    Node node,
-    NettyEventLoop loop,
-    PeerNetwork network,
-    RespServer respServer,
-    PrometheusRegistry registry)
+    Node node, NettyEventLoop loop, PeerNetwork network, RespServer respServer, DataService service)
     implements Route {
 
   @Override
   public CompletableFuture<HttpReply> handle(HttpCall call) {
     CoreMetrics core = CoreMetrics.captureSnapshot(node);
+    Map<String, RequestMetrics.Durations> durations = service.getDurations();
     NettyEventLoop.Status loopStatus = loop.getStatus();
     PeerNetwork.Status networkStatus = network.getStatus();
     RespServer.Status clientStatus = respServer.getStatus();
@@ -40,7 +39,15 @@ public record MetricsRoute(
               addNetworkMetrics(metrics, networkStatus);
               addClientMetrics(metrics, clientStatus);
               addProcessMetrics(metrics);
-              return metrics.encodeText(registry.scrape());
+              durations.forEach(
+                  (operation, latencies) ->
+                      metrics.addHistogram(
+                          "weir_request_duration_seconds",
+                          "Time from receipt to result of successful requests, per key or page.",
+                          latencies,
+                          "operation",
+                          operation));
+              return metrics.encodeText();
             }));
   }
 

@@ -7,7 +7,7 @@ final class Call {
   /** The position on the connection, counted from {@code KV.UNORDERED}; -1 before it. */
   final long unorderedIndex;
 
-  final long receivedNanos;
+  final DeadlinePolicy.Receipt receipt;
   final int requestBytes;
 
   /** The size of the read results that {@link #reply} refers to. */
@@ -15,9 +15,6 @@ final class Call {
 
   /** When the latest operation of this command started. */
   long startedNanos;
-
-  /** Whether successes of earlier commands do not postpone the deadline. */
-  boolean hasFixedDeadline;
 
   /** Whether this command has blocked an ordered connection for long enough to end backpressure. */
   boolean isStalled;
@@ -27,10 +24,10 @@ final class Call {
 
   @Nullable ReplyWriter reply;
 
-  Call(long unorderedIndex, long receivedNanos, int requestBytes) {
+  Call(long unorderedIndex, DeadlinePolicy.Receipt receipt, int requestBytes) {
     this.unorderedIndex = unorderedIndex;
-    this.receivedNanos = receivedNanos;
+    this.receipt = receipt;
     this.requestBytes = requestBytes;
-    startedNanos = receivedNanos;
+    startedNanos = receipt.deadlineStartNanos();
   }
 }

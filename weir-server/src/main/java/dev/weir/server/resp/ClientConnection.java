@@ -6,6 +6,8 @@ import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespProtocolException;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.server.resp.DeadlinePolicy.InputWait;
+import dev.weir.server.resp.DeadlinePolicy.Receipt;
 import dev.weir.server.resp.InputQueue.Chunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -39,9 +41,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Behind a blocked command, later ones are read so that their deadlines run concurrently. */
   private static final int BLOCKED_LIMIT_FACTOR = 16;
 
-  private static final long BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A stalled connection's further data commands are refused. At twice these, reading stops. */
+  /**
+   * Past these, a connection without any quorum has its data commands refused. At twice these,
+   * reading stops.
+   */
   private static final int MAX_STALLED_CALL_COUNT = BLOCKED_LIMIT_FACTOR * MAX_CALL_COUNT;
 
   private static final long MAX_STALLED_REQUEST_BYTES = 64 << 20;
@@ -51,9 +54,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** With the wait below, this bounds the shedding rate, and so the CPU that it takes. */
   private static final int UNORDERED_READ_AHEAD_BYTES = 8 << 20;
-
-  private static final long MAX_UNORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** Brief, because a flood gets a million copies per second. */
   private static final ReplyWriter SHED = new Refusal("short of CPU");
@@ -93,6 +93,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       InputScheduler scheduler,
       ReplyBudget budget,
       CommandDispatcher dispatcher,
+      DeadlinePolicy deadlines,
       IntSupplier admissionLimit) {
     this.loop = loop;
     this.channel = channel;
@@ -102,7 +103,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     input = new InputQueue(scheduler);
     replies = new ReplyQueue(loop, channel, budget, this::resumeIfWaiting);
     connectedNanos = scheduler.getNanos();
-    session = new Session(id, replies, dispatcher.isPasswordRequired(), connectedNanos);
+    var sequencer = new KeySequencer(replies::isOutputFull, loop::executeAfterNextRead);
+    session =
+        new Session(
+            id, replies, sequencer, deadlines, dispatcher.isPasswordRequired(), connectedNanos);
     lastOutputProgressNanos = connectedNanos;
   }
 
@@ -185,11 +189,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       byte[][] arguments = waitingBarrier.arguments();
       waitingBarrier = null;
       dispatcher.dispatchCommand(
-          session,
-          Command.findByName(arguments[0]),
-          arguments,
-          nowNanos,
-          /* hasFixedDeadline= */ false);
+          session, Command.findByName(arguments[0]), arguments, Receipt.createFixed(nowNanos));
       return true;
     }
     Chunk chunk = input.getFirstChunk();
@@ -210,7 +210,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       shedCommands(skippedCount, nowNanos);
     } else if (request instanceof Request.Command parsed) {
       startCommand(
-          parsed, isExpired, ageNanos, getReceiptNanos(chunk, readyNanos, nowNanos), nowNanos);
+          parsed, isExpired, createReceipt(chunk, ageNanos, readyNanos, nowNanos), nowNanos);
     } else {
       turnArgumentCount++;
       if (request instanceof Request.Refused refused) {
@@ -256,7 +256,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void startCommand(
-      Request.Command request, boolean isExpired, long ageNanos, long receiptNanos, long nowNanos) {
+      Request.Command request, boolean isExpired, Receipt receipt, long nowNanos) {
     byte[][] arguments = request.arguments();
     Command command = Command.findByName(arguments[0]);
     boolean accessesData = command != null && command.accessesData();
@@ -267,13 +267,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnArgumentCount += 1 + arguments.length;
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
-    } else if (accessesData && session.isStalled(nowNanos) && !isWithinStalledLimits(1)) {
+    } else if (accessesData && !isWithinStalledLimits(1) && session.isWithoutQuorum(nowNanos)) {
       replies.refuseCommands(DataCommands.QUEUE_FULL, 1, nowNanos);
     } else {
-      // Several turns' waits for the CPU, and then a whole deadline, would exceed 2 s.
-      boolean isLate = ageNanos > Session.STALLED_NANOS && scheduler.isContended(nowNanos);
-      long startNanos = isLate ? Math.min(receiptNanos, nowNanos - ageNanos) : receiptNanos;
-      dispatcher.dispatchCommand(session, command, arguments, startNanos, isLate);
+      dispatcher.dispatchCommand(session, command, arguments, receipt);
     }
   }
 
@@ -292,25 +289,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isExpired(long nowNanos) {
-    long waitNanos = input.getAgeNanos(nowNanos);
-    return replies.isUnordered()
-        ? waitNanos > MAX_UNORDERED_WAIT_NANOS
-        : waitNanos > MAX_ORDERED_WAIT_NANOS && scheduler.isContended(nowNanos);
+    return session.deadlines.isExpired(
+        input.getAgeNanos(nowNanos), replies.isUnordered(), scheduler.isContended(nowNanos));
   }
 
-  /**
-   * On an ordered connection, backpressure postpones the receipt and the wait for a turn does not.
-   * A command may have been in the socket for as long as it took to detect a stall. {@code
-   * readyNanos} is when the connection asked for this turn.
-   */
-  private long getReceiptNanos(Chunk chunk, long readyNanos, long nowNanos) {
+  /** {@code readyNanos} is when the connection asked for this turn. */
+  private Receipt createReceipt(Chunk chunk, long ageNanos, long readyNanos, long nowNanos) {
     if (replies.isUnordered()) {
-      return chunk.receivedNanos();
+      return Receipt.createFixed(chunk.receivedNanos());
     }
-    long stallNanos = session.isStalled(nowNanos) ? Session.STALLED_NANOS : 0;
-    return nowNanos
-        - stallNanos
-        - Math.min(nowNanos - readyNanos, nowNanos - chunk.receivedNanos());
+    var wait =
+        new InputWait(
+            chunk.receivedNanos(),
+            ageNanos,
+            readyNanos,
+            session.isStalled(nowNanos),
+            scheduler.isContended(nowNanos));
+    return session.deadlines.createOrderedReceipt(wait, nowNanos);
   }
 
   private boolean isWithinStalledLimits(int factor) {
@@ -331,7 +326,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return isWithinStalledLimits(2);
     }
     Call head = replies.getHead();
-    boolean isBlocked = head != null && nowNanos - head.receivedNanos > BLOCKED_NANOS;
+    boolean isBlocked =
+        head != null && session.deadlines.isBlocked(nowNanos - head.receipt.deadlineStartNanos());
     return replies.getCallCount() < (isBlocked ? BLOCKED_LIMIT_FACTOR : 1) * MAX_CALL_COUNT
         && session.sequencer.getOperationCount()
             < Math.min(MAX_CALL_COUNT, (admissionLimit.getAsInt() + 1) / 2)

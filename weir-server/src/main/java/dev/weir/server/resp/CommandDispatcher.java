@@ -26,14 +26,12 @@ record CommandDispatcher(
       Session session,
       @Nullable Command command,
       byte[][] arguments,
-      long receivedNanos,
-      boolean hasFixedDeadline) {
+      DeadlinePolicy.Receipt receipt) {
     int requestBytes = 0;
     for (byte[] argument : arguments) {
       requestBytes += ARGUMENT_OVERHEAD_BYTES + argument.length;
     }
-    Call call = session.replies.startCall(receivedNanos, requestBytes);
-    call.hasFixedDeadline = hasFixedDeadline;
+    Call call = session.replies.startCall(receipt, requestBytes);
     ReplyWriter reply;
     try {
       if (command == null) {

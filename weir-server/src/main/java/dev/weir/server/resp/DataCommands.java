@@ -89,7 +89,8 @@ final class DataCommands {
     }
     var replies = new ReplyWriter[arguments.length - 1];
     int[] remainingCount = {replies.length};
-    var progress = new MultiReadProgress(call.receivedNanos);
+    var window = new MultiReadWindow();
+    var progress = new Progress(call.receipt.deadlineStartNanos());
     for (int index = 0; index < replies.length; index++) {
       int replyIndex = index;
       Consumer<ReplyWriter> receiver =
@@ -100,7 +101,8 @@ final class DataCommands {
             }
           };
       session.sequencer.submitOperation(
-          new MultiKeyRead(session, call, new Key(arguments[index + 1]), receiver, progress));
+          new MultiKeyRead(
+              session, call, new Key(arguments[index + 1]), receiver, window, progress));
     }
     return null;
   }
@@ -151,7 +153,7 @@ final class DataCommands {
   }
 
   private boolean admitCall(Session session, Call call) {
-    service.admitRequest(call.receivedNanos);
+    service.admitRequest(call.receipt.deadlineStartNanos());
     return session.sequencer.getOperationCount() < MAX_OPERATION_COUNT
         && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
@@ -178,18 +180,19 @@ final class DataCommands {
     void start() {
       startedNanos = loop.getNanos();
       call.startedNanos = startedNanos;
-      service.write(request, session.getDeadlineStartNanos(call), this);
+      service.write(
+          request, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
     }
 
     @Override
     public void onSuccess(WriteOutcome outcome) {
-      session.recordQuorum(startedNanos, loop.getNanos());
+      session.progress.recordSuccess(startedNanos, loop.getNanos());
       finishWrite(outcome == WriteOutcome.OK ? ReplyWriter.OK : HINTED);
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      session.recordFailure(code, loop.getNanos());
+      session.recordFailure(session.progress, code, startedNanos, loop.getNanos());
       finishWrite(ReplyWriter.ofError(code, message));
     }
 
@@ -200,13 +203,13 @@ final class DataCommands {
   }
 
   private class Read extends KeySequencer.Operation implements ResultCallback<ReadResult> {
-    private final Session session;
-    private final Call call;
+    final Session session;
+    final Call call;
     private final Command command;
     private final Key key;
     private final boolean allowsStale;
     private final Consumer<ReplyWriter> receiver;
-    private long startedNanos;
+    long startedNanos;
 
     Read(
         Session session,
@@ -226,14 +229,14 @@ final class DataCommands {
 
     @Override
     void start() {
+      startedNanos = loop.getNanos();
       if (!session.replies.isOpen()) {
         onFailure(ErrorCode.ERR, "the connection is closed");
       } else if (command == Command.KV_LOCAL) {
         service.readLocal(key, this);
       } else {
-        startedNanos = loop.getNanos();
         call.startedNanos = startedNanos;
-        service.read(key, allowsStale, getDeadlineStartNanos(), this);
+        service.read(key, allowsStale, call.receipt.receivedNanos(), getDeadlineStartNanos(), this);
       }
     }
 
@@ -242,9 +245,14 @@ final class DataCommands {
     }
 
     @Override
+    public void onStalled() {
+      session.sequencer.recordStall(this);
+    }
+
+    @Override
     public void onSuccess(ReadResult result) {
       if (result.source() == ReadSource.QUORUM) {
-        session.recordQuorum(startedNanos, loop.getNanos());
+        session.progress.recordSuccess(startedNanos, loop.getNanos());
       }
       long replyBytes = estimateResultBytes(result);
       if (!session.replies.tryReserve(call, replyBytes)) {
@@ -260,7 +268,7 @@ final class DataCommands {
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      session.recordFailure(code, loop.getNanos());
+      session.recordFailure(session.progress, code, startedNanos, loop.getNanos());
       receiver.accept(ReplyWriter.ofError(code, message));
       session.sequencer.finishOperation(this);
     }
@@ -268,7 +276,8 @@ final class DataCommands {
 
   /** One key of a {@code KV.MGET}. */
   private final class MultiKeyRead extends Read {
-    private final MultiReadProgress progress;
+    private final MultiReadWindow window;
+    private final Progress progress;
     private int readIndex;
 
     MultiKeyRead(
@@ -276,36 +285,46 @@ final class DataCommands {
         Call call,
         Key key,
         Consumer<ReplyWriter> receiver,
-        MultiReadProgress progress) {
+        MultiReadWindow window,
+        Progress progress) {
       super(session, call, Command.KV_GET, key, false, receiver);
+      this.window = window;
       this.progress = progress;
     }
 
     @Override
     boolean canStart() {
-      return progress.canStartRead();
+      return window.canStartRead();
     }
 
     @Override
     void start() {
-      readIndex = progress.startRead();
+      readIndex = window.startRead();
       super.start();
     }
 
     @Override
     long getDeadlineStartNanos() {
-      return Math.max(super.getDeadlineStartNanos(), progress.getDeadlineStartNanos());
+      return DeadlinePolicy.getDeadlineStartNanos(call.receipt, session.progress, progress);
+    }
+
+    @Override
+    public void onStalled() {
+      window.releaseRead(readIndex);
+      super.onStalled();
     }
 
     @Override
     public void onSuccess(ReadResult result) {
-      progress.recordSuccess(readIndex, loop.getNanos());
+      window.releaseRead(readIndex);
+      progress.recordSuccess(startedNanos, loop.getNanos());
       super.onSuccess(result);
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
-      progress.recordFailure(readIndex, code);
+      window.releaseRead(readIndex);
+      session.recordFailure(progress, code, startedNanos, loop.getNanos());
       super.onFailure(code, message);
     }
   }

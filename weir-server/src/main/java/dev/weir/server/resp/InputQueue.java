@@ -9,14 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rest of a long pipeline waits in the socket, unseen. Once a part of the pipeline was shed,
  * or was read while the node's input was full, the rest is a backlog that has the age of that part.
- * Otherwise each read would start a new wait.
  *
  * <p>Thread ownership: the event loop only.
  */
 final class InputQueue {
-  /** A client that never stops sending gets a new time after this, which bounds the shedding. */
-  static final int MAX_BACKLOG_BYTES = 4 << 20;
-
   /** {@code isFullRead}: the read filled its buffer, so more bytes were probably in the socket. */
   record Chunk(ByteBuf bytes, long receivedNanos, boolean isFullRead, boolean wasInputFull) {}
 
@@ -57,9 +53,10 @@ final class InputQueue {
     }
     backlogBytes += chunk.bytes().writerIndex();
     boolean isContinued =
-        (hasBacklog || isShed || chunk.wasInputFull())
-            && (endsWithinRequest || chunk.isFullRead())
-            && backlogBytes < MAX_BACKLOG_BYTES;
+        DeadlinePolicy.inheritsAge(
+            hasBacklog || isShed || chunk.wasInputFull(),
+            endsWithinRequest || chunk.isFullRead(),
+            backlogBytes);
     releaseFirstChunk();
     hasBacklog = isContinued;
   }

@@ -3,13 +3,15 @@ package dev.weir.server.resp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each operation of one connection starts. On one key, a read waits for earlier writes
  * and a write for earlier reads; writes commute, so they do not wait for each other. Reads also
- * share a window that shrinks as their results grow, which bounds the memory that they can claim.
+ * share a window that shrinks as their results grow, which bounds the memory that they can claim. A
+ * stalled read leaves that window.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -20,6 +22,8 @@ final class KeySequencer {
     private final boolean isWrite;
     private boolean holdsLock;
     private @Nullable WriteGroup writeGroup;
+    private boolean isStalled;
+    private boolean isRangeRead;
 
     Operation(long keyHash, boolean isWrite) {
       this.keyHash = keyHash;
@@ -47,24 +51,38 @@ final class KeySequencer {
     @Nullable Operation nextRead;
   }
 
+  /** The reads of one kind that may start, and the number of those that run. */
+  private static final class ReadWindow {
+    final ArrayDeque<Operation> readyReads = new ArrayDeque<>();
+    int runningCount;
+  }
+
   private static final long READ_WINDOW_BYTES = 4 << 20;
   private static final int MIN_READ_WINDOW = 4;
   private static final int MAX_READ_WINDOW = 1024;
   private static final long INITIAL_RESULT_BYTES = READ_WINDOW_BYTES / 16;
 
+  /** Reads that fail or stall at once never fill the window, so this bounds their loop time. */
+  private static final int MAX_READ_STARTS_PER_PASS = 256;
+
   private final BooleanSupplier isOutputFull;
+  private final Executor passExecutor;
   private final Long2ObjectOpenHashMap<KeyLock> locks = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
-  private final ArrayDeque<Operation> readyReads = new ArrayDeque<>();
+  private final ReadWindow keyWindow = new ReadWindow();
+  private final ReadWindow rangeWindow = new ReadWindow();
   private final ArrayDeque<WriteGroup> closedGroups = new ArrayDeque<>();
   private WriteGroup openGroup = new WriteGroup();
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
-  private int runningReadCount;
+  private int stalledReadCount;
   private int operationCount;
+  private boolean isReadStartDeferred;
   private boolean isStarting;
   private boolean doReadsHoldLocks = true;
 
-  KeySequencer(BooleanSupplier isOutputFull) {
+  /** {@code passExecutor} runs a task once the sockets have been read again. */
+  KeySequencer(BooleanSupplier isOutputFull, Executor passExecutor) {
+    this.passExecutor = passExecutor;
     this.isOutputFull = isOutputFull;
   }
 
@@ -76,14 +94,23 @@ final class KeySequencer {
     doReadsHoldLocks = false;
   }
 
-  /** Returns the number of waiting and running operations. */
+  /** Returns the number of waiting and running operations, without the stalled reads. */
   int getOperationCount() {
-    return operationCount;
+    return operationCount - stalledReadCount;
+  }
+
+  /** Frees the window slot of a running {@code read}. It keeps its position on its key. */
+  void recordStall(Operation read) {
+    read.isStalled = true;
+    getWindow(read).runningCount--;
+    stalledReadCount++;
+    startReadyOperations();
   }
 
   /** Submits a read of unknown keys. It waits for all earlier writes, and no write waits for it. */
   void submitAfterWrites(Operation read) {
     operationCount++;
+    read.isRangeRead = true;
     openGroup.nextRead = read;
     closedGroups.add(openGroup);
     openGroup = new WriteGroup();
@@ -93,7 +120,7 @@ final class KeySequencer {
 
   private void releaseFinishedGroups() {
     while (!closedGroups.isEmpty() && closedGroups.element().writeCount == 0) {
-      readyReads.add(Objects.requireNonNull(closedGroups.remove().nextRead));
+      rangeWindow.readyReads.add(Objects.requireNonNull(closedGroups.remove().nextRead));
     }
   }
 
@@ -128,8 +155,10 @@ final class KeySequencer {
 
   void finishOperation(Operation operation) {
     operationCount--;
-    if (!operation.isWrite) {
-      runningReadCount--;
+    if (operation.isStalled) {
+      stalledReadCount--;
+    } else if (!operation.isWrite) {
+      getWindow(operation).runningCount--;
     }
     if (operation.writeGroup != null) {
       operation.writeGroup.writeCount--;
@@ -164,20 +193,42 @@ final class KeySequencer {
       return;
     }
     isStarting = true;
-    while (true) {
-      if (!readyWrites.isEmpty()) {
-        readyWrites.remove().start();
-      } else if (!readyReads.isEmpty() && hasCapacityForRead() && readyReads.element().canStart()) {
-        runningReadCount++;
-        readyReads.remove().start();
-      } else {
-        break;
+    try {
+      int readStartCount = 0;
+      while (!readyWrites.isEmpty() || canStartRead(keyWindow) || canStartRead(rangeWindow)) {
+        if (!readyWrites.isEmpty()) {
+          readyWrites.remove().start();
+        } else if (readStartCount++ < MAX_READ_STARTS_PER_PASS) {
+          ReadWindow window = canStartRead(rangeWindow) ? rangeWindow : keyWindow;
+          window.runningCount++;
+          window.readyReads.remove().start();
+        } else {
+          isReadStartDeferred = true;
+          passExecutor.execute(this::resumeReads);
+        }
       }
+    } finally {
+      isStarting = false;
     }
-    isStarting = false;
   }
 
-  private boolean hasCapacityForRead() {
+  private void resumeReads() {
+    isReadStartDeferred = false;
+    startReadyOperations();
+  }
+
+  private ReadWindow getWindow(Operation read) {
+    return read.isRangeRead ? rangeWindow : keyWindow;
+  }
+
+  private boolean canStartRead(ReadWindow window) {
+    return !window.readyReads.isEmpty()
+        && !isReadStartDeferred
+        && hasCapacityForRead(window.runningCount)
+        && window.readyReads.element().canStart();
+  }
+
+  private boolean hasCapacityForRead(int runningReadCount) {
     return !isOutputFull.getAsBoolean()
         && (runningReadCount < MIN_READ_WINDOW
             || (runningReadCount < MAX_READ_WINDOW
@@ -194,6 +245,6 @@ final class KeySequencer {
       lock.isWrite = operation.isWrite;
       lock.holderCount++;
     }
-    (operation.isWrite ? readyWrites : readyReads).add(operation);
+    (operation.isWrite ? readyWrites : keyWindow.readyReads).add(operation);
   }
 }

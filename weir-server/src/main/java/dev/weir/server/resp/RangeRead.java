@@ -43,7 +43,8 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
   void start() {
     if (session.replies.isOpen()) {
       call.startedNanos = loop.getNanos();
-      service.readRange(query, session.getDeadlineStartNanos(call), this);
+      service.readRange(
+          query, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
     } else {
       onFailure(ErrorCode.ERR, "the connection is closed");
     }
@@ -51,7 +52,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
 
   @Override
   public void onSuccess(RangeResult page) {
-    session.recordQuorum(call.startedNanos, loop.getNanos());
+    session.progress.recordSuccess(call.startedNanos, loop.getNanos());
     long replyBytes = 0;
     for (RangeResult.Entry entry : page.entries()) {
       replyBytes +=
@@ -66,7 +67,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
 
   @Override
   public void onFailure(ErrorCode code, String message) {
-    session.recordFailure(code, loop.getNanos());
+    session.recordFailure(session.progress, code, call.startedNanos, loop.getNanos());
     finishRead(ReplyWriter.ofError(code, message));
   }
 

@@ -6,6 +6,7 @@ import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.OutputBuffer;
+import dev.weir.server.resp.DeadlinePolicy.Receipt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -63,8 +64,8 @@ final class ReplyQueue {
     output = new OutputBuffer(loop, channel, MAX_INITIAL_BUFFER_BYTES, this::releaseOutput);
   }
 
-  Call startCall(long receivedNanos, int callBytes) {
-    var call = new Call(isUnordered() ? nextUnorderedIndex++ : -1, receivedNanos, callBytes);
+  Call startCall(Receipt receipt, int callBytes) {
+    var call = new Call(isUnordered() ? nextUnorderedIndex++ : -1, receipt, callBytes);
     callCount++;
     requestBytes += callBytes;
     if (!isUnordered()) {
@@ -107,12 +108,12 @@ final class ReplyQueue {
     Call last = queue.peekLast();
     if (isUnordered()) {
       for (int index = 0; index < commandCount; index++) {
-        finishCall(startCall(nowNanos, 0), refusal);
+        finishCall(startCall(Receipt.createFixed(nowNanos), 0), refusal);
       }
     } else if (last != null && last.reply == refusal) {
       last.replyCount += commandCount;
     } else {
-      Call call = startCall(nowNanos, 0);
+      Call call = startCall(Receipt.createFixed(nowNanos), 0);
       call.replyCount = commandCount;
       finishCall(call, refusal);
     }

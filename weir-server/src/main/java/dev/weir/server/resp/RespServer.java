@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
@@ -44,6 +45,7 @@ public final class RespServer {
 
   private final NettyEventLoop loop;
   private final CommandDispatcher dispatcher;
+  private final DeadlinePolicy deadlines;
   private final IntSupplier admissionLimit;
   private final InputScheduler scheduler;
   private final ReplyBudget budget;
@@ -74,6 +76,9 @@ public final class RespServer {
         new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES), maxConnectionCount, limits);
     outputTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
+    deadlines =
+        new DeadlinePolicy(
+            TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(Coordinator.TIMEOUT_MS)));
     admissionLimit = service::getAdmissionLimit;
     dispatcher =
         new CommandDispatcher(
@@ -93,7 +98,14 @@ public final class RespServer {
     }
     var connection =
         new ClientConnection(
-            loop, channel, ++lastConnectionId, scheduler, budget, dispatcher, admissionLimit);
+            loop,
+            channel,
+            ++lastConnectionId,
+            scheduler,
+            budget,
+            dispatcher,
+            deadlines,
+            admissionLimit);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);

@@ -43,7 +43,7 @@ class InputQueueTest {
 
   @Test
   void restartsTheWaitOfAnEndlessPipeline() {
-    readChunk(InputQueue.MAX_BACKLOG_BYTES, true, true, 0);
+    readChunk(DeadlinePolicy.MAX_BACKLOG_BYTES, true, true, 0);
     assertThat(readChunk(100, true, false, 10)).isZero();
   }
 }

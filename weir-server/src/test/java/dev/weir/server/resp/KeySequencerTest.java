@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class KeySequencerTest {
   private final List<TestOperation> running = new ArrayList<>();
   private final List<TestOperation> unfinished = new ArrayList<>();
-  private final KeySequencer sequencer = new KeySequencer(() -> false);
+  private final List<Runnable> deferredTasks = new ArrayList<>();
+  private final KeySequencer sequencer = new KeySequencer(() -> false, deferredTasks::add);
   private boolean mayWritesPassReads;
 
   private final class TestOperation extends KeySequencer.Operation {
@@ -82,6 +83,43 @@ class KeySequencerTest {
       finishOperation(0, 0);
     }
     assertThat(sequencer.getOperationCount()).isZero();
+  }
+
+  @Test
+  void stalledReadLeavesTheWindowButKeepsItsPositionOnItsKey() {
+    for (int index = 0; index < 17; index++) {
+      sequencer.submitOperation(new TestOperation(index, false));
+    }
+    sequencer.submitOperation(new TestOperation(0, true));
+    assertThat(running).hasSize(16);
+
+    sequencer.recordStall(running.get(0));
+    assertThat(running).hasSize(17).noneMatch(operation -> operation.isWrite);
+    finishOperation(0, 0);
+    assertThat(running).hasSize(17).anyMatch(operation -> operation.isWrite);
+    assertThat(sequencer.getOperationCount()).isEqualTo(17);
+  }
+
+  @Test
+  void spreadsReadsThatFinishAtOnceOverSeveralPasses() {
+    for (int index = 0; index < 16; index++) {
+      sequencer.submitOperation(new TestOperation(index, false));
+    }
+    for (int index = 0; index < 1_000; index++) {
+      sequencer.submitOperation(
+          new KeySequencer.Operation(index, false) {
+            @Override
+            void start() {
+              sequencer.finishOperation(this);
+            }
+          });
+    }
+    finishOperation(0, 0);
+    assertThat(sequencer.getOperationCount()).isEqualTo(15 + 1_000 - 256);
+    while (!deferredTasks.isEmpty()) {
+      deferredTasks.remove(0).run();
+    }
+    assertThat(sequencer.getOperationCount()).isEqualTo(15);
   }
 
   @Test

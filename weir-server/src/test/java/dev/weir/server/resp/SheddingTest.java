@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,16 @@ class SheddingTest {
     var channel = new EmbeddedChannel();
     var budget = new ReplyBudget(1 << 20, 100, new DirectMemoryLimits(1 << 30));
     var dispatcher = new CommandDispatcher(null, new SessionCommands(new Secret("")), null, null);
-    var connection = new ClientConnection(loop, channel, 1, scheduler, budget, dispatcher, () -> 8);
+    var connection =
+        new ClientConnection(
+            loop,
+            channel,
+            1,
+            scheduler,
+            budget,
+            dispatcher,
+            new DeadlinePolicy(MILLISECONDS.toNanos(1_500)),
+            () -> 8);
     connections.add(connection);
     channel.pipeline().addLast(connection);
     return channel;
@@ -133,6 +143,25 @@ class SheddingTest {
     runTickAndPassAfter(600);
     assertThat(readReplies(channel))
         .isEqualTo("+OK\r\n*2\r\n:0\r\n" + SHED + "*2\r\n:1\r\n" + SHED);
+  }
+
+  @Test
+  void shedsOnlyTheUnorderedCommandsThatHaveWaited() {
+    EmbeddedChannel channel = openConnection();
+    sendBytes(channel, "KV.UNORDERED\r\n" + SET.repeat(1_000));
+    runTickAndPassAfter(0);
+    runTickAndPassAfter(500);
+    sendBytes(channel, SET);
+    while (!passes.isEmpty()) {
+      runOnLoop(passes.remove());
+    }
+    String outcomes =
+        readReplies(channel)
+            .lines()
+            .filter(line -> line.startsWith("-"))
+            .map(line -> line.startsWith("-ERR SET") ? "r" : SHED.startsWith(line) ? "s" : line)
+            .collect(Collectors.joining());
+    assertThat(outcomes).hasSize(1_001).matches("r+s+r");
   }
 
   @Test

@@ -1,0 +1,14 @@
+package dev.weir.core.coordinator;
+
+/**
+ * What the reads of one node share.
+ *
+ * @param running admits reads
+ * @param stalled takes over the reads that wait for unresponsive replicas. When it is full, its
+ *     oldest reads fail.
+ */
+record ReadResources(Admission running, Admission stalled, ReadBudget budget, ReadRepair repair) {
+  int getInFlightCount() {
+    return running.getActiveCount() + stalled.getActiveCount();
+  }
+}
