@@ -298,34 +298,6 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
-    return pruneKeys(partitionIndex, keys, Pruning.COLLECTION, watermarkMs);
-  }
-
-  @Override
-  public CompletableFuture<Void> discardWritesBefore(
-      int partitionIndex, List<Key> keys, long timeMs) {
-    return pruneKeys(partitionIndex, keys, Pruning.DISCARD, timeMs);
-  }
-
-  private CompletableFuture<Void> pruneKeys(
-      int partitionIndex, List<Key> keys, Pruning pruning, long timeMs) {
-    List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return runQuery(
-        () ->
-            index
-                .visitStates(
-                    owners,
-                    (i, state) ->
-                        writer.pruneKey(
-                            owners.get(i),
-                            clientWrites.mergeLoggedWrites(owners.get(i), state),
-                            pruning,
-                            timeMs))
-                .thenCompose(unused -> Checkpointer.awaitCommits(resources.logWriter)));
-  }
-
-  @Override
   public List<Integer> getPartitionsWithData() {
     var partitions = new TreeSet<Integer>();
     for (int partitionIndex : index.listPartitionIndexes()) {

@@ -4,7 +4,6 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
@@ -36,14 +35,12 @@ final class BackupProtocol {
     }
   }
 
-  record ReadResponse(CopyTimes times, BackupPage page) {}
-
   /** No version in {@code page} is stamped below {@code timestampMs}. */
   record WriteRequest(int partitionIndex, long timestampMs, BackupPage page) {}
 
   private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
 
-  static final RpcMethod<ReadRequest, ReadResponse> READ =
+  static final RpcMethod<ReadRequest, BackupPage> READ =
       new RpcMethod<>(
           110,
           "backup.read",
@@ -63,13 +60,7 @@ final class BackupProtocol {
                       KeyPage.readOptionalKey(input),
                       KeyPage.readOptionalKey(input),
                       METADATA.decode(input))),
-          Codec.of(
-              (response, output) -> {
-                CopyTimes.CODEC.encode(response.times(), output);
-                BackupPage.CODEC.encode(response.page(), output);
-              },
-              input ->
-                  new ReadResponse(CopyTimes.CODEC.decode(input), BackupPage.CODEC.decode(input))));
+          BackupPage.CODEC);
 
   /** The response is the epoch in which the copy counts, taken once the entries are durable. */
   static final RpcMethod<WriteRequest, Long> WRITE =

@@ -1,15 +1,13 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
-import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
-import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.replica.CopyGuard;
-import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
@@ -71,7 +69,7 @@ public final class BackupReplica {
     this.handoff = handoff;
     this.partitions = partitions;
     this.writeTimeoutMs =
-        Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(Watermarks.GRACE) / 2);
+        Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(StampClock.GRACE) / 2);
   }
 
   public void start() {
@@ -79,9 +77,8 @@ public final class BackupReplica {
     context.rpc().register(BackupProtocol.WRITE, this::writeEntries);
   }
 
-  private CompletableFuture<ReadResponse> readRange(NodeId sender, ReadRequest request) {
+  private CompletableFuture<BackupPage> readRange(NodeId sender, ReadRequest request) {
     checkReadable(sender, request);
-    Supplier<CopyTimes> times = guard.startRead(request.partitionIndex());
     return scanRange(sender, request, request.afterKey())
         .thenCompose(
             scanned -> {
@@ -92,8 +89,7 @@ public final class BackupReplica {
               return unknown.isEmpty()
                   ? CompletableFuture.completedFuture(page)
                   : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
-            })
-        .thenApply(page -> new ReadResponse(times.get(), page));
+            });
   }
 
   /** Returns the metadata of at least one key of the range, unless the range has none. */
@@ -178,7 +174,7 @@ public final class BackupReplica {
             () -> {
               guard.checkOwnership(sender, partitionIndex);
               // As for a client's write. Below the seal it would be dropped, or never repaired.
-              long sealMs = partitions.getSealTimeMs(partitionIndex);
+              long sealMs = partitions.getCompleteTimeMs(partitionIndex);
               if (request.timestampMs() < sealMs) {
                 throw new OperationException(
                     "node %s refused timestampMs=%d below sealTimeMs=%d"

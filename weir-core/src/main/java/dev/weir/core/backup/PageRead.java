@@ -1,10 +1,9 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
-import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.PageCopy;
+import dev.weir.core.store.KeyPage;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -27,7 +26,7 @@ final class PageRead {
   private final Placement placement;
   private final @Nullable Key afterKey;
   private final Quorum quorum;
-  private final List<PageCopy> copies = new ArrayList<>();
+  private final List<KeyPage> copies = new ArrayList<>();
   private @Nullable Key lastKey;
 
   PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
@@ -43,16 +42,8 @@ final class PageRead {
       return CompletableFuture.completedFuture(mergeCopies());
     }
     NodeId source = sources.next();
-    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).page().entries();
+    List<KeyEntry> knownEntries = copies.isEmpty() ? List.of() : copies.get(0).entries();
     return readCopy(source, knownEntries)
-        .thenCompose(
-            response ->
-                !knownEntries.isEmpty()
-                        && response.times().watermarkMs() > copies.get(0).times().completeMs()
-                    // The merge then drops the first copy's old versions, unless this copy lists
-                    // them.
-                    ? readCopy(source, List.of())
-                    : CompletableFuture.completedFuture(response))
         .thenAccept(response -> addCopy(source, response))
         .exceptionally(
             failure -> {
@@ -62,23 +53,23 @@ final class PageRead {
         .thenCompose(answered -> readFrom(sources));
   }
 
-  private CompletableFuture<ReadResponse> readCopy(NodeId source, List<KeyEntry> knownEntries) {
+  private CompletableFuture<BackupPage> readCopy(NodeId source, List<KeyEntry> knownEntries) {
     var request =
         new ReadRequest(
             placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
     return context.rpc().call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS);
   }
 
-  private void addCopy(NodeId source, ReadResponse response) {
+  private void addCopy(NodeId source, BackupPage response) {
     quorum.recordSuccess(source);
-    copies.add(new PageCopy(source, response.times(), response.page().toKeyPage()));
-    if (response.page().lastKey() != null) {
-      lastKey = response.page().lastKey();
+    copies.add(response.toKeyPage());
+    if (response.lastKey() != null) {
+      lastKey = response.lastKey();
     }
   }
 
   private BackupPage mergeCopies() {
-    List<KeyEntry> entries = PageCopy.mergeCopies(copies, Comparator.naturalOrder()).entries();
+    List<KeyEntry> entries = KeyPage.mergePages(copies, Comparator.naturalOrder()).entries();
     return new BackupPage(entries, lastKey).truncate(BackupProtocol.MAX_PAGE_BYTES);
   }
 }

@@ -18,6 +18,7 @@ public record NodeContext(
     Settings settings,
     EventLoop loop,
     ClusterClock clock,
+    StampClock stamps,
     Network network,
     Messenger messenger,
     Rpc rpc,
@@ -35,17 +36,9 @@ public record NodeContext(
       DiskLineage lineage) {
     var messenger = new Messenger(self.id(), loop, network);
     var rpc = new Rpc(loop, messenger);
+    var clock = new ClusterClock(loop);
     return new NodeContext(
-        self,
-        settings,
-        loop,
-        new ClusterClock(loop),
-        network,
-        messenger,
-        rpc,
-        store,
-        blobs,
-        lineage);
+self, settings, loop, clock, new StampClock(clock), network, messenger, rpc, store, blobs, lineage);
   }
 
   public NodeId selfId() {

@@ -1,7 +1,7 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.repair.watermark.Watermarks;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
@@ -26,7 +26,7 @@ final class DeltaFactory {
 
   DeltaFactory(NodeContext context) {
     this.context = context;
-    this.maxContextEntryAgeMs = context.settings().get(Watermarks.GRACE) / 2;
+    this.maxContextEntryAgeMs = context.settings().get(StampClock.GRACE) / 2;
     this.dotGenerator = new DotGenerator(context.loop().getRandom());
   }
 

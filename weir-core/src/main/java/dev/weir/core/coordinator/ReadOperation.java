@@ -122,7 +122,7 @@ final class ReadOperation extends Operation<ReadResult> {
     boolean isOwner = isOwner(attempt);
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
-      countedCopies.add(new ReplicaCopy(node, reply.state(), reply.times()));
+      countedCopies.add(new ReplicaCopy(node, reply.state(), reply.watermarkMs()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
       isRetryUseful |= isOwner;

@@ -53,7 +53,7 @@ final class ReadRepair {
   private boolean lacksSettledVersion(KeyState copy, KeyState merged) {
     for (Version version : merged.versions()) {
       if (copy.findVersion(version.dot()) == null
-          && context.clock().getMillis() - version.timestampMs() >= MIN_VERSION_AGE_MS) {
+          && context.stamps().getMillis() - version.timestampMs() >= MIN_VERSION_AGE_MS) {
         return true;
       }
     }

@@ -36,11 +36,6 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The {@code SUPERSEDED} reply with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
-  /** Is false while {@link #refusal} may rest on a tombstone that another replica has collected. */
-  private boolean isRefusalConclusive;
-
-  private int refusingReplicaCount;
-
   WriteOperation(
       Dispatcher dispatcher, Start<WriteOutcome> start, Admission admission, KeyState delta) {
     super(dispatcher, start);
@@ -85,7 +80,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
-      case SUPERSEDED -> recordRefusal(attempt, reply);
+      case SUPERSEDED -> recordRefusal(reply.result());
       case TOO_MANY_SIBLINGS -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -101,18 +96,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     advanceIfActive(nowNanos);
   }
 
-  private void recordRefusal(Attempt attempt, WriteReply reply) {
-    if (refusal == null
-        || (reply.isConclusive() == isRefusalConclusive
-            ? reply.result().currentSequence() > refusal.currentSequence()
-            : reply.isConclusive())) {
-      refusal = reply.result();
+  private void recordRefusal(ApplyResult result) {
+    if (refusal == null || result.currentSequence() > refusal.currentSequence()) {
+      refusal = result;
     }
-    if (placement.isReplica(attempt.peer.getId()) && checkEpoch(attempt, reply.epoch())) {
-      refusingReplicaCount++;
-    }
-    isRefusalConclusive |=
-        reply.isConclusive() || refusingReplicaCount == placement.replicas().size();
   }
 
   @Override
@@ -123,7 +110,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (refusal != null && !hasQuorum()) {
-      advanceAfterRefusal(nowNanos);
+      if (!expectsQuorum(startNanos) || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
+        expire();
+      }
       return;
     }
     // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
@@ -159,30 +148,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
-  /** Only the remaining replicas can confirm or override a refusal that is not conclusive. */
-  private void advanceAfterRefusal(long nowNanos) {
-    if (!isRefusalConclusive) {
-      while (sendToFirst(placement.replicas(), Peer::isReachable, false, nowNanos)) {}
-      if (!hasPendingAttempt()) {
-        expire();
-      }
-    } else if (!expectsQuorum(startNanos)
-        || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
-      expire();
-    }
-  }
-
   @Override
   void expire() {
-    if (refusal != null && !isRefusalConclusive) {
-      fail(
-          ErrorCode.UNAVAILABLE,
-          "a node holds the writer's old sequence "
-              + refusal.currentSequence()
-              + ", which some of the replicas "
-              + placement.replicas()
-              + " may have collected; the write may still appear");
-    } else if (refusal != null) {
+    if (refusal != null) {
       fail(
           ErrorCode.SUPERSEDED,
           DeltaFactory.describeSuperseded(

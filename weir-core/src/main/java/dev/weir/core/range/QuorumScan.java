@@ -4,7 +4,6 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
-import dev.weir.core.replica.PageCopy;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -165,10 +164,7 @@ final class QuorumScan {
   }
 
   private Result mergeResponses() {
-    List<PageCopy> copies = new ArrayList<>();
-    responses.forEach(
-        (node, response) -> copies.add(new PageCopy(node, response.times(), response.page())));
-    KeyPage page = PageCopy.mergeCopies(copies, range.getScanOrder());
+    KeyPage page = KeyPage.mergePages(responses.values().stream().map(Response::page).toList(), range.getScanOrder());
     Key lastKey = page.lastKey();
     if (responses.values().stream()
         .noneMatch(

@@ -4,7 +4,6 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
@@ -18,7 +17,7 @@ final class RangeProtocol {
    *
    * @param omitsLastKey the page has no entry for its last key, whose values are too large for it
    */
-  record Response(CopyTimes times, KeyPage page, boolean omitsLastKey) {}
+  record Response(long watermarkMs, KeyPage page, boolean omitsLastKey) {}
 
   static final RpcMethod<Request, Response> READ =
       new RpcMethod<>(
@@ -39,13 +38,13 @@ final class RangeProtocol {
                       PageLimit.CODEC.decode(input))),
           Codec.of(
               (response, output) -> {
-                CopyTimes.CODEC.encode(response.times(), output);
+                output.writeLong(response.watermarkMs());
                 KeyPage.VALUES_CODEC.encode(response.page(), output);
                 output.writeBoolean(response.omitsLastKey());
               },
               input ->
                   new Response(
-                      CopyTimes.CODEC.decode(input),
+                      input.readLong(),
                       KeyPage.VALUES_CODEC.decode(input),
                       input.readBoolean())));
 

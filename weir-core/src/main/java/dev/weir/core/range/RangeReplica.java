@@ -5,7 +5,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
 import dev.weir.core.replica.CopyGuard;
-import dev.weir.core.replica.CopyTimes;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.PageLimit;
@@ -42,24 +41,25 @@ public final class RangeReplica {
   private CompletableFuture<Response> readPage(NodeId sender, Request request) {
     int partitionIndex = request.partitionIndex();
     guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-    Supplier<CopyTimes> times = guard.startRead(partitionIndex);
+    long startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
     return context
         .store()
         .readRange(partitionIndex, request.range(), request.limit())
         .thenApply(
             page -> {
               guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-              return createResponse(times.get(), page, request.limit());
+              long watermarkMs = Math.min(startWatermarkMs, context.store().getWatermarkMs(partitionIndex));
+return createResponse(watermarkMs, page, request.limit());
             });
   }
 
-  private static Response createResponse(CopyTimes times, KeyPage page, PageLimit limit) {
+  private static Response createResponse(long watermarkMs, KeyPage page, PageLimit limit) {
     List<KeyEntry> entries = page.entries();
     for (int i = 0; i < entries.size(); i++) {
       if (limit.isOversized(entries.get(i).state())) {
-        return new Response(times, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
+        return new Response(watermarkMs, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
       }
     }
-    return new Response(times, page, false);
+    return new Response(watermarkMs, page, false);
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.core.repair;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
@@ -28,7 +29,7 @@ import java.util.function.Predicate;
  * <p>Thread ownership: the event loop.
  */
 public final class Repair {
-  public static final List<Setting<?>> SETTINGS = List.of(Watermarks.GRACE);
+  public static final List<Setting<?>> SETTINGS = List.of(StampClock.GRACE);
 
   private final RepairContext context;
   private final PartitionSync sync;
@@ -135,7 +136,6 @@ public final class Repair {
         counters.keysScanned,
         counters.bytesReceived,
         counters.bytesSent,
-        counters.versionsDiscarded,
         manualRepair.getPendingPartitionCount(),
         manualRepair.getFailedPartitionCount(),
         catchUp.countPartitionsNotCaughtUp(),

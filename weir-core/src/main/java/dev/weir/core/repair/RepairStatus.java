@@ -8,7 +8,6 @@ package dev.weir.core.repair;
  * @param keysRepaired keys fetched from another node, by exchange, catch-up, handoff or transfer
  * @param bytesReceived value bytes of those keys
  * @param bytesSent value bytes that other nodes fetched from this one
- * @param versionsDiscarded versions of an old disk that had been deleted below the watermark
  * @param pendingPartitionCount partitions that the running repair has not finished
  * @param failedPartitionCount partitions that the latest repair gave up on
  * @param notCaughtUpPartitionCount owned partitions that do not count for reads yet
@@ -22,7 +21,6 @@ public record RepairStatus(
     long keysScanned,
     long bytesReceived,
     long bytesSent,
-    long versionsDiscarded,
     long pendingPartitionCount,
     long failedPartitionCount,
     long notCaughtUpPartitionCount,

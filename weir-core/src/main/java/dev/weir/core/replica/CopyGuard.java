@@ -33,17 +33,4 @@ public record CopyGuard(NodeId selfId, Topology topology, Replica replica) {
     }
   }
 
-  /** Call before a read. The result gives the times of that read, after it. */
-  public Supplier<CopyTimes> startRead(int partitionIndex) {
-    long startCompleteMs = replica.getCopyTimes(partitionIndex, Long.MAX_VALUE).completeMs();
-    return () -> {
-      CopyTimes times = replica.getCopyTimes(partitionIndex, startCompleteMs);
-      if (!times.isCompleteToWatermark()) {
-        throw new OperationException(
-            "node %s reached watermarkMs=%d during the read"
-                .formatted(selfId, times.watermarkMs()));
-      }
-      return times;
-    };
-  }
 }

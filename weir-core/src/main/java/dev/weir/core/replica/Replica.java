@@ -4,7 +4,6 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionStates;
-import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
@@ -19,12 +18,9 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
-import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -49,7 +45,6 @@ public final class Replica {
   private final Handoff handoff;
   private final PartitionStates partitions;
   private final IntPredicate isCaughtUp;
-  private final long graceMs;
   private long writeCount;
   private long hintWriteCount;
   private long readCount;
@@ -67,7 +62,6 @@ public final class Replica {
     this.handoff = handoff;
     this.partitions = partitions;
     this.isCaughtUp = isCaughtUp;
-    this.graceMs = context.settings().get(Watermarks.GRACE);
   }
 
   public void start() {
@@ -90,18 +84,15 @@ public final class Replica {
         : ReplicaProtocol.NO_EPOCH;
   }
 
-  /** Returns the times of a read that began at the complete time {@code startCompleteMs}. */
-  public CopyTimes getCopyTimes(int partitionIndex, long startCompleteMs) {
-    return new CopyTimes(
-        Math.min(startCompleteMs, partitions.getCompleteTimeMs(partitionIndex)),
-        context.store().getWatermarkMs(partitionIndex));
+  /**
+   * Returns a watermark to which this copy was complete throughout a read that began at {@code
+   * startWatermarkMs}. A loss of data meanwhile has lowered the store's.
+   */
+  private long getReadWatermarkMs(int partitionIndex, long startWatermarkMs) {
+    return Math.min(startWatermarkMs, context.store().getWatermarkMs(partitionIndex));
   }
 
   private void handleWrite(NodeId coordinator, Write write) {
-    applyWrite(coordinator, write, true);
-  }
-
-  private void applyWrite(NodeId coordinator, Write write, boolean isFirstAttempt) {
     long requestId = write.requestId();
     int partitionIndex = write.partitionIndex();
     Placement placement = findPlacement(coordinator, partitionIndex);
@@ -111,11 +102,11 @@ public final class Replica {
     }
     boolean isOwner = placement.isOwner(context.selfId());
     long timestampMs = write.delta().versions().get(0).timestampMs();
-    if (isOwner ? timestampMs < partitions.getSealTimeMs(partitionIndex) : !isActiveMember()) {
+    if (isOwner ? timestampMs < partitions.getCompleteTimeMs(partitionIndex) : !isActiveMember()) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
       return;
     }
-    writeCount += isFirstAttempt ? 1 : 0;
+    writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
     Key key = write.key();
     long valueBytes = write.delta().getValueBytes();
@@ -131,49 +122,8 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              if (result.status() == ApplyResult.Status.SUPERSEDED) {
-                checkRefusal(coordinator, write, result, isOwner && isFirstAttempt);
-              } else {
-                sendWriteReply(coordinator, requestId, partitionIndex, result);
-              }
+              sendWriteReply(coordinator, requestId, partitionIndex, result);
             });
-  }
-
-  /** Stores collect at different moments, so what the watermark has passed must refuse nothing. */
-  private void checkRefusal(
-      NodeId coordinator, Write write, ApplyResult refusal, boolean mayRetry) {
-    Store store = context.store();
-    int partitionIndex = write.partitionIndex();
-    Version version = write.delta().versions().get(0);
-    boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
-    store.read(
-        partitionIndex,
-        write.key(),
-        0,
-        state -> {
-          long watermarkMs = store.getWatermarkMs(partitionIndex);
-          if (mayRetry && state != null && !state.collect(watermarkMs).hasReplaced(version.dot())) {
-            store
-                .collectKeys(partitionIndex, List.of(write.key()), watermarkMs)
-                .whenComplete((collected, failure) -> applyWrite(coordinator, write, false));
-            return;
-          }
-          boolean isConclusive =
-              state != null
-                  && isConclusive(state, version, wasCaughtUp && isCaughtUp.test(partitionIndex));
-          sendWriteReply(coordinator, write.requestId(), partitionIndex, refusal, isConclusive);
-        });
-  }
-
-  /**
-   * Another replica's watermark may be higher, but none reaches into the grace period. A copy that
-   * is not caught up may also hold an older value whose tombstone the others have collected.
-   */
-  private boolean isConclusive(KeyState state, Version refused, boolean isCopyCaughtUp) {
-    long graceStartMs = refused.timestampMs() - graceMs;
-    KeyState retained = state.collect(graceStartMs + KeyState.COLLECTION_DELAY_MS);
-    return retained.hasReplaced(refused.dot())
-        && (isCopyCaughtUp || !retained.vector().coversSinceBefore(refused.dot(), graceStartMs));
   }
 
   /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
@@ -184,16 +134,7 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    sendWriteReply(coordinator, requestId, partitionIndex, result, false);
-  }
-
-  private void sendWriteReply(
-      NodeId coordinator,
-      long requestId,
-      int partitionIndex,
-      ApplyResult result,
-      boolean isConclusive) {
-    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result, isConclusive);
+    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 
@@ -221,7 +162,7 @@ public final class Replica {
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
     boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
-    long startCompleteMs = partitions.getCompleteTimeMs(partitionIndex);
+    long startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
     Consumer<@Nullable KeyState> finishRead =
         state -> {
           long epoch =
@@ -230,12 +171,12 @@ public final class Replica {
             sendReadFailure(coordinator, read, epoch);
             return;
           }
-          CopyTimes times = getCopyTimes(partitionIndex, startCompleteMs);
+          long watermarkMs = getReadWatermarkMs(partitionIndex, startWatermarkMs);
           ReadStatus status =
-              wasCaughtUp && isCaughtUp.test(partitionIndex) && times.isCompleteToWatermark()
+              wasCaughtUp && isCaughtUp.test(partitionIndex)
                   ? ReadStatus.CAUGHT_UP
                   : ReadStatus.NOT_CAUGHT_UP;
-          sendReadReply(coordinator, read, epoch, status, times, state);
+          sendReadReply(coordinator, read, epoch, status, watermarkMs, state);
         };
     context
         .store()
@@ -247,7 +188,7 @@ public final class Replica {
   }
 
   private void sendReadFailure(NodeId coordinator, Read read, long epoch) {
-    sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, CopyTimes.NONE, KeyState.EMPTY);
+    sendReadReply(coordinator, read, epoch, ReadStatus.FAILED, 0, KeyState.EMPTY);
   }
 
   /** The store omits values by the size of {@code storedState}, so the reply must do the same. */
@@ -256,12 +197,12 @@ public final class Replica {
       Read read,
       long epoch,
       ReadStatus status,
-      CopyTimes times,
+      long watermarkMs,
       KeyState storedState) {
     long valueBytes = storedState.getValueBytes();
     long omittedBytes = valueBytes > read.maxValueBytes() ? valueBytes : 0;
-    KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState.collect(times.watermarkMs());
-    var reply = new ReadReply(read.requestId(), epoch, status, times, state, omittedBytes);
+    KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState;
+    var reply = new ReadReply(read.requestId(), epoch, status, watermarkMs, state, omittedBytes);
     context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
   }
 
@@ -278,10 +219,6 @@ public final class Replica {
         WorkClass.READ_REPAIR,
         entry.state().getValueBytes(),
         () -> {
-          // The state may come from a restored disk. The exchange repairs such a key instead.
-          if (partitions.reachesBelowSeal(placement.partitionIndex(), entry.state())) {
-            return CompletableFuture.completedFuture(false);
-          }
           var stored = new CompletableFuture<Boolean>();
           context
               .store()

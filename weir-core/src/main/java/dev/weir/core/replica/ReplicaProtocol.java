@@ -47,23 +47,20 @@ public final class ReplicaProtocol {
    * The answer to a {@link Write}.
    *
    * @param epoch the replica's durable placement epoch when the write became durable
-   * @param isConclusive for {@code SUPERSEDED}, whether no replica can have collected its cause
    */
-  public record WriteReply(long requestId, long epoch, ApplyResult result, boolean isConclusive) {
+  public record WriteReply(long requestId, long epoch, ApplyResult result) {
     private static final ApplyResult.Status[] STATUSES = ApplyResult.Status.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
       Wire.writeVarLong(output, result.currentSequence());
-      output.writeBoolean(isConclusive);
     }
 
     private static WriteReply decode(ByteBuf input) {
       return new WriteReply(
           input.readLong(),
           input.readLong(),
-          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)),
-          input.readBoolean());
+          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)));
     }
   }
 
@@ -94,6 +91,7 @@ public final class ReplicaProtocol {
   /**
    * The answer to a {@link Read}.
    *
+   * @param watermarkMs a watermark to which the copy was complete throughout the read
    * @param omittedBytes 0, or the size of the values if they exceed the read's limit; {@code state}
    *     is then empty and says nothing about the key
    */
@@ -101,14 +99,14 @@ public final class ReplicaProtocol {
       long requestId,
       long epoch,
       ReadStatus status,
-      CopyTimes times,
+      long watermarkMs,
       KeyState state,
       long omittedBytes) {
     private static final ReadStatus[] STATUSES = ReadStatus.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(status.ordinal());
-      CopyTimes.CODEC.encode(times, output);
+      Wire.writeVarLong(output, watermarkMs);
       KeyStateCodec.WITH_VALUES.encode(state, output);
       Wire.writeVarLong(output, omittedBytes);
     }
@@ -118,7 +116,7 @@ public final class ReplicaProtocol {
           input.readLong(),
           input.readLong(),
           Wire.readEnum(input, STATUSES),
-          CopyTimes.CODEC.decode(input),
+          Wire.readVarLong(input),
           KeyStateCodec.WITH_VALUES.decode(input),
           Wire.readVarLong(input));
     }

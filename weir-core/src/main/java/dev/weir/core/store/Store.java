@@ -105,16 +105,6 @@ public interface Store {
    */
   long getOldestRevocableRemovalMs();
 
-  /**
-   * Applies {@link KeyState#collect} to each key, and completes when that is durable. Like the
-   * store's own collection it is logged, so a replay also merges later deltas into the collected
-   * state. {@code watermarkMs} may be another replica's, and exceed the partition's.
-   */
-  CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs);
-
-  /** As {@link #collectKeys}, but applies {@link KeyState#discardWritesBefore}. */
-  CompletableFuture<Void> discardWritesBefore(int partitionIndex, List<Key> keys, long timeMs);
-
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();
 

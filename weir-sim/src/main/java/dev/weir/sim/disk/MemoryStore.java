@@ -10,7 +10,6 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
-import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
@@ -255,28 +254,6 @@ public final class MemoryStore implements Store {
         .mapToLong(partition -> partition.oldestRemovalMs)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  @Override
-  public CompletableFuture<Void> collectKeys(int partitionIndex, List<Key> keys, long watermarkMs) {
-    return pruneKeys(partitionIndex, keys, state -> state.collect(watermarkMs));
-  }
-
-  @Override
-  public CompletableFuture<Void> discardWritesBefore(
-      int partitionIndex, List<Key> keys, long timeMs) {
-    return pruneKeys(partitionIndex, keys, state -> state.discardWritesBefore(timeMs));
-  }
-
-  private CompletableFuture<Void> pruneKeys(
-      int partitionIndex, List<Key> keys, UnaryOperator<KeyState> pruning) {
-    String error = getError();
-    if (error != null) {
-      return readDisk(() -> error)
-          .thenCompose(unused -> CompletableFuture.failedFuture(new StoreException(error)));
-    }
-    keys.forEach(key -> pruneKey(partitionIndex, key, pruning));
-    return log.sync();
   }
 
   private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {

@@ -184,19 +184,16 @@ public final class Exchange {
       if (tracker == null || !source.isOwned(partitionIndex)) {
         continue;
       }
-      watermarks.recordPeerTimes(
-          partitionIndex,
-          peer,
-          summary.placementEpoch(),
-          new Watermarks.PeerTimes(
-              summary.completeTimeMs(), summary.settledTimeMs(), summary.watermarkMs()));
-      if (summary.watermarkMs() <= context.partitions().getSettledTimeMs(partitionIndex)) {
+      context.partitions().raiseWatermark(partitionIndex, summary.watermarkMs());
+      watermarks.recordCompleteTime(
+          partitionIndex, peer, summary.placementEpoch(), summary.completeTimeMs());
+      if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
         comparisons.add(
             findDifferences(partitionIndex, summary.buckets())
                 .thenAccept(
                     differences -> resolveDifferences(peer, summary, tracker, differences)));
       } else if (catchUp.isCaughtUp(partitionIndex)) {
-        // Only a sync can adopt the peer's watermark. Catch-up runs one for any other partition.
+        // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
         SyncOptions options = SyncOptions.of(WorkClass.CATCH_UP);
         startPull(
             peer,

@@ -25,7 +25,6 @@ final class ExchangeProtocol {
       long placementEpoch,
       long watermarkMs,
       long completeTimeMs,
-      long settledTimeMs,
       boolean isBehind,
       List<BucketDigest> buckets) {}
 
@@ -51,14 +50,12 @@ final class ExchangeProtocol {
             Wire.writeVarLong(output, summary.placementEpoch());
             Wire.writeVarLong(output, summary.watermarkMs());
             Wire.writeVarLong(output, summary.completeTimeMs());
-            Wire.writeVarLong(output, summary.settledTimeMs());
             output.writeBoolean(summary.isBehind());
             BUCKETS.encode(summary.buckets(), output);
           },
           input ->
               new Summary(
                   CURSOR.decode(input),
-                  Wire.readVarLong(input),
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),

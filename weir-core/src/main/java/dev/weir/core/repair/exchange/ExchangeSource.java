@@ -89,7 +89,6 @@ final class ExchangeSource {
                       context.getPlacement(partitionIndex).epoch(),
                       context.store().getWatermarkMs(partitionIndex),
                       context.partitions().getCompleteTimeMs(partitionIndex),
-                      context.partitions().getSettledTimeMs(partitionIndex),
                       isBehind.test(partitionIndex),
                       changes.buckets()));
             });

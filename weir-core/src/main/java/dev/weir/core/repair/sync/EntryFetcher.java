@@ -3,7 +3,6 @@ package dev.weir.core.repair.sync;
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
@@ -14,10 +13,8 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
-import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
@@ -37,21 +33,8 @@ import java.util.function.Function;
  * <p>Thread ownership: the event loop.
  */
 final class EntryFetcher {
-  /**
-   * One partition on one source.
-   *
-   * @param adoptedCommonMs the source's common time while this node adopts it, or else 0
-   */
-  record Target(
-      SourceClient source, int partitionIndex, WorkClass workClass, long adoptedCommonMs) {
-    Target(SourceClient source, int partitionIndex, WorkClass workClass) {
-      this(source, partitionIndex, workClass, 0);
-    }
-
-    Target withAdoptedCommonTime(long commonMs) {
-      return new Target(source, partitionIndex, workClass, commonMs);
-    }
-  }
+  /** One partition on one source. */
+  record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
 
   /** Longer than a fetch waits in a full window, and well below the timeout of a hint offer. */
   private static final long CLAIM_TIMEOUT_MS = 3_000;
@@ -146,25 +129,6 @@ final class EntryFetcher {
         });
   }
 
-  /** Durably undoes the local writes before {@code timeMs}, for the keys of one page of entries. */
-  CompletableFuture<Void> discardWritesBefore(Target target, List<KeyEntry> entries, long timeMs) {
-    return submitKeyStep(
-        target, entries, keys -> store.discardWritesBefore(target.partitionIndex(), keys, timeMs));
-  }
-
-  private CompletableFuture<Void> submitKeyStep(
-      Target target, List<KeyEntry> entries, Function<List<Key>, CompletableFuture<Void>> step) {
-    if (entries.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return context
-        .scheduler()
-        .submit(
-            target.workClass(),
-            entries.size() * METADATA_COST_BYTES,
-            () -> step.apply(listKeys(entries)));
-  }
-
   /** Throws shortly after a refused apply, so that a full or failed disk receives little. */
   void checkStoreAccepts() {
     if (isBackingOff) {
@@ -173,54 +137,31 @@ final class EntryFetcher {
     }
   }
 
-  /** Also prunes the local states that would otherwise discard a missing version in the merge. */
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     return readLocalStates(target, entries)
-        .thenCompose(
+        .thenApply(
             localStates -> {
-              long watermarkMs = store.getWatermarkMs(target.partitionIndex());
-              long commonMs = target.adoptedCommonMs();
               List<KeyEntry> missing = new ArrayList<>();
-              List<KeyEntry> covered = new ArrayList<>();
               for (int i = 0; i < entries.size(); i++) {
                 KeyState local = localStates.get(i);
                 observer.accept(entries.get(i), local);
-                KeyState delta =
-                    WriteRule.dropCollectedVersions(local, entries.get(i).state(), watermarkMs);
-                if (commonMs == 0
-                    ? isCoveredUntilCollected(local, delta, watermarkMs)
-                    : local.replacedVersionBefore(delta.collect(commonMs), commonMs)) {
-                  covered.add(entries.get(i));
-                  missing.add(entries.get(i));
-                } else if (addsInformation(local.collect(watermarkMs), delta)) {
+                KeyState merged = local.merge(entries.get(i).state());
+                if (!merged.equals(local)
+                    && !collectState(target, merged).equals(collectState(target, local))) {
                   missing.add(entries.get(i));
                 }
               }
-              CompletableFuture<Void> pruned =
-                  commonMs == 0
-                      ? submitKeyStep(
-                          target,
-                          covered,
-                          keys -> store.collectKeys(target.partitionIndex(), keys, watermarkMs))
-                      : discardWritesBefore(target, covered, commonMs);
-              return pruned.thenApply(result -> missing);
+              return missing;
             });
   }
 
-  /** Detects a writer's restarted sequence that only a collectable vector entry covers. */
-  private static boolean isCoveredUntilCollected(KeyState local, KeyState delta, long watermarkMs) {
-    if (local.getCollectionTimeMs() >= watermarkMs) {
-      return false;
-    }
-    KeyState collected = local.collect(watermarkMs);
-    return delta.versions().stream()
-        .map(Version::dot)
-        .anyMatch(dot -> local.vector().covers(dot) && !collected.vector().covers(dot));
-  }
-
-  private static boolean addsInformation(KeyState current, KeyState delta) {
-    return !delta.versions().isEmpty() && !current.merge(delta).equals(current);
+  /**
+   * Returns {@code state} without what the local store may collect. A remote state must be merged
+   * first, because its collectable part may still replace a local version.
+   */
+  KeyState collectState(Target target, KeyState state) {
+    return state.collect(store.getWatermarkMs(target.partitionIndex()));
   }
 
   private CompletableFuture<Void> fetchDeferred(
@@ -275,28 +216,25 @@ final class EntryFetcher {
             SyncProtocol.FETCH,
             request,
             costBytes,
-            response -> {
-              int stateCount = response.keyStates().size();
+            states -> {
+              int stateCount = states.size();
               target.source().checkStateCount(stateCount, 1, batch.size());
-              return applyStates(target, batch, response).thenApply(result -> stateCount);
+              return applyStates(target, batch, states).thenApply(result -> stateCount);
             });
   }
 
   private CompletableFuture<Void> applyStates(
-      Target target, List<KeyEntry> batch, FetchResponse response) {
-    List<KeyState> states = response.keyStates();
+      Target target, List<KeyEntry> batch, List<KeyState> states) {
     // The watermark does not wait for a banned node's data, which may lie below another replica's.
     ClusterView view = context.topology().getView();
     NodeId sourceId = target.source().getSourceId();
     if (view != null && view.isBanned(sourceId)) {
       throw new OperationException("node " + sourceId + " was removed from the cluster");
     }
-    long watermarkMs = store.getWatermarkMs(target.partitionIndex());
     List<KeyEntry> deltas = new ArrayList<>();
     for (int i = 0; i < states.size(); i++) {
-      // A collected vector entry must not return: it would cover a writer's restarted sequence.
-      KeyState delta = states.get(i).collect(watermarkMs);
-      if (!delta.versions().isEmpty()) {
+      KeyState delta = states.get(i);
+      if (!delta.isEmpty()) {
         deltas.add(new KeyEntry(batch.get(i).key(), delta));
         context.counters().bytesReceived += delta.getValueBytes();
       }
@@ -304,14 +242,9 @@ final class EntryFetcher {
     if (deltas.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    var filter =
-        new SealFilter(context, target.partitionIndex(), sourceId, response.completeTimeMs());
     return context
         .scheduler()
-        .submit(
-            target.workClass(),
-            computeCost(deltas),
-            () -> filter.applyAdmitted(deltas, admitted -> storeDeltas(target, admitted)))
+        .submit(target.workClass(), computeCost(deltas), () -> storeDeltas(target, deltas))
         .thenRun(() -> context.counters().keysRepaired += deltas.size());
   }
 

@@ -8,108 +8,30 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Store;
 import dev.weir.core.tree.HashTree;
-import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What this node can claim about its own copy of each partition.
  *
- * <p>Each copy has these times, in descending order above the store's watermark:
+ * <p>A copy is <i>complete</i> to a time if it durably holds, or has replaced, every write with a
+ * lower horizon that is or will be acknowledged. Invariant: the store's watermark is at most the
+ * complete time.
  *
- * <ul>
- *   <li><i>seal</i>: below it, the copy takes writes only from replicas that are complete up to it.
- *   <li><i>complete</i>: it is sealed, holds or has replaced every acknowledged write stamped below
- *       it, and holds nothing that was replaced and collected below it.
- *   <li><i>common</i>: all three copies have been complete up to it.
- *   <li><i>settled</i>: it has since synced from both others, so all settled copies are equal below
- *       it.
- * </ul>
- *
- * <p>Corruption and the loss of ownership <i>reset</i> a partition: all times return to 0 and its
+ * <p>Corruption and the loss of ownership <i>reset</i> a partition: both times return to 0 and its
  * generation changes.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class PartitionStates {
   /** {@code position} ties the times to the data, in case only the data is rolled back. */
-  record Saved(LogPosition position, Map<Integer, SavedTimes> times) {}
-
-  record SavedTimes(long completeMs, long settledMs) {}
-
-  /**
-   * The times of one partition. They only rise; clearing them replaces this object, so that a step
-   * that began earlier raises nothing.
-   */
-  public final class Times {
-    private long sealMs;
-    private long completeMs;
-    private long commonMs;
-    private long settledMs;
-
-    private Times() {}
-
-    /** The store sync flushes the applies that were admitted before the seal. */
-    public CompletableFuture<Void> raiseCompleteTime(long timeMs) {
-      sealMs = Math.max(sealMs, timeMs);
-      return store
-          .sync()
-          .thenRun(
-              () -> {
-                completeMs = Math.max(completeMs, timeMs);
-                blob.requestWrite();
-              });
-    }
-
-    public void raiseCommonTime(long timeMs) {
-      commonMs = Math.max(commonMs, timeMs);
-    }
-
-    public void raiseSettledTime(long timeMs) {
-      settledMs = Math.max(settledMs, timeMs);
-      blob.requestWrite();
-    }
-
-    private void restoreTimes(
-        long restoredCompleteMs, long restoredCommonMs, long restoredSettledMs) {
-      sealMs = restoredCompleteMs;
-      completeMs = restoredCompleteMs;
-      commonMs = restoredCommonMs;
-      settledMs = restoredSettledMs;
-    }
-  }
-
-  /** Seals a partition at {@code commonMs} while its copy is rebuilt from another replica's. */
-  final class Adoption {
-    final CompletableFuture<Void> released = new CompletableFuture<>();
-    private final int partitionIndex;
-    private final long commonMs;
-
-    private Adoption(int partitionIndex, long commonMs) {
-      this.partitionIndex = partitionIndex;
-      this.commonMs = commonMs;
-    }
-
-    CompletableFuture<Void> adoptTimes(long watermarkMs) {
-      if (!foreignPartitions.get(partitionIndex)) {
-        getTimes(partitionIndex).restoreTimes(commonMs, commonMs, watermarkMs);
-        blob.requestWrite();
-      }
-      return raiseWatermark(partitionIndex, watermarkMs);
-    }
-
-    void releaseSeal() {
-      adoptions.remove(partitionIndex);
-      released.complete(null);
-    }
-  }
+  record Saved(LogPosition position, Map<Integer, Long> completeTimesMs) {}
 
   private record TreeIdentity(HashTree tree, long id) {}
 
@@ -117,8 +39,7 @@ public final class PartitionStates {
   private final Store store;
   private final Topology topology;
   private final BlobWriter<Saved> blob;
-  private final List<Times> timesByPartition = new ArrayList<>();
-  private final Map<Integer, Adoption> adoptions = new HashMap<>();
+  private final Map<Integer, Long> completeTimesMs = new TreeMap<>();
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
   private final List<IntConsumer> resetListeners = new ArrayList<>();
@@ -133,15 +54,10 @@ public final class PartitionStates {
     this.context = context;
     this.store = context.store();
     this.topology = topology;
-    this.blob = new BlobWriter<>(context, "repair-times", Saved.class, this::createSaved);
+    this.blob = new BlobWriter<>(context, "complete-times", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
     if (saved != null && saved.position().compareTo(store.getRecoveredPosition()) <= 0) {
-      saved
-          .times()
-          .forEach(
-              (index, times) ->
-                  getTimes(index)
-                      .restoreTimes(times.completeMs(), times.settledMs(), times.settledMs()));
+      completeTimesMs.putAll(saved.completeTimesMs());
     }
   }
 
@@ -172,78 +88,34 @@ public final class PartitionStates {
     return identity.id();
   }
 
-  /** Returns whether this process has ever reset the partition or discarded versions in it. */
+  /** Returns whether this process has ever reset the partition. */
   public boolean mayHaveDroppedKeys(int partitionIndex) {
     return resetPartitions.get(partitionIndex);
   }
 
-  /** {@code partitionIndex} must be in the view. */
-  public Times getTimes(int partitionIndex) {
-    while (timesByPartition.size() <= partitionIndex) {
-      timesByPartition.add(new Times());
-    }
-    return timesByPartition.get(partitionIndex);
-  }
-
-  /** Called for each client write. */
-  public long getSealTimeMs(int partitionIndex) {
-    Adoption adoption = findAdoption(partitionIndex);
-    return adoption == null ? getTimes(partitionIndex).sealMs : adoption.commonMs;
-  }
-
-  /** Returns whether {@code delta} has a version or a vector entry from below the seal. */
-  public boolean reachesBelowSeal(int partitionIndex, KeyState delta) {
-    return delta.getOldestTimeMs() < getSealTimeMs(partitionIndex);
-  }
-
   public long getCompleteTimeMs(int partitionIndex) {
-    return getTimes(partitionIndex).completeMs;
+    return Math.max(
+        completeTimesMs.getOrDefault(partitionIndex, 0L), store.getWatermarkMs(partitionIndex));
   }
 
-  public long getCommonTimeMs(int partitionIndex) {
-    return getTimes(partitionIndex).commonMs;
+  /** The data must be durable already, and the partition not reset since it was fetched. */
+  public void raiseCompleteTime(int partitionIndex, long timeMs) {
+    if (timeMs > getCompleteTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
+      completeTimesMs.put(partitionIndex, timeMs);
+      blob.requestWrite();
+    }
   }
 
-  public long getSettledTimeMs(int partitionIndex) {
-    return getTimes(partitionIndex).settledMs;
-  }
-
-  public boolean isAdopting(int partitionIndex) {
-    return findAdoption(partitionIndex) != null;
-  }
-
-  @Nullable Adoption findAdoption(int partitionIndex) {
-    return adoptions.isEmpty() ? null : adoptions.get(partitionIndex);
-  }
-
-  /**
-   * Clears the times and the watermark, because a version that the sweep discards may have replaced
-   * one of any age, which must be fetched again. For the same reason adoptions must not overlap.
-   */
-  Adoption beginAdoption(int partitionIndex, long commonMs) {
-    clearTimes(partitionIndex);
-    resetPartitions.set(partitionIndex);
-    var adoption = new Adoption(partitionIndex, commonMs);
-    adoptions.put(partitionIndex, adoption);
-    return adoption;
-  }
-
-  public CompletableFuture<Void> raiseWatermark(int partitionIndex, long watermarkMs) {
-    return watermarkMs > store.getWatermarkMs(partitionIndex)
-            && !foreignPartitions.get(partitionIndex)
-        ? store.setWatermarkMs(partitionIndex, watermarkMs)
-        : CompletableFuture.completedFuture(null);
+  /** Does nothing unless this copy is complete to {@code watermarkMs}. */
+  public void raiseWatermark(int partitionIndex, long watermarkMs) {
+    if (watermarkMs > store.getWatermarkMs(partitionIndex)
+        && watermarkMs <= getCompleteTimeMs(partitionIndex)) {
+      Futures.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, watermarkMs));
+    }
   }
 
   private Saved createSaved() {
-    Map<Integer, SavedTimes> saved = new TreeMap<>();
-    for (int index = 0; index < timesByPartition.size(); index++) {
-      Times times = timesByPartition.get(index);
-      if (times.completeMs != 0) {
-        saved.put(index, new SavedTimes(times.completeMs, times.settledMs));
-      }
-    }
-    return new Saved(store.getDurablePosition(), saved);
+    return new Saved(store.getDurablePosition(), completeTimesMs);
   }
 
   private void applyView() {
@@ -257,12 +129,9 @@ public final class PartitionStates {
       boolean isForeign = !placement.isOwner(context.selfId());
       if (isForeign && !foreignPartitions.get(index)) {
         resetPartition(index);
-      } else if (!hasCheckedWatermarks) {
-        // A crash can separate the saved times from the watermark. Either alone proves nothing.
-        long watermarkMs = store.getWatermarkMs(index);
-        if (watermarkMs == 0 || getSettledTimeMs(index) < watermarkMs) {
-          clearTimes(index);
-        }
+      } else if (!hasCheckedWatermarks && store.getWatermarkMs(index) == 0) {
+        // The store clears the watermark when it loses data; a crash can keep the saved time.
+        clearTimes(index);
       }
       foreignPartitions.set(index, isForeign);
     }
@@ -278,10 +147,9 @@ public final class PartitionStates {
   }
 
   private void clearTimes(int partitionIndex) {
-    if (getCompleteTimeMs(partitionIndex) != 0) {
+    if (completeTimesMs.remove(partitionIndex) != null) {
       blob.requestWrite();
     }
-    timesByPartition.set(partitionIndex, new Times());
     if (store.getWatermarkMs(partitionIndex) != 0) {
       Futures.detachFuture(context.loop(), store.setWatermarkMs(partitionIndex, 0));
     }

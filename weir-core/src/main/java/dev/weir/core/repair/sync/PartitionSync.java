@@ -72,8 +72,7 @@ public final class PartitionSync {
       int partitionIndex, NodeId source, SyncOptions options) {
     Puller puller = getPuller(options.workClass());
     var session = new SyncSession(context, puller.getSource(source), partitionIndex, options);
-    var sweep = new StaleVersionSweep(session, puller.fetcher, puller::getSource);
-    var run = new SyncRun(session, puller.fetcher, sweep);
+    var run = new SyncRun(session, puller.fetcher);
     // A comparison by leaves can take long, and must not hold up the exchange.
     return options.comparesLeaves() ? run.runSync() : trackSession(session, run::runSync);
   }

@@ -17,8 +17,5 @@ public final class RepairCounters {
   /** Value bytes that other nodes fetched from this one. */
   public long bytesSent;
 
-  /** Versions dropped because they had been replaced and collected below the watermark. */
-  public long versionsDiscarded;
-
   public final UnacknowledgedBytes unacknowledgedBytes = new UnacknowledgedBytes();
 }

@@ -31,7 +31,6 @@ final class SyncProtocol {
       boolean caughtUp,
       boolean copyLost,
       long watermarkMs,
-      long commonTimeMs,
       long completeTimeMs) {}
 
   /** Asks for the leaves, or for the buckets from {@code fromMs}. */
@@ -65,11 +64,7 @@ final class SyncProtocol {
   /** {@code costBytes} is the expected size of the states. */
   record KeysRequest(int partitionIndex, WorkClass workClass, long costBytes, List<Key> keys) {}
 
-  /** The source was complete up to the state's complete time throughout the read. */
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
-
-  /** The source was complete up to {@code completeTimeMs} throughout the read. */
-  record FetchResponse(long completeTimeMs, List<KeyState> keyStates) {}
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
@@ -146,17 +141,8 @@ final class SyncProtocol {
               input -> new LookupResponse(STATE.decode(input), METADATA.decode(input))));
 
   /** Answers with the states of a prefix of the keys: at least one, and at most the cost. */
-  static final RpcMethod<KeysRequest, FetchResponse> FETCH =
-      createMethod(
-          54,
-          "repair.fetch",
-          KEYS_REQUEST,
-          Codec.of(
-              (response, output) -> {
-                Wire.writeVarLong(output, response.completeTimeMs());
-                VALUES.encode(response.keyStates(), output);
-              },
-              input -> new FetchResponse(Wire.readVarLong(input), VALUES.decode(input))));
+  static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
+      createMethod(54, "repair.fetch", KEYS_REQUEST, VALUES);
 
   private SyncProtocol() {}
 

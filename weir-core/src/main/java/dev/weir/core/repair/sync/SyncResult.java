@@ -6,10 +6,6 @@ package dev.weir.core.repair.sync;
  * @param wasSourceCaughtUp whether the source counted for reads when the sync began
  * @param wasSourceCopyLost whether the source was then restoring data that its disk may have lost
  * @param sourcePlacementEpoch the source's durable placement epoch throughout the sync
- * @param sourceCompleteMs the source's complete time when the sync began
  */
 public record SyncResult(
-    boolean wasSourceCaughtUp,
-    boolean wasSourceCopyLost,
-    long sourcePlacementEpoch,
-    long sourceCompleteMs) {}
+    boolean wasSourceCaughtUp, boolean wasSourceCopyLost, long sourcePlacementEpoch) {}

@@ -18,26 +18,22 @@ import java.util.concurrent.CompletableFuture;
  * <p>A pass by write time lists the buckets that differ, and then the keys that the source
  * overwrote meanwhile, which may have moved out of those buckets. If the source's overwrite log has
  * overflowed, a further and shorter pass follows. The last resort is a pass by key hash, which
- * always ends. A copy that is behind the source's watermark or common time begins with such a pass,
- * because the source keeps no time index below its watermark.
+ * always ends. A copy that is not complete to the source's watermark needs such a pass, because the
+ * source keeps no time index below its watermark.
  */
 final class SyncRun {
   private static final int MAX_TIME_PASS_COUNT = 4;
 
   private final SyncSession session;
   private final EntryFetcher fetcher;
-  private final StaleVersionSweep sweep;
   private final RepairContext context;
   private final int partitionIndex;
-  private EntryFetcher.Target target;
 
-  SyncRun(SyncSession session, EntryFetcher fetcher, StaleVersionSweep sweep) {
+  SyncRun(SyncSession session, EntryFetcher fetcher) {
     this.session = session;
     this.fetcher = fetcher;
-    this.sweep = sweep;
     this.context = session.context;
     this.partitionIndex = session.partitionIndex;
-    this.target = session.target;
   }
 
   CompletableFuture<SyncResult> runSync() {
@@ -50,11 +46,12 @@ final class SyncRun {
                   .thenApply(
                       result -> {
                         session.checkLocalState();
+                        context
+                            .partitions()
+                            .raiseCompleteTime(partitionIndex, source.completeTimeMs());
+                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return new SyncResult(
-                            source.caughtUp(),
-                            source.copyLost(),
-                            source.placementEpoch(),
-                            source.completeTimeMs());
+                            source.caughtUp(), source.copyLost(), source.placementEpoch());
                       });
             });
   }
@@ -65,16 +62,14 @@ final class SyncRun {
   }
 
   private CompletableFuture<Void> runPasses(Description description) {
-    followWatermark(description.state());
-    if (session.options.comparesLeaves() && !isBehindWatermark(description.state())) {
-      return runHashPass(description);
-    }
-    return runTimePass(description, 1);
+    return session.options.comparesLeaves()
+        ? runHashPass(description)
+        : runTimePass(description, 1);
   }
 
   private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
     if (isBehindWatermark(description.state())) {
-      return adoptWatermark(description.state());
+      return runHashPass();
     }
     if (description.buckets().isEmpty()) {
       return session.finishPass(null).thenApply(response -> null);
@@ -154,38 +149,6 @@ final class SyncRun {
         .thenApply(response -> null);
   }
 
-  /**
-   * Brings a new, emptied or rolled-back copy up to the source's common time and watermark. The
-   * seal keeps other stale nodes from delivering versions meanwhile. The sweep precedes the pass,
-   * because stale versions could cover the source's live ones.
-   */
-  private CompletableFuture<Void> adoptWatermark(SourceState source) {
-    if (source.placementEpoch() != context.getPlacement(partitionIndex).epoch()) {
-      context.topology().onEpochMismatch(session.target.source().getSourceId());
-      throw session.createFailure("the source is at placementEpoch=" + source.placementEpoch());
-    }
-    PartitionStates.Adoption running = context.partitions().findAdoption(partitionIndex);
-    if (running != null) {
-      return running.released.thenCompose(result -> describeSource()).thenCompose(this::runPasses);
-    }
-    long commonMs = source.commonTimeMs();
-    target = target.withAdoptedCommonTime(commonMs);
-    PartitionStates.Adoption adoption =
-        context.partitions().beginAdoption(partitionIndex, commonMs);
-    return Futures.startAction(() -> session.submitStep(0, context.store()::sync))
-        .thenCompose(result -> sweep.discardStaleVersions(commonMs))
-        .thenCompose(result -> session.describeSource(Dimension.KEY_HASH))
-        .thenCompose(description -> session.scanSourceByLeaves(description, this::fetchMissing))
-        .thenCompose(result -> session.submitStep(0, context.store()::sync))
-        .thenCompose(result -> session.finishPass(null))
-        .thenCompose(
-            response -> {
-              sweep.checkSourceIsComplete(response.state(), commonMs);
-              return adoption.adoptTimes(source.watermarkMs());
-            })
-        .whenComplete((result, failure) -> adoption.releaseSeal());
-  }
-
   /** A state that compared equal may not have been durable yet. */
   private CompletableFuture<Void> syncStore(Description description) {
     return description.keyCount() == 0 && description.buckets().isEmpty()
@@ -193,22 +156,11 @@ final class SyncRun {
         : session.submitStep(0, context.store()::sync);
   }
 
-  /** Otherwise a tombstone that the source has collected could cover its restarted sequence. */
-  private void followWatermark(SourceState source) {
-    if (!isBehindWatermark(source)
-        && source.placementEpoch() == context.getPlacement(partitionIndex).epoch()) {
-      Futures.detachFuture(
-          context.loop(),
-          context.partitions().raiseWatermark(partitionIndex, source.watermarkMs()));
-    }
-  }
-
   private boolean isBehindWatermark(SourceState source) {
-    return context.partitions().getSettledTimeMs(partitionIndex) < source.watermarkMs()
-        || context.partitions().getCompleteTimeMs(partitionIndex) < source.commonTimeMs();
+    return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(target, entries, (entry, local) -> {});
+    return fetcher.fetchMissing(session.target, entries, (entry, local) -> {});
   }
 }

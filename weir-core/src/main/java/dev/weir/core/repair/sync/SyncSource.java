@@ -4,7 +4,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
-import dev.weir.core.repair.sync.SyncProtocol.FetchResponse;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
@@ -127,17 +126,15 @@ public final class SyncSource {
 
   private CompletableFuture<LookupResponse> lookUpKeys(KeysRequest request) {
     int partitionIndex = request.partitionIndex();
-    long completeMs = getCompleteTimeMs(partitionIndex);
     return submitStep(
             request.workClass(),
             request.costBytes(),
             () -> store.readMetadata(partitionIndex, request.keys()))
-        .thenApply(states -> new LookupResponse(getState(partitionIndex, completeMs), states));
+        .thenApply(states -> new LookupResponse(getState(partitionIndex), states));
   }
 
   /** Serves any partition, because a holder of hints is a source too. */
-  private CompletableFuture<FetchResponse> fetchKeys(KeysRequest request) {
-    long completeMs = getCompleteTimeMs(request.partitionIndex());
+  private CompletableFuture<List<KeyState>> fetchKeys(KeysRequest request) {
     return submitStep(
             request.workClass(),
             request.costBytes(),
@@ -155,26 +152,14 @@ public final class SyncSource {
                 context.counters().bytesSent += state.getValueBytes();
                 count++;
               }
-              return new FetchResponse(
-                  Math.min(completeMs, getCompleteTimeMs(request.partitionIndex())),
-                  states.subList(0, count));
+              return states.subList(0, count);
             });
-  }
-
-  private long getCompleteTimeMs(int partitionIndex) {
-    return getDurableEpoch(partitionIndex) < 0
-        ? 0
-        : context.partitions().getCompleteTimeMs(partitionIndex);
-  }
-
-  private SourceState getState(int partitionIndex) {
-    return getState(partitionIndex, Long.MAX_VALUE);
   }
 
   /**
    * Throws unless this node is a replica or the target: any other node may be deleting its copy.
    */
-  private SourceState getState(int partitionIndex, long maxCompleteMs) {
+  private SourceState getState(int partitionIndex) {
     Placement placement = context.getPlacement(partitionIndex);
     NodeId self = context.node().selfId();
     if (!placement.isOwner(self)) {
@@ -187,8 +172,7 @@ public final class SyncSource {
         isCaughtUp.test(partitionIndex),
         isCopyLost.test(partitionIndex),
         store.getWatermarkMs(partitionIndex),
-        context.partitions().getCommonTimeMs(partitionIndex),
-        Math.min(maxCompleteMs, context.partitions().getCompleteTimeMs(partitionIndex)));
+        context.partitions().getCompleteTimeMs(partitionIndex));
   }
 
   private long getDurableEpoch(int partitionIndex) {

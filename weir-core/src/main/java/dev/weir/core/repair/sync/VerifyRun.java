@@ -77,11 +77,12 @@ final class VerifyRun {
         .readLocalStates(session.target, entries)
         .thenApply(
             localStates -> {
-              long watermarkMs = session.getLocalWatermarkMs();
               List<KeyEntry> missing = new ArrayList<>();
               for (int i = 0; i < entries.size(); i++) {
-                KeyState remote = entries.get(i).state().collect(watermarkMs);
-                if (localStates.get(i).collect(watermarkMs).lacksWritesOf(remote)) {
+                KeyState local = localStates.get(i);
+                KeyState merged =
+                    fetcher.collectState(session.target, local.merge(entries.get(i).state()));
+                if (fetcher.collectState(session.target, local).lacksWritesOf(merged)) {
                   missing.add(entries.get(i));
                 }
               }

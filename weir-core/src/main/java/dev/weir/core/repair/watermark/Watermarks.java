@@ -1,5 +1,6 @@
 package dev.weir.core.repair.watermark;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.PartitionStates;
@@ -12,54 +13,38 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
-import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.tree.HashTree;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 
 /**
- * Advances the watermarks of the owned partitions, in four ordered steps.
+ * Advances the watermarks of the owned partitions. Invariant: a watermark passes the horizon of a
+ * write that is or will be acknowledged only when all three replicas durably hold that write, or
+ * what replaced it.
  *
  * <ol>
- *   <li>Every member reports that it holds no hint below a time H, at least the grace period ago.
- *       Each write stamped below H is then on at least one replica.
- *   <li>A replica that knows H syncs from both others, and raises its seal and its complete time to
- *       H. A restored disk may have added a write below H to some replicas, but now adds no more.
- *   <li>Once all three are complete up to H, each syncs from both others again, which spreads such
- *       writes, and raises its settled time to H.
- *   <li>The watermark rises to the least of the three settled times.
+ *   <li>Every member reports that it refuses writes with a horizon below a time T, and has
+ *       delivered its hints of such writes. Each of them is then on at least one replica.
+ *   <li>A replica that knows T syncs from both others, and is then complete to T.
+ *   <li>The watermark rises to the least of the three complete times.
  * </ol>
- *
- * <p>A replica that is rolled back loses its seal, and repeats step 2. Its sync from a peer that
- * has begun step 3 finds that peer's common time, and discards what the peer lacks. A peer that
- * begins step 3 later fetches what the replica holds.
  *
  * <p>Nothing advances during a transfer, or without three caught-up replicas.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class Watermarks {
-  /** The minimum exceeds a write's deadline plus the clock skew that goes uncorrected. */
-  public static final Setting<Long> GRACE =
-      Setting.ofLong("tombstone.grace_ms", 600_000, 5_000, 365L * 24 * 3_600_000);
-
-  /** What another replica reported; see {@link PartitionStates}. */
-  public record PeerTimes(long completeMs, long settledMs, long watermarkMs) {}
-
-  private static final PeerTimes NO_TIMES = new PeerTimes(0, 0, 0);
   private static final long MIN_ROUND_INTERVAL_MS = 500;
   private static final long MAX_ROUND_INTERVAL_MS = 10_000;
 
   /** One owned partition since its placement last changed, which was at {@code sinceViewEpoch}. */
   private record Ownership(
-      Placement placement, long sinceViewEpoch, Map<NodeId, PeerTimes> peerTimes) {}
+      Placement placement, long sinceViewEpoch, Map<NodeId, Long> peerCompleteTimesMs) {}
 
   private final RepairContext context;
   private final PartitionStates partitions;
@@ -69,23 +54,23 @@ public final class Watermarks {
   private final HorizonAggregator aggregator;
   private final long roundIntervalMs;
 
-  /** The least gain for which a partition is synced. */
+  /** Complete times are multiples of this, and so of the width of a time bucket. */
   private final long stepMs;
 
   private final Map<Integer, Ownership> ownerships = new HashMap<>();
   private final Set<Integer> syncingPartitions = new HashSet<>();
 
   public Watermarks(RepairContext context, PartitionSync sync, CatchUp catchUp) {
-    long graceMs = context.node().settings().get(GRACE);
+    long graceMs = context.node().settings().get(StampClock.GRACE);
     this.context = context;
     this.partitions = context.partitions();
     this.sync = sync;
     this.catchUp = catchUp;
     this.queue = sync.createQueue();
-    this.aggregator = new HorizonAggregator(context, graceMs);
+    this.aggregator = new HorizonAggregator(context, 5_000);
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
-    this.stepMs = graceMs / 4;
+    this.stepMs = (graceMs / 4) & -HashTree.BUCKET_WIDTH_MS;
     partitions.addResetListener(ownerships::remove);
   }
 
@@ -94,20 +79,16 @@ public final class Watermarks {
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
   }
 
-  /** Takes note of what another replica of an owned partition reported in an exchange. */
-  public void recordPeerTimes(
-      int partitionIndex, NodeId peer, long placementEpoch, PeerTimes times) {
+  /** Records the complete time that another replica of an owned partition reported. */
+  public void recordCompleteTime(
+      int partitionIndex, NodeId peer, long placementEpoch, long completeMs) {
     ClusterView view = context.topology().getView();
     if (view == null || view.getPlacement(partitionIndex).epoch() != placementEpoch) {
       return;
     }
     Ownership ownership = getOwnership(view, partitionIndex);
-    PeerTimes previous = ownership.peerTimes().put(peer, times);
-    if (times.watermarkMs() <= partitions.getSettledTimeMs(partitionIndex)) {
-      Futures.detachFuture(
-          context.loop(), partitions.raiseWatermark(partitionIndex, times.watermarkMs()));
-    }
-    if (!times.equals(previous)) {
+    Long previousMs = ownership.peerCompleteTimesMs().put(peer, completeMs);
+    if (previousMs == null || previousMs != completeMs) {
       advancePartition(view, ownership);
     }
   }
@@ -122,43 +103,31 @@ public final class Watermarks {
     }
   }
 
-  /** Replicas follow the highest complete time, because step 3 needs them to reach a common one. */
   private void advancePartition(ClusterView view, Ownership ownership) {
     int partitionIndex = ownership.placement().partitionIndex();
     if (!canAdvance(ownership.placement())) {
       return;
     }
-    long settledMs = partitions.getSettledTimeMs(partitionIndex);
-    long watermarkMs =
-        Math.min(settledMs, summarizePeers(ownership, PeerTimes::settledMs).getMin());
-    Futures.detachFuture(context.loop(), partitions.raiseWatermark(partitionIndex, watermarkMs));
-    if (syncingPartitions.contains(partitionIndex)) {
-      return;
-    }
-    PartitionStates.Times times = partitions.getTimes(partitionIndex);
-    long sealMs = partitions.getSealTimeMs(partitionIndex);
     long completeMs = partitions.getCompleteTimeMs(partitionIndex);
-    LongSummaryStatistics peerCompleteMs = summarizePeers(ownership, PeerTimes::completeMs);
-    long horizonMs = getHorizonMs(view, ownership);
-    if (sealMs > completeMs) { // The store sync of step 2 failed.
-      runStep(partitionIndex, times.raiseCompleteTime(sealMs));
-    } else if (settledMs < completeMs && peerCompleteMs.getMin() >= completeMs) {
-      runStep(partitionIndex, settlePartition(ownership, times, completeMs));
-    } else if (peerCompleteMs.getMax() > completeMs) {
-      runStep(partitionIndex, completePartition(ownership, times, 0));
-    } else if (settledMs == completeMs && horizonMs - completeMs >= stepMs) {
-      // On a bucket boundary, so that collection never changes a bucket that is still compared.
-      long targetMs = horizonMs & -HashTree.BUCKET_WIDTH_MS;
-      runStep(partitionIndex, completePartition(ownership, times, targetMs));
+    long watermarkMs = completeMs;
+    for (NodeId replica : context.getOtherReplicas(partitionIndex)) {
+      watermarkMs =
+          Math.min(watermarkMs, ownership.peerCompleteTimesMs().getOrDefault(replica, 0L));
     }
-  }
-
-  private LongSummaryStatistics summarizePeers(
-      Ownership ownership, ToLongFunction<PeerTimes> field) {
-    return context.getOtherReplicas(ownership.placement().partitionIndex()).stream()
-        .map(replica -> ownership.peerTimes().getOrDefault(replica, NO_TIMES))
-        .mapToLong(field)
-        .summaryStatistics();
+    partitions.raiseWatermark(partitionIndex, watermarkMs);
+    long targetMs = getHorizonMs(view, ownership) / stepMs * stepMs;
+    if (targetMs > completeMs && syncingPartitions.add(partitionIndex)) {
+      Futures.detachFuture(
+          context.loop(),
+          syncFromReplicas(ownership)
+              .thenRun(
+                  () -> {
+                    if (isCurrent(ownership)) {
+                      partitions.raiseCompleteTime(partitionIndex, targetMs);
+                    }
+                  })
+              .whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
+    }
   }
 
   /** Returns 0 unless the cluster's horizon was computed under the current placement. */
@@ -171,58 +140,19 @@ public final class Watermarks {
         : 0;
   }
 
-  private void runStep(int partitionIndex, CompletableFuture<Void> step) {
-    syncingPartitions.add(partitionIndex);
-    Futures.detachFuture(
-        context.loop(),
-        step.whenComplete((result, failure) -> syncingPartitions.remove(partitionIndex)));
-  }
-
-  /** A sync from a replica also makes this copy complete up to that replica's complete time. */
-  private CompletableFuture<Void> completePartition(
-      Ownership ownership, PartitionStates.Times times, long horizonMs) {
-    return syncFromReplicas(ownership)
-        .thenCompose(
-            sourceCompleteMs ->
-                isCurrent(ownership)
-                    ? times.raiseCompleteTime(Math.max(horizonMs, sourceCompleteMs.getMax()))
-                    : CompletableFuture.completedFuture(null));
-  }
-
-  private CompletableFuture<Void> settlePartition(
-      Ownership ownership, PartitionStates.Times times, long completeMs) {
-    times.raiseCommonTime(completeMs);
-    return syncFromReplicas(ownership)
-        .thenAccept(
-            sourceCompleteMs -> {
-              if (isCurrent(ownership) && sourceCompleteMs.getMin() >= completeMs) {
-                times.raiseSettledTime(completeMs);
-              }
-            });
-  }
-
-  /** Returns the complete times that the other replicas had when their syncs began. */
-  private CompletableFuture<LongSummaryStatistics> syncFromReplicas(Ownership ownership) {
+  private CompletableFuture<Void> syncFromReplicas(Ownership ownership) {
     int partitionIndex = ownership.placement().partitionIndex();
     SyncOptions options =
         SyncOptions.of(WorkClass.EXCHANGE).withCancellation(() -> !isCurrent(ownership));
-    var sourceCompleteMs = new LongSummaryStatistics();
     return Futures.forEachItem(
-            context.loop(),
-            context.getOtherReplicas(partitionIndex),
-            1,
-            source ->
-                queue
-                    .submitSync(
-                        partitionIndex,
-                        source,
-                        () -> sync.syncFrom(partitionIndex, source, options))
-                    .thenAccept(
-                        result -> {
-                          checkSource(source, result, ownership.placement());
-                          sourceCompleteMs.accept(result.sourceCompleteMs());
-                        }))
-        .thenApply(result -> sourceCompleteMs);
+        context.loop(),
+        context.getOtherReplicas(partitionIndex),
+        1,
+        source ->
+            queue
+                .submitSync(
+                    partitionIndex, source, () -> sync.syncFrom(partitionIndex, source, options))
+                .thenAccept(result -> checkSource(source, result, ownership.placement())));
   }
 
   private static void checkSource(NodeId source, SyncResult result, Placement placement) {
@@ -237,7 +167,6 @@ public final class Watermarks {
     int partitionIndex = placement.partitionIndex();
     return placement.transfer() == null
         && catchUp.isCaughtUp(partitionIndex)
-        && !partitions.isAdopting(partitionIndex)
         && context.getOtherReplicas(partitionIndex).size() == placement.replicas().size() - 1;
   }
 

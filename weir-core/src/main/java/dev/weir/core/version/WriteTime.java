@@ -1,0 +1,11 @@
+package dev.weir.core.version;
+
+/**
+ * The times that a coordinator gives to one write.
+ *
+ * @param stampMs the coordinator's stamp clock
+ * @param horizonMs the cluster horizon that the coordinator knows; at most {@code stampMs}
+ * @param maxStampMs an estimate of the highest stamp clock in the cluster; at least {@code stampMs}
+ * @param wallMs wall time, for display and expiry
+ */
+public record WriteTime(long stampMs, long horizonMs, long maxStampMs, long wallMs) {}
