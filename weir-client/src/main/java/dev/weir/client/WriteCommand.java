@@ -16,6 +16,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final byte[] DELETE = encodeWord("KV.DEL");
   private static final byte[] WRITER = encodeWord("WRITER");
   private static final byte[] SEQ = encodeWord("SEQ");
+  private static final byte[] EPOCH = encodeWord("EPOCH");
   private static final byte[] CONTEXT = encodeWord("CONTEXT");
   private static final byte[] TTL = encodeWord("TTL");
 
@@ -25,6 +26,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
         output,
         (value == null ? 2 : 3)
             + (options.writer == null ? 0 : 4)
+            + (options.epoch == 0 ? 0 : 2)
             + (options.context == null ? 0 : 2)
             + (options.ttlSeconds == 0 ? 0 : 2));
     RespWriter.writeBulkString(output.writeBytes(value == null ? DELETE : PUT), key);
@@ -34,6 +36,9 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
     if (options.writer != null) {
       RespWriter.writeBulkString(output.writeBytes(WRITER), options.writer);
       RespWriter.writeBulkDecimal(output.writeBytes(SEQ), options.sequence);
+    }
+    if (options.epoch != 0) {
+      RespWriter.writeBulkDecimal(output.writeBytes(EPOCH), options.epoch);
     }
     if (options.context != null) {
       RespWriter.writeBulkString(output.writeBytes(CONTEXT), options.context);

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, null, 0);
+  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0);
 
   final byte @Nullable [] writer;
+  final long epoch;
   final long sequence;
   final @Nullable String context;
 
@@ -24,8 +25,13 @@ public final class WriteOptions {
   final long ttlSeconds;
 
   private WriteOptions(
-      byte @Nullable [] writer, long sequence, @Nullable String context, long ttlSeconds) {
+      byte @Nullable [] writer,
+      long epoch,
+      long sequence,
+      @Nullable String context,
+      long ttlSeconds) {
     this.writer = writer;
+    this.epoch = epoch;
     this.sequence = sequence;
     this.context = context;
     this.ttlSeconds = ttlSeconds;
@@ -41,7 +47,7 @@ public final class WriteOptions {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
-    return new WriteOptions(requireNonNull(writer, "writer"), sequence, null, 0);
+    return new WriteOptions(requireNonNull(writer, "writer"), 0, sequence, null, 0);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -56,7 +62,22 @@ public final class WriteOptions {
 
   /** Returns a copy that also replaces the siblings that {@code context} had seen. */
   public WriteOptions withContext(String context) {
-    return new WriteOptions(writer, sequence, requireNonNull(context, "context"), ttlSeconds);
+    return new WriteOptions(
+        writer, epoch, sequence, requireNonNull(context, "context"), ttlSeconds);
+  }
+
+  /**
+   * Returns a copy that replaces the writer's versions of earlier epochs, whatever their sequences.
+   * Raise the epoch, which is 0 by default, when a writer has lost its counter.
+   */
+  public WriteOptions withEpoch(long newEpoch) {
+    if (writer == null) {
+      throw new IllegalStateException("an epoch needs a writer");
+    }
+    if (newEpoch < 0) {
+      throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
+    }
+    return new WriteOptions(writer, newEpoch, sequence, context, ttlSeconds);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -65,6 +86,6 @@ public final class WriteOptions {
       throw new IllegalArgumentException("ttl must be positive, got " + ttl);
     }
     return new WriteOptions(
-        writer, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds());
+        writer, epoch, sequence, context, ttl.plusSeconds(1).minusNanos(1).toSeconds());
   }
 }

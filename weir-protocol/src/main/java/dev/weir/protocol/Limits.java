@@ -9,6 +9,12 @@ public final class Limits {
   /** Applies to client writes only, never to a merge between replicas. */
   public static final int MAX_SIBLING_COUNT = 64;
 
+  /**
+   * Bounds the versions, markers and ranges of one key, and with them the cost of an operation on
+   * it. Applies to client writes only.
+   */
+  public static final int MAX_METADATA_ENTRY_COUNT = 1024;
+
   public static final int MAX_MGET_KEY_COUNT = 10_000;
 
   /** A larger {@code LIMIT} of a range read has the effect of this one. */

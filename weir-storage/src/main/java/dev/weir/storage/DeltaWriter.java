@@ -2,7 +2,6 @@ package dev.weir.storage;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
-import dev.weir.core.store.StoreException;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
@@ -69,20 +68,12 @@ final class DeltaWriter {
                   version ->
                       version.value() == null
                           ? version
-                          : Objects.requireNonNull(located.findVersion(version.dot())));
+                          : Objects.requireNonNull(located.findVersion(version.dot()))
+                              .withStamp(version.timestampMs(), version.horizonMs()));
       index.replaceState(key, current, merged);
     }
     // An unchanged state may rest on any record that is not durable yet.
     answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
-  }
-
-  void pruneKey(PartitionKey key, KeyState current, Pruning pruning, long timeMs) {
-    if (!canAccept(KeyState.EMPTY, Origin.REPAIR)) {
-      throw new StoreException(
-          "the store refused to prune a key of partitionIndex=" + key.partitionIndex());
-    }
-    resources.records.appendPruning(log, key, pruning, timeMs, null);
-    index.pruneState(key, current, pruning, timeMs);
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {

@@ -264,8 +264,7 @@ final class KeyIndex {
     }
   }
 
-  void pruneState(PartitionKey key, KeyState current, Pruning pruning, long timeMs) {
-    KeyState pruned = pruning.pruneState(current, timeMs);
+  void pruneState(PartitionKey key, KeyState current, KeyState pruned) {
     if (!pruned.equals(current)) {
       replaceState(key, current, pruned);
     }

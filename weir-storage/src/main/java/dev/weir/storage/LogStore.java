@@ -93,7 +93,7 @@ public final class LogStore implements Store, AutoCloseable {
     scanner = new KeyScanner(resources, index);
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
-    collector = new TombstoneCollector(resources, index, log, clientWrites);
+    collector = new TombstoneCollector(resources, index, log, clientWrites, checkpointer);
     maintenance =
         new Maintenance(
             resources.filters,

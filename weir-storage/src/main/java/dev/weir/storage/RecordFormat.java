@@ -24,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * DELTA          body = a key state whose locations are the value frames just before it
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
- * COLLECTION     body = the watermarkMs:i64 at which the key was collected, then
- *                optionally the key's state in the database
- * DISCARD        body = the timeMs:i64 before which the key's writes were discarded
+ * COLLECTION     body = the watermarkMs:i64 and wallTimeMs:i64 at which the key was collected,
+ *                then optionally the key's state in the database
+ * FORMAT_1_COLLECTION  as COLLECTION, without wallTimeMs; no longer written
+ * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
  * </pre>
@@ -39,8 +40,9 @@ final class RecordFormat {
   static final byte SYNC = 5;
   static final byte REFUSAL = 6;
   static final byte FIRST_DELTA = 7;
-  static final byte COLLECTION = 8;
-  static final byte DISCARD = 9;
+  static final byte FORMAT_1_COLLECTION = 8;
+  static final byte FORMAT_1_DISCARD = 9;
+  static final byte COLLECTION = 10;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -95,15 +97,7 @@ final class RecordFormat {
               boolean isStaged = log.stageValue(version.expiresAtMs(), value.length);
               encodeHead(isStaged ? STAGED_VALUE : VALUE, partitionIndex, key.getBytes());
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
-              return new Version(
-                  version.dot(),
-                  version.timestampMs(),
-                  version.writtenAtMs(),
-                  version.expiresAtMs(),
-                  version.kind(),
-                  value.length,
-                  isStaged ? value : null,
-                  address);
+              return version.withPayload(value.length, isStaged ? value : null, address);
             });
     KeyStateCodec.WITH_LOCATIONS.encode(
         located, encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes()));
@@ -124,14 +118,15 @@ final class RecordFormat {
   }
 
   /** {@code storedState} spares a replay the lookup: the key is uncached, and has this state. */
-  void appendPruning(
+  void appendCollection(
       CommitLog log,
       PartitionKey owner,
-      Pruning pruning,
-      long timeMs,
+      long watermarkMs,
+      long wallTimeMs,
       @Nullable KeyState storedState) {
-    encodeHead(pruning.recordType, owner.partitionIndex(), owner.key().getBytes())
-        .writeLong(timeMs);
+    encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes())
+        .writeLong(watermarkMs)
+        .writeLong(wallTimeMs);
     if (storedState != null) {
       KeyStateCodec.WITH_LOCATIONS.encode(storedState, head);
     }

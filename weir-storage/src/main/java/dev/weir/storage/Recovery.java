@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.Format1;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.RecordFormat.Frame;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -188,8 +190,19 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION -> replayPruning(frame, Pruning.COLLECTION);
-      case RecordFormat.DISCARD -> replayPruning(frame, Pruning.DISCARD);
+      case RecordFormat.COLLECTION -> {
+        long watermarkMs = frame.body().getLong();
+        long wallTimeMs = frame.body().getLong();
+        replayPruning(frame, state -> state.collect(watermarkMs, wallTimeMs));
+      }
+      case RecordFormat.FORMAT_1_COLLECTION -> {
+        long watermarkMs = frame.body().getLong();
+        replayPruning(frame, state -> Format1.collectState(state, watermarkMs));
+      }
+      case RecordFormat.FORMAT_1_DISCARD -> {
+        long timeMs = frame.body().getLong();
+        replayPruning(frame, state -> Format1.discardWritesBefore(state, timeMs));
+      }
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
@@ -203,16 +216,15 @@ final class Recovery {
     }
   }
 
-  private void replayPruning(Frame frame, Pruning pruning) throws IOException {
+  private void replayPruning(Frame frame, UnaryOperator<KeyState> pruning) throws IOException {
     PartitionKey key = frame.owner();
     // The key's writes were merged first, so their REFUSAL records precede this one.
     mergeDeferredDeltas(key);
-    long timeMs = frame.body().getLong();
     KeyState current =
         frame.body().hasRemaining()
             ? index.getCurrentState(key, Rows.decodeState(frame.copyBody()))
             : loadState(key);
-    index.pruneState(key, current, pruning, timeMs);
+    index.pruneState(key, current, pruning.apply(current));
   }
 
   private Version attachStagedValue(Version version) {

@@ -62,6 +62,7 @@ final class TombstoneCollector {
   private final KeyIndex index;
   private final CommitLog log;
   private final ClientWrites clientWrites;
+  private final Checkpointer checkpointer;
 
   /** Each partition's watermark at the start of its last scan. */
   private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
@@ -73,7 +74,12 @@ final class TombstoneCollector {
   private long lastKeyCount;
 
   TombstoneCollector(
-      StoreResources resources, KeyIndex index, CommitLog log, ClientWrites clientWrites) {
+      StoreResources resources,
+      KeyIndex index,
+      CommitLog log,
+      ClientWrites clientWrites,
+      Checkpointer checkpointer) {
+    this.checkpointer = checkpointer;
     this.resources = resources;
     this.index = index;
     this.log = log;
@@ -102,7 +108,9 @@ final class TombstoneCollector {
       long lagMs =
           summary.getCollectionWatermarkMs()
               - Math.max(summary.getFirstDueTimeMs(), scannedWatermarksMs.get(candidateIndex));
+      // A due key outlives its scan while the wall clock has not passed its expiry.
       if (fraction > maxFraction
+          && summary.getCollectionWatermarkMs() != scannedWatermarksMs.get(candidateIndex)
           && (isDense || lagMs >= index.getKeyCount() / SPARSE_ROWS_PER_MS)) {
         maxFraction = fraction;
         selectedIndex = candidateIndex;
@@ -191,14 +199,16 @@ final class TombstoneCollector {
     }
   }
 
-  /** Logs the collection: without it, a replay would refuse a later write with a lower sequence. */
+  /** Logs the collection, because a later write may be logged as the first one of its key. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = clientWrites.mergeLoggedWrites(key, index.getCurrentState(key, scannedState));
-    if (state.getCollectionTimeMs() < watermarkMs) {
+    long wallTimeMs = checkpointer.getExpiryTimeMs();
+    KeyState collected = state.collect(watermarkMs, wallTimeMs);
+    if (!collected.equals(state)) {
       boolean isStoredState = index.getCachedState(key) == null;
-      resources.records.appendPruning(
-          log, key, Pruning.COLLECTION, watermarkMs, isStoredState ? state : null);
-      index.pruneState(key, state, Pruning.COLLECTION, watermarkMs);
+      resources.records.appendCollection(
+          log, key, watermarkMs, wallTimeMs, isStoredState ? state : null);
+      index.replaceState(key, state, collected);
     }
   }
 }

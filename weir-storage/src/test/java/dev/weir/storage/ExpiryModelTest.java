@@ -4,6 +4,7 @@ import static dev.weir.storage.StoreFixture.getKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -62,7 +63,7 @@ class ExpiryModelTest {
         }
       }
 
-      nowMs += 10 * TTL_MS;
+      nowMs += 10 * TTL_MS + Bounds.DEFAULT_GRACE_MS;
       fixture.advanceExpiryTime(nowMs);
       fixture.setWatermarkMs(nowMs);
       fixture.runMaintenance();
@@ -109,7 +110,7 @@ class ExpiryModelTest {
   }
 
   private void verifyAcknowledgedWrites() {
-    acknowledged.values().removeIf(version -> version.getEndTimeMs() < nowMs - ROUND_MS);
+    acknowledged.values().removeIf(version -> version.expiresAtMs() < nowMs - ROUND_MS);
     List<Key> keys = List.copyOf(acknowledged.keySet());
     List<KeyState> states = fixture.loop.call(() -> fixture.store.readStates(0, keys));
 

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import static dev.weir.storage.StoreFixture.getKey;
+import static dev.weir.storage.Writes.RETENTION_MS;
 import static dev.weir.storage.Writes.START_MS;
 import static dev.weir.storage.Writes.createDot;
 import static dev.weir.storage.Writes.createPut;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -89,17 +91,13 @@ class ReclamationTest extends StoreTestBase {
   void replayMergesRestartedSequenceIntoCollectedState() throws IOException {
     KeyState sibling = createPut("other", 1);
     KeyState delete = Writes.createDelete(createDot("writer", 30), START_MS, VersionVector.EMPTY);
-    KeyState restarted = createPut("writer", 25);
+    KeyState restarted = createRestartedPut();
     fixture.writeKeys(0, 2, number -> sibling);
     fixture.apply(getKey(0), delete);
     fixture.writeCheckpoint();
     fixture.apply(getKey(1), delete);
-    fixture.loop.call(
-        () ->
-            fixture.store.collectKeys(
-                0,
-                List.of(getKey(0), getKey(1), getKey(2)),
-                START_MS + 1 + KeyState.COLLECTION_DELAY_MS));
+    fixture.setWatermarkMs(START_MS + RETENTION_MS);
+    fixture.runMaintenance();
     fixture.writeKeys(0, 2, number -> restarted);
     fixture.restartAfterPowerLoss();
 
@@ -108,10 +106,14 @@ class ReclamationTest extends StoreTestBase {
     fixture.verifySummary(0);
   }
 
+  private static KeyState createRestartedPut() {
+    return createPut(createDot("writer", 1), START_MS + RETENTION_MS, Version.NEVER_EXPIRES, 1000);
+  }
+
   /** Leaves a collectable tombstone with sequence 30 in the database alone. */
   private void writeOldTombstone() throws IOException {
     fixture.apply(KEY, Writes.createDelete(createDot("writer", 30), START_MS, VersionVector.EMPTY));
-    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    fixture.setWatermarkMs(START_MS + RETENTION_MS);
     emptyCaches();
   }
 
@@ -119,7 +121,7 @@ class ReclamationTest extends StoreTestBase {
   void replayKeepsClientWriteThatRestartsItsSequenceAfterCollection() throws IOException {
     writeOldTombstone();
     fixture.runMaintenance();
-    KeyState restarted = createPutAt(2, Version.NEVER_EXPIRES);
+    KeyState restarted = createRestartedPut();
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
     fixture.restartAfterPowerLoss();
 
@@ -128,37 +130,19 @@ class ReclamationTest extends StoreTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replayAgreesWithAnswerWhenCollectionOvertakesLookup(boolean isRepair) throws IOException {
+  void keepsRestartedSequenceThatIsAcknowledgedBeforeItsLookup(boolean isCollected)
+      throws IOException {
     writeOldTombstone();
     var release = blockThreads(fixture.store.resources.lookupThread);
-    var result = fixture.startApply(0, KEY, createPutAt(2, Version.NEVER_EXPIRES), Origin.CLIENT);
-    if (isRepair) {
-      fixture.loop.call(() -> fixture.store.collectKeys(0, List.of(KEY), START_MS + MINUTE_MS));
-    } else {
+    assertThat(fixture.apply(KEY, createRestartedPut())).isEqualTo(ApplyResult.DURABLE);
+    if (isCollected) {
       fixture.runMaintenance();
     }
     release.complete(null);
-    boolean isAcknowledged = fixture.loop.await(result).equals(ApplyResult.DURABLE);
+
+    assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isOne();
     fixture.restartAfterPowerLoss();
-
-    assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isEqualTo(isAcknowledged ? 1 : 0);
-  }
-
-  @Test
-  void replayRestoresVersionThatDiscardedWriteHadReplaced() throws IOException {
-    KeyState live = createPut("writer", 1);
-    KeyState recent = createPut("other", 100);
-    fixture.writeKeys(0, 2, number -> recent);
-    fixture.apply(getKey(0), createPut("writer", 2));
-    fixture.writeCheckpoint();
-    fixture.apply(getKey(1), createPut("writer", 2));
-    fixture.loop.call(
-        () -> fixture.store.discardWritesBefore(0, List.of(getKey(0), getKey(1)), START_MS + 50));
-    fixture.writeKeys(0, 2, number -> live);
-    fixture.restartAfterPowerLoss();
-
-    fixture.verifyKeys(0, 2, number -> recent.merge(live));
-    fixture.verifySummary(0);
+    assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isOne();
   }
 
   @Test
@@ -169,10 +153,8 @@ class ReclamationTest extends StoreTestBase {
     fixture.loop.await(fixture.startApply(0, KEY, createPut("extra", 1), Origin.REPAIR));
     fixture.apply(
         KEY, Writes.createDelete(createDot("extra", 2), START_MS + 2, VersionVector.EMPTY));
-    fixture.loop.call(
-        () ->
-            fixture.store.collectKeys(
-                0, List.of(KEY), START_MS + 3 + KeyState.COLLECTION_DELAY_MS));
+    fixture.setWatermarkMs(START_MS + RETENTION_MS);
+    fixture.runMaintenance();
     fixture.restartAfterPowerLoss();
 
     assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
@@ -193,10 +175,11 @@ class ReclamationTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY).versions().get(0).kind()).isEqualTo(Version.Kind.EXPIRED);
     assertThat(fixture.read(0, getKey(1)).versions().get(0).kind()).isEqualTo(Version.Kind.VALUE);
-    fixture.setWatermarkMs(expiresAtMs + KeyState.COLLECTION_DELAY_MS);
+    fixture.setWatermarkMs(expiresAtMs + Bounds.DEFAULT_GRACE_MS);
     fixture.runMaintenance();
     assertThat(fixture.getStatus().keyCount()).isEqualTo(600);
-    fixture.setWatermarkMs(expiresAtMs + MINUTE_MS);
+    fixture.advanceExpiryTime(expiresAtMs);
+    fixture.setWatermarkMs(expiresAtMs + RETENTION_MS);
     fixture.runMaintenance();
     emptyCaches();
     assertThat(fixture.scanPartition(0)).hasSize(300).doesNotContainKey(KEY);
@@ -209,7 +192,7 @@ class ReclamationTest extends StoreTestBase {
     // Among these keys, one that a scan has missed does not start another scan.
     fixture.writeKeys(1, 101, StoreTestBase::createFirstPut);
     fixture.apply(KEY, Writes.createDelete(createDot("writer", 1), START_MS, VersionVector.EMPTY));
-    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    fixture.setWatermarkMs(START_MS + RETENTION_MS);
     TombstoneCollector collector = fixture.store.collector;
     // The read finds no row, and its result stays in this mailbox until after the checkpoint.
     var mailbox = new Mailbox();
@@ -228,14 +211,11 @@ class ReclamationTest extends StoreTestBase {
 
   /** Writes 4,000 keys, of which the first {@code dueCount} are due at the returned time. */
   private long writeTombstonesAmongLiveKeys(int dueCount) throws IOException {
-    long dueTimeMs =
-        Rows.getBucketEndMs(Rows.getBucket(START_MS + MINUTE_MS + KeyState.COLLECTION_DELAY_MS));
-    fixture.writeKeys(0, 4000, number -> createPutAt(0, START_MS + DAY_MS));
+    KeyState delete =
+        Writes.createDelete(createDot("writer", 1), START_MS + MINUTE_MS, VersionVector.EMPTY);
+    long dueTimeMs = Rows.getBucketEndMs(Rows.getBucket(delete.getCollectionTimeMs()));
     fixture.writeKeys(
-        0,
-        dueCount,
-        number ->
-            Writes.createDelete(createDot("writer", 1), START_MS + MINUTE_MS, VersionVector.EMPTY));
+        0, 4000, number -> number < dueCount ? delete : createPutAt(0, START_MS + DAY_MS));
     emptyCaches();
     return dueTimeMs;
   }
@@ -277,7 +257,8 @@ class ReclamationTest extends StoreTestBase {
     fixture.writeKeys(0, 300, number -> rewritten);
     fixture.writeKeys(1000, 3000, number -> createPutAt(0, START_MS + MINUTE_MS));
 
-    fixture.setWatermarkMs(START_MS + 2 * MINUTE_MS);
+    fixture.advanceExpiryTime(START_MS + MINUTE_MS);
+    fixture.setWatermarkMs(START_MS + MINUTE_MS + RETENTION_MS);
     fixture.runMaintenance();
 
     assertThat(fixture.getStatus().keyCount()).isEqualTo(300);
@@ -322,7 +303,7 @@ class ReclamationTest extends StoreTestBase {
                 loaded,
                 loaded.mapVersions(
                     each -> each.value() == null ? each : index.moveValue(key, each))));
-    fixture.setWatermarkMs(START_MS + MINUTE_MS);
+    fixture.setWatermarkMs(START_MS + RETENTION_MS);
     fixture.runMaintenance();
     fixture.loop.call(fixture.store::sync);
 
@@ -340,8 +321,9 @@ class ReclamationTest extends StoreTestBase {
       fixture.writeCheckpoint();
     }
     assertThat(countListedKeys()).isEqualTo(100);
-    for (long minute : new long[] {1, 60}) {
+    for (long minute : new long[] {1, 120}) {
       assertThat(fixture.getStatus().keyCount()).isEqualTo(100);
+      fixture.advanceExpiryTime(START_MS + DAY_MS + minute * MINUTE_MS);
       fixture.setWatermarkMs(START_MS + DAY_MS + minute * MINUTE_MS);
       fixture.runMaintenance();
       fixture.writeCheckpoint();

@@ -12,7 +12,6 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +22,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Collection makes merges depend on their order, so a replay must repeat the order of the running
- * store. Writers here reuse low sequences, and watermarks follow closely.
+ * A replay must reach the values of the running store. Writers here reuse low sequences, and
+ * watermarks follow closely.
  */
 class ReplayTest extends StoreTestBase {
   private static final int KEY_COUNT = 40;
-  private static final long ROUND_MS = 60_000;
+  private static final long ROUND_MS = Writes.RETENTION_MS;
 
   /** A replay may store a refused write, which then replaces what its vector covers. */
   private final Map<Key, VersionVector> refusedVectors = new ConcurrentHashMap<>();
@@ -65,11 +64,13 @@ class ReplayTest extends StoreTestBase {
         Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);
     KeyState superseded =
         KeyState.ofWrite(Writes.createPut("other", 1).versions().get(0), delete.vector());
-    KeyState restarted = Writes.createPut("writer", 25);
+    KeyState restarted =
+        Writes.createPut(
+            Writes.createDot("writer", 25), nowMs + ROUND_MS, Version.NEVER_EXPIRES, 10);
     fixture.apply(KEY, sibling);
     fixture.loop.await(fixture.startApply(0, KEY, superseded, Origin.REPAIR));
-    fixture.loop.call(
-        () -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1 + KeyState.COLLECTION_DELAY_MS));
+    fixture.setWatermarkMs(nowMs + ROUND_MS);
+    fixture.runMaintenance();
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
     fixture.restartAfterPowerLoss();
 
@@ -80,7 +81,9 @@ class ReplayTest extends StoreTestBase {
   void doesNotMergeCheckpointedDeltaAgain() throws IOException {
     KeyState delete =
         Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);
-    KeyState restarted = Writes.createPut("writer", 25);
+    KeyState restarted =
+        Writes.createPut(
+            Writes.createDot("writer", 25), nowMs + ROUND_MS, Version.NEVER_EXPIRES, 10);
     fixture.apply(getKey(1), createFirstPut(1));
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
@@ -88,8 +91,8 @@ class ReplayTest extends StoreTestBase {
     fixture.startApply(0, getKey(1), createFirstPut(1), Origin.CLIENT);
     fixture.read(0, KEY);
     fixture.apply(KEY, delete);
-    fixture.loop.call(
-        () -> fixture.store.collectKeys(0, List.of(KEY), nowMs + 1 + KeyState.COLLECTION_DELAY_MS));
+    fixture.setWatermarkMs(nowMs + ROUND_MS);
+    fixture.runMaintenance();
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
     fixture.writeCheckpoint();
     release.complete(null);
@@ -115,8 +118,7 @@ class ReplayTest extends StoreTestBase {
 
   private void verifyValuesSurvived(Key key, KeyState expectedState) {
     VersionVector refused = refusedVectors.getOrDefault(key, VersionVector.EMPTY);
-    KeyState required =
-        expectedState.retainVersions(it -> it.isLive(nowMs) && !refused.covers(it.dot()));
+    KeyState required = expectedState.retainVersions(it -> it.isLive(nowMs) && !refused.covers(it));
     assertThat(fixture.read(0, key).versions())
         .as("versions of %s", expectedState)
         .containsAll(required.versions());
@@ -131,9 +133,7 @@ class ReplayTest extends StoreTestBase {
     for (int i = 0; i < KEY_COUNT; i++) {
       Key key = getKey(random.nextInt(KEY_COUNT));
       switch (random.nextInt(16)) {
-        case 0 -> fixture.runMaintenance();
-        case 1, 2 ->
-            fixture.loop.call(() -> store.collectKeys(0, List.of(key), store.getWatermarkMs(0)));
+        case 0, 1, 2 -> fixture.runMaintenance();
         default -> writes.add(startRandomWrite(key));
       }
     }
@@ -152,7 +152,7 @@ class ReplayTest extends StoreTestBase {
             ? Version.ofTombstone(dot, nowMs)
             : Version.ofValue(dot, nowMs, Version.NEVER_EXPIRES, Writes.createValue(dot, 10));
     VersionVector context = contexts.getOrDefault(key, KeyState.EMPTY).vector();
-    if (random.nextInt(4) > 0 || context.covers(dot)) {
+    if (random.nextInt(4) > 0 || context.covers(version)) {
       context = VersionVector.EMPTY;
     }
     Origin origin = random.nextInt(4) == 0 ? Origin.REPAIR : Origin.CLIENT;

@@ -75,7 +75,7 @@ class WritePathTest extends StoreTestBase {
     }
     emptyCaches();
     assertThat(fixture.apply(KEY, createPut("writer-0", 4)))
-        .isEqualTo(new ApplyResult(ApplyResult.Status.SUPERSEDED, 5));
+        .isEqualTo(ApplyResult.ofSuperseded(0, 5));
     emptyCaches();
     assertThat(fixture.apply(KEY, createPut("extra", 1))).isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
     fixture.restartAfterPowerLoss();
@@ -96,10 +96,7 @@ class WritePathTest extends StoreTestBase {
                     fixture.startApply(0, key, createPut("writer", sequence), Origin.CLIENT))
             .toList();
     assertThat(results.stream().map(fixture.loop::await))
-        .containsExactly(
-            ApplyResult.DURABLE,
-            ApplyResult.DURABLE,
-            new ApplyResult(ApplyResult.Status.SUPERSEDED, 3));
+        .containsExactly(ApplyResult.DURABLE, ApplyResult.DURABLE, ApplyResult.ofSuperseded(0, 3));
   }
 
   @Test
@@ -230,7 +227,6 @@ class WritePathTest extends StoreTestBase {
     fixture.setWatermarkMs(Writes.START_MS + 10);
     for (int i = 0; i < 2; i++) {
       assertThat(fixture.apply(KEY, createPut("writer", 9))).isEqualTo(ApplyResult.FAILED);
-      fixture.loop.await(fixture.startApply(0, KEY, createPut("writer", 9), Origin.REPAIR));
       fixture.restartAfterPowerLoss();
       assertThat(fixture.read(0, KEY)).isEqualTo(KeyState.EMPTY);
     }

@@ -13,6 +13,9 @@ import java.util.SplittableRandom;
 public final class Writes {
   static final long START_MS = 1_800_000_000_000L;
 
+  /** Exceeds the grace period with its rounding, for a TTL of up to 10 minutes. */
+  static final long RETENTION_MS = 12 * 60_000;
+
   private Writes() {}
 
   static Dot createDot(String writer, long sequence) {

@@ -71,6 +71,12 @@ public final class DataCommands {
     @Nullable Long sequence;
 
     @Option(
+        names = "--epoch",
+        paramLabel = "E",
+        description = "Replaces the writer's earlier epochs, whatever their sequences. Default: 0.")
+    @Nullable Long epoch;
+
+    @Option(
         names = "--context",
         paramLabel = "TOKEN",
         description = "Replaces the siblings that `weir get --json` returned with this token.")
@@ -79,9 +85,11 @@ public final class DataCommands {
     WriteOptions getWriteOptions() {
       WriteOptions result = WriteOptions.NONE;
       if (writer != null && sequence != null) {
-        result = WriteOptions.ofWriter(writer, sequence);
+        result = WriteOptions.ofWriter(writer, sequence).withEpoch(epoch == null ? 0 : epoch);
       } else if (writer != null || sequence != null) {
         throw new IllegalArgumentException("--writer and --seq must be given together");
+      } else if (epoch != null) {
+        throw new IllegalArgumentException("--epoch needs --writer and --seq");
       }
       return context == null ? result : result.withContext(context);
     }

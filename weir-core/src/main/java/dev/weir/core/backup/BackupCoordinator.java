@@ -2,6 +2,7 @@ package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -10,6 +11,8 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.RestoredState;
+import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,12 +62,17 @@ public final class BackupCoordinator {
       return CompletableFuture.failedFuture(
           new OperationException(context.describeUnconfirmedClock()));
     }
-    long nowMs = context.clock().getMillis();
+    WriteTime time = context.stamps().getWriteTime();
+    long graceMs = context.settings().get(StampClock.GRACE);
     List<KeyEntry> stamped =
         entries.stream()
-            .map(entry -> new KeyEntry(entry.key(), entry.state().restamp(nowMs)))
+            .map(
+                entry ->
+                    new KeyEntry(
+                        entry.key(), RestoredState.restampState(entry.state(), time, graceMs)))
+            .filter(entry -> !entry.state().isEmpty())
             .toList();
-    var request = new WriteRequest(partitionIndex, nowMs, new BackupPage(stamped, null));
+    var request = new WriteRequest(partitionIndex, time.stampMs(), new BackupPage(stamped, null));
     var quorum = new Quorum(placement);
     // A sick replica is written only if the quorum needs it. Otherwise it pulls the keys later.
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());

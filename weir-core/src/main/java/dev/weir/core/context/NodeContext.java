@@ -38,7 +38,17 @@ public record NodeContext(
     var rpc = new Rpc(loop, messenger);
     var clock = new ClusterClock(loop);
     return new NodeContext(
-self, settings, loop, clock, new StampClock(clock), network, messenger, rpc, store, blobs, lineage);
+        self,
+        settings,
+        loop,
+        clock,
+        new StampClock(clock),
+        network,
+        messenger,
+        rpc,
+        store,
+        blobs,
+        lineage);
   }
 
   public NodeId selfId() {

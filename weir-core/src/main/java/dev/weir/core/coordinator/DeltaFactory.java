@@ -2,12 +2,14 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import java.util.concurrent.TimeUnit;
@@ -22,60 +24,83 @@ final class DeltaFactory {
 
   private final NodeContext context;
   private final DotGenerator dotGenerator;
-  private final long maxContextEntryAgeMs;
+  private final long graceMs;
 
   DeltaFactory(NodeContext context) {
     this.context = context;
-    this.maxContextEntryAgeMs = context.settings().get(StampClock.GRACE) / 2;
+    this.graceMs = context.settings().get(StampClock.GRACE);
     this.dotGenerator = new DotGenerator(context.loop().getRandom());
   }
 
   /** Throws {@link RefusedException} for an invalid request. */
   KeyState createDelta(long clusterId, WriteRequest request) {
     validateRequest(request);
-    long timestampMs = context.clock().getMillis();
-    VersionVector replaced = decodeContext(clusterId, request, timestampMs);
-    byte[] value = request.value();
-    byte[] writer = request.writer();
-    Dot dot =
-        writer == null
-            ? dotGenerator.generateDot(request.key())
-            : DotGenerator.createWriterDot(writer, request.sequence(), value, replaced);
-    long seenSequence = replaced.getSequence(dot.actor()).orElse(-1);
-    if (seenSequence > dot.sequence()) {
-      throw new RefusedException(ErrorCode.SUPERSEDED, describeSuperseded(dot, seenSequence));
-    }
-    if (value == null) {
-      return createState(Version.ofTombstone(dot, timestampMs), replaced);
-    }
-    long expiresAtMs =
-        request.ttlSeconds() == 0
-            ? Version.NEVER_EXPIRES
-            : timestampMs + TimeUnit.SECONDS.toMillis(request.ttlSeconds());
-    return createState(Version.ofValue(dot, timestampMs, expiresAtMs, value), replaced);
+    return createDelta(clusterId, request, context.stamps().getWriteTime(), VersionVector.EMPTY);
   }
 
   /**
-   * Drops the context entries that the watermark may pass before this write has spread. Repair does
-   * not carry those, so they would replace a version only on the replicas that the write reached.
-   * They describe replacements that the read saw, never the siblings that it returned.
+   * Builds the delta again after a node refused the times of {@code previous}. Without a writer it
+   * gets a new dot that replaces the previous one, which a floor may already cover.
+   *
+   * @throws RefusedException as {@link #createDelta(long, WriteRequest)} does
    */
-  private KeyState createState(Version version, VersionVector replaced) {
-    return KeyState.ofWrite(version, replaced)
-        .collect(version.timestampMs() - maxContextEntryAgeMs + KeyState.COLLECTION_DELAY_MS);
+  KeyState restampDelta(long clusterId, WriteRequest request, KeyState previous, WriteTime time) {
+    return createDelta(
+        clusterId,
+        request,
+        time,
+        request.writer() == null ? previous.vector() : VersionVector.EMPTY);
   }
 
-  static String describeSuperseded(Dot dot, long currentSequence) {
-    String replacement =
-        currentSequence > dot.sequence()
-            ? "sequence " + currentSequence
-            : "a write whose context had seen sequence " + currentSequence;
-    return "sequence "
-        + dot.sequence()
+  private KeyState createDelta(
+      long clusterId, WriteRequest request, WriteTime time, VersionVector earlierAttempts) {
+    VersionVector replaced = decodeContext(clusterId, request, time.stampMs());
+    byte[] value = request.value();
+    byte[] writer = request.writer();
+    long ttlMs =
+        request.ttlSeconds() == 0
+            ? Version.NEVER_EXPIRES
+            : TimeUnit.SECONDS.toMillis(request.ttlSeconds());
+    Dot dot;
+    if (writer == null) {
+      long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
+      DotGenerator.Generated generated =
+          dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
+      dot = generated.dot();
+      replaced = replaced.merge(generated.expired()).merge(earlierAttempts);
+    } else {
+      dot =
+          DotGenerator.createWriterDot(
+              writer, request.epoch(), request.sequence(), value, request.context());
+    }
+    long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : time.wallMs() + ttlMs;
+    Version version =
+        (value == null
+                ? Version.ofTombstone(dot, time.wallMs())
+                : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
+            .withStamp(time.stampMs(), time.horizonMs());
+    Dot coveringDot = replaced.findCoveringDot(version);
+    if (coveringDot != null) {
+      throw new RefusedException(
+          ErrorCode.SUPERSEDED,
+          describeSuperseded(dot, coveringDot.epoch(), coveringDot.sequence()));
+    }
+    return KeyState.ofWrite(
+        version, Bounds.computeBoundMs(version, time.maxStampMs(), graceMs), replaced);
+  }
+
+  static String describeSuperseded(Dot dot, long currentEpoch, long currentSequence) {
+    boolean isSamePosition = currentEpoch == dot.epoch() && currentSequence == dot.sequence();
+    return describePosition(dot.epoch(), dot.sequence())
         + " of writer "
         + dot.actor()
         + " is replaced by "
-        + replacement;
+        + (isSamePosition ? "a write whose context had seen " : "")
+        + describePosition(currentEpoch, currentSequence);
+  }
+
+  private static String describePosition(long epoch, long sequence) {
+    return "sequence " + sequence + (epoch == 0 ? "" : " in epoch " + epoch);
   }
 
   static void checkLength(String name, byte @Nullable [] bytes, int maxBytes) {
@@ -90,6 +115,9 @@ final class DeltaFactory {
     checkLength("writer", request.writer(), Limits.MAX_WRITER_BYTES);
     if (request.writer() != null && request.sequence() < 0) {
       throw new RefusedException(ErrorCode.ERR, "sequence " + request.sequence() + " is negative");
+    }
+    if (request.epoch() < 0) {
+      throw new RefusedException(ErrorCode.ERR, "epoch " + request.epoch() + " is negative");
     }
     if (request.ttlSeconds() < 0 || request.ttlSeconds() > MAX_TTL_SECONDS) {
       throw new RefusedException(

@@ -85,7 +85,7 @@ final class LocalRead {
     ReadResult result;
     try {
       long nowMs = context.clock().getExpiryCutoffMillis();
-      result = ReadResult.of(clusterId, key, state, nowMs, ReadSource.LOCAL);
+      result = ReadResult.of(clusterId, key, state, /* watermarkMs= */ 0, nowMs, ReadSource.LOCAL);
     } catch (RuntimeException e) {
       context.loop().reportRequestFailure("local read", e);
       callback.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);

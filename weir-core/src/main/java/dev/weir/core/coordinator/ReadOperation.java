@@ -241,9 +241,9 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     resources.repair().repairCopies(key, merged, countedCopies);
     if (!lacksClock) {
-      succeedWith(merged, ReadSource.QUORUM);
+      succeedWith(merged, ReplicaCopy.getWatermarkMs(countedCopies), ReadSource.QUORUM);
     } else if (allowsStale) {
-      succeedWith(merged, ReadSource.STALE);
+      succeedWith(merged, ReplicaCopy.getWatermarkMs(countedCopies), ReadSource.STALE);
     } else {
       fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
     }
@@ -311,7 +311,7 @@ final class ReadOperation extends Operation<ReadResult> {
     if (reservation != null && !reservation.isGranted()) {
       fail(ErrorCode.OVERLOADED, "too many large values are being read; retry later");
     } else if (staleState != null && omittedBytes == 0) {
-      succeedWith(staleState, ReadSource.STALE);
+      succeedWith(staleState, /* watermarkMs= */ 0, ReadSource.STALE);
     } else {
       fail(
           ErrorCode.UNAVAILABLE,
@@ -334,10 +334,10 @@ final class ReadOperation extends Operation<ReadResult> {
     return state.versions().stream().anyMatch(it -> it.expiresAtMs() != Version.NEVER_EXPIRES);
   }
 
-  private void succeedWith(KeyState state, ReadSource source) {
+  private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {
     long nowMs = dispatcher.context.clock().getExpiryCutoffMillis();
     try {
-      succeed(ReadResult.of(view.getClusterId(), key, state, nowMs, source));
+      succeed(ReadResult.of(view.getClusterId(), key, state, watermarkMs, nowMs, source));
     } catch (RuntimeException e) {
       failWithInternalError(e);
     }

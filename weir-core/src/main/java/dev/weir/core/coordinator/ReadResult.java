@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
@@ -20,10 +21,13 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
   public static ReadResult of(
-      long clusterId, Key key, KeyState state, long nowMs, ReadSource source) {
+      long clusterId, Key key, KeyState state, long watermarkMs, long nowMs, ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.versions());
     siblings.removeIf(version -> !version.isLive(nowMs));
     siblings.sort(NEWEST_FIRST);
-    return new ReadResult(ContextToken.encode(clusterId, key, state), siblings, source);
+    return new ReadResult(
+        ContextToken.encode(clusterId, key, ReadContext.createContext(state, watermarkMs, nowMs)),
+        siblings,
+        source);
   }
 }

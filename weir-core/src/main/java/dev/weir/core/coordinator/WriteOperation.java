@@ -81,14 +81,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
       case SUPERSEDED -> recordRefusal(reply.result());
-      case TOO_MANY_SIBLINGS -> {
+      case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
-          fail(
-              ErrorCode.SIBLINGS,
-              "the key has "
-                  + Limits.MAX_SIBLING_COUNT
-                  + " siblings; read it and write with its context to resolve them");
+          fail(ErrorCode.SIBLINGS, describeLimit(reply.result().status()));
         }
       }
       case FAILED -> checkEpoch(attempt, reply.epoch());
@@ -96,8 +92,21 @@ final class WriteOperation extends Operation<WriteOutcome> {
     advanceIfActive(nowNanos);
   }
 
+  private static String describeLimit(ApplyResult.Status status) {
+    return status == ApplyResult.Status.TOO_MANY_SIBLINGS
+        ? "the key has "
+            + Limits.MAX_SIBLING_COUNT
+            + " siblings; read it and write with its context to resolve them"
+        : "the key has "
+            + Limits.MAX_METADATA_ENTRY_COUNT
+            + " metadata entries of recent writes; reuse writer ids, or retry when older entries are collected";
+  }
+
   private void recordRefusal(ApplyResult result) {
-    if (refusal == null || result.currentSequence() > refusal.currentSequence()) {
+    if (refusal == null
+        || (result.currentEpoch() == refusal.currentEpoch()
+            ? result.currentSequence() > refusal.currentSequence()
+            : result.currentEpoch() > refusal.currentEpoch())) {
       refusal = result;
     }
   }
@@ -154,7 +163,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       fail(
           ErrorCode.SUPERSEDED,
           DeltaFactory.describeSuperseded(
-              delta.versions().get(0).dot(), refusal.currentSequence()));
+              delta.versions().get(0).dot(), refusal.currentEpoch(), refusal.currentSequence()));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
     } else if (attempts.isEmpty()) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A client's put or delete. The coordinator checks the limits, and keeps the arrays.
  *
  * @param value null for a delete
+ * @param epoch ignored without a {@code writer}
  * @param sequence ignored without a {@code writer}
  * @param context the token of an earlier read
  * @param ttlSeconds 0 for no expiry
@@ -15,6 +16,18 @@ public record WriteRequest(
     Key key,
     byte @Nullable [] value,
     byte @Nullable [] writer,
+    long epoch,
     long sequence,
     byte @Nullable [] context,
-    long ttlSeconds) {}
+    long ttlSeconds) {
+  /** A request in epoch 0. */
+  public WriteRequest(
+      Key key,
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      long sequence,
+      byte @Nullable [] context,
+      long ttlSeconds) {
+    this(key, value, writer, 0, sequence, context, ttlSeconds);
+  }
+}

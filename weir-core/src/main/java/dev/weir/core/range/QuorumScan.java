@@ -15,7 +15,6 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class QuorumScan {
    *
    * @param omittedKey the page's last key, if a replica omitted its state; it then has no entry
    */
-  record Result(KeyPage page, @Nullable Key omittedKey) {}
+  record Result(KeyPage page, long watermarkMs, @Nullable Key omittedKey) {}
 
   private final Dependencies dependencies;
   private final EventLoop loop;
@@ -164,16 +163,20 @@ final class QuorumScan {
   }
 
   private Result mergeResponses() {
-    KeyPage page = KeyPage.mergePages(responses.values().stream().map(Response::page).toList(), range.getScanOrder());
+    KeyPage page =
+        KeyPage.mergePages(
+            responses.values().stream().map(Response::page).toList(), range.getScanOrder());
+    long watermarkMs =
+        responses.values().stream().mapToLong(Response::watermarkMs).max().orElseThrow();
     Key lastKey = page.lastKey();
     if (responses.values().stream()
         .noneMatch(
             response ->
                 response.omitsLastKey() && Objects.equals(response.page().lastKey(), lastKey))) {
-      return new Result(page, null);
+      return new Result(page, watermarkMs, null);
     }
     List<KeyEntry> entries =
         page.entries().stream().filter(entry -> !Objects.equals(entry.key(), lastKey)).toList();
-    return new Result(new KeyPage(entries, lastKey), lastKey);
+    return new Result(new KeyPage(entries, lastKey), watermarkMs, lastKey);
   }
 }

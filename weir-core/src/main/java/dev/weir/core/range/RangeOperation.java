@@ -90,7 +90,7 @@ final class RangeOperation {
       if (counter.isFull()) {
         return finishAt(entries.get(entries.size() - 1).key());
       }
-      addEntry(entry.key(), entry.state());
+      addEntry(entry.key(), entry.state(), scan.watermarkMs());
     }
     if (scan.omittedKey() != null) {
       return counter.isFull()
@@ -104,7 +104,7 @@ final class RangeOperation {
         : scanAfter(lastKey);
   }
 
-  private void addEntry(Key key, KeyState state) {
+  private void addEntry(Key key, KeyState state, long watermarkMs) {
     if (!isClockConfirmed
         && state.versions().stream()
             .anyMatch(version -> version.expiresAtMs() != Version.NEVER_EXPIRES)) {
@@ -114,7 +114,9 @@ final class RangeOperation {
       counter.addKey(key, state);
       entries.add(
           new RangeResult.Entry(
-              key, ReadResult.of(view.getClusterId(), key, state, nowMs, ReadSource.QUORUM)));
+              key,
+              ReadResult.of(
+                  view.getClusterId(), key, state, watermarkMs, nowMs, ReadSource.QUORUM)));
     }
   }
 

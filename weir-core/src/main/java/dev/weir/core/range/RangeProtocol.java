@@ -44,9 +44,7 @@ final class RangeProtocol {
               },
               input ->
                   new Response(
-                      input.readLong(),
-                      KeyPage.VALUES_CODEC.decode(input),
-                      input.readBoolean())));
+                      input.readLong(), KeyPage.VALUES_CODEC.decode(input), input.readBoolean())));
 
   private RangeProtocol() {}
 }

@@ -11,7 +11,6 @@ import dev.weir.core.store.PageLimit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Serves pages of range reads from the local store. Thread ownership: the event loop. */
 public final class RangeReplica {
@@ -48,8 +47,9 @@ public final class RangeReplica {
         .thenApply(
             page -> {
               guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-              long watermarkMs = Math.min(startWatermarkMs, context.store().getWatermarkMs(partitionIndex));
-return createResponse(watermarkMs, page, request.limit());
+              long watermarkMs =
+                  guard.replica().getReadWatermarkMs(partitionIndex, startWatermarkMs);
+              return createResponse(watermarkMs, page, request.limit());
             });
   }
 
@@ -57,7 +57,8 @@ return createResponse(watermarkMs, page, request.limit());
     List<KeyEntry> entries = page.entries();
     for (int i = 0; i < entries.size(); i++) {
       if (limit.isOversized(entries.get(i).state())) {
-        return new Response(watermarkMs, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
+        return new Response(
+            watermarkMs, new KeyPage(entries.subList(0, i), entries.get(i).key()), true);
       }
     }
     return new Response(watermarkMs, page, false);

@@ -4,7 +4,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
-import java.util.function.Supplier;
 
 /**
  * Checks that this node's copy of a partition counts in a quorum, for requests that span many keys.
@@ -32,5 +31,4 @@ public record CopyGuard(NodeId selfId, Topology topology, Replica replica) {
       throw new OperationException("node %s has another ring".formatted(selfId));
     }
   }
-
 }

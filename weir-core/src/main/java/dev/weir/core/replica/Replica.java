@@ -88,7 +88,7 @@ public final class Replica {
    * Returns a watermark to which this copy was complete throughout a read that began at {@code
    * startWatermarkMs}. A loss of data meanwhile has lowered the store's.
    */
-  private long getReadWatermarkMs(int partitionIndex, long startWatermarkMs) {
+  public long getReadWatermarkMs(int partitionIndex, long startWatermarkMs) {
     return Math.min(startWatermarkMs, context.store().getWatermarkMs(partitionIndex));
   }
 

@@ -10,6 +10,11 @@ import java.util.List;
  * @param watermarkMs a watermark to which the copy was complete throughout the read
  */
 public record ReplicaCopy(NodeId node, KeyState state, long watermarkMs) {
+  /** Returns a watermark to which the merge of {@code copies} is complete. */
+  public static long getWatermarkMs(List<ReplicaCopy> copies) {
+    return copies.stream().mapToLong(ReplicaCopy::watermarkMs).max().orElse(0);
+  }
+
   public static KeyState mergeCopies(List<ReplicaCopy> copies) {
     KeyState merged = KeyState.EMPTY;
     for (ReplicaCopy copy : copies) {

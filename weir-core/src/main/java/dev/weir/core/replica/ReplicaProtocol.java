@@ -53,6 +53,7 @@ public final class ReplicaProtocol {
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
+      Wire.writeVarLong(output, result.currentEpoch());
       Wire.writeVarLong(output, result.currentSequence());
     }
 
@@ -60,7 +61,8 @@ public final class ReplicaProtocol {
       return new WriteReply(
           input.readLong(),
           input.readLong(),
-          new ApplyResult(Wire.readEnum(input, STATUSES), Wire.readVarLong(input)));
+          new ApplyResult(
+              Wire.readEnum(input, STATUSES), Wire.readVarLong(input), Wire.readVarLong(input)));
     }
   }
 

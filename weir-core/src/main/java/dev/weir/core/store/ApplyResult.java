@@ -3,12 +3,20 @@ package dev.weir.core.store;
 /**
  * The outcome of {@link Store#apply}.
  *
- * @param currentSequence for {@link Status#SUPERSEDED}, the highest known sequence of the writer
+ * @param currentEpoch for {@link Status#SUPERSEDED}, the epoch of the replacing write
+ * @param currentSequence for {@link Status#SUPERSEDED}, the sequence of the replacing write
  */
-public record ApplyResult(Status status, long currentSequence) {
-  public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE, 0);
-  public static final ApplyResult TOO_MANY_SIBLINGS = new ApplyResult(Status.TOO_MANY_SIBLINGS, 0);
-  public static final ApplyResult FAILED = new ApplyResult(Status.FAILED, 0);
+public record ApplyResult(Status status, long currentEpoch, long currentSequence) {
+  public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE, 0, 0);
+  public static final ApplyResult TOO_MANY_SIBLINGS =
+      new ApplyResult(Status.TOO_MANY_SIBLINGS, 0, 0);
+  public static final ApplyResult TOO_MUCH_METADATA =
+      new ApplyResult(Status.TOO_MUCH_METADATA, 0, 0);
+  public static final ApplyResult FAILED = new ApplyResult(Status.FAILED, 0, 0);
+
+  public static ApplyResult ofSuperseded(long currentEpoch, long currentSequence) {
+    return new ApplyResult(Status.SUPERSEDED, currentEpoch, currentSequence);
+  }
 
   /** The ordinal is part of the peer format. */
   public enum Status {
@@ -18,7 +26,9 @@ public record ApplyResult(Status status, long currentSequence) {
     SUPERSEDED,
     /** The write would exceed the sibling limit. Nothing was stored. */
     TOO_MANY_SIBLINGS,
-    /** Disk error, full disk, full queue or a timestamp below the watermark. */
+    /** The write would exceed the limit of metadata entries. Nothing was stored. */
+    TOO_MUCH_METADATA,
+    /** Disk error, full disk, full queue or a horizon below the watermark. */
     FAILED
   }
 }

@@ -1,14 +1,14 @@
 package dev.weir.core.store;
 
-import dev.weir.core.version.KeyState;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.Comparator;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,8 @@ public record KeyPage(List<KeyEntry> entries, @Nullable Key lastKey) {
    * because only so far has every replica reported.
    */
   public static KeyPage mergePages(List<KeyPage> pages, Comparator<Key> scanOrder) {
-    Key lastKey = pages.stream().map(KeyPage::lastKey).filter(Objects::nonNull).min(scanOrder).orElse(null);
+    Key lastKey =
+        pages.stream().map(KeyPage::lastKey).filter(Objects::nonNull).min(scanOrder).orElse(null);
     var statesByKey = new TreeMap<Key, KeyState>(scanOrder);
     for (KeyPage page : pages) {
       for (KeyEntry entry : page.entries) {

@@ -22,51 +22,41 @@ public final class WriteRule {
   public static Decision decideWrite(
       KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     return origin == Origin.REPAIR
-        ? mergeDelta(current, dropCollectedVersions(current, delta, watermarkMs))
+        ? mergeDelta(current, delta)
         : decideClientWrite(current, delta, watermarkMs);
-  }
-
-  /**
-   * Removes from {@code delta} what it would change below the watermark. The store once held every
-   * acknowledged write there, so such a change was replaced and collected, or never acknowledged.
-   * The replacements that it made must not take effect either.
-   */
-  public static KeyState dropCollectedVersions(KeyState current, KeyState delta, long watermarkMs) {
-    KeyState retained = delta.collect(watermarkMs);
-    // The sender may lack an old tombstone or expired version only because it has collected it.
-    boolean changesOldWrites =
-        retained.replacedVersionBefore(current, watermarkMs)
-            && retained.replacedVersionBefore(
-                current.retainVersions(
-                    it -> it.isLive(watermarkMs) || it.timestampMs() >= watermarkMs),
-                watermarkMs);
-    for (Version version : retained.versions()) {
-      changesOldWrites |= version.timestampMs() < watermarkMs && current.lacksVersion(version);
-    }
-    if (changesOldWrites) {
-      retained = retained.discardWritesBefore(watermarkMs);
-    }
-    return retained.versions().isEmpty() ? KeyState.EMPTY : retained;
   }
 
   private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {
     Version version = write.versions().get(0);
-    Dot dot = version.dot();
-    if (version.timestampMs() < watermarkMs) {
+    // The store may have collected a marker that covers such a write.
+    if (version.horizonMs() < watermarkMs) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
-    if (dot.actor().isWriter() && current.hasReplaced(dot)) {
-      long currentSequence = current.vector().getSequence(dot.actor()).orElseThrow();
-      return new Decision(
-          new ApplyResult(ApplyResult.Status.SUPERSEDED, currentSequence), current, null);
-    }
     Decision decision = mergeDelta(current, write);
-    int siblingCount = decision.state().countLiveVersions(version.timestampMs());
+    KeyState merged = decision.state();
+    Dot coveringDot =
+        merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
+    if (coveringDot != null) {
+      return new Decision(
+          ApplyResult.ofSuperseded(coveringDot.epoch(), coveringDot.sequence()), current, null);
+    }
+    long nowMs = version.writtenAtMs();
+    int siblingCount = merged.countLiveVersions(nowMs);
     if (siblingCount > Limits.MAX_SIBLING_COUNT
-        && siblingCount > current.countLiveVersions(version.timestampMs())) {
+        && siblingCount > current.countLiveVersions(nowMs)) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
     }
-    return decision;
+    if (merged.countMetadataEntries() <= Limits.MAX_METADATA_ENTRY_COUNT
+        || decision.loggedDelta() == null) {
+      return decision;
+    }
+    // The answer must not depend on whether the store has collected the key yet.
+    KeyState collected = merged.collect(watermarkMs, nowMs);
+    int entryCount = collected.countMetadataEntries();
+    return entryCount > Limits.MAX_METADATA_ENTRY_COUNT
+            && entryCount > current.collect(watermarkMs, nowMs).countMetadataEntries()
+        ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
+        : new Decision(ApplyResult.DURABLE, collected, write);
   }
 
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.

@@ -129,25 +129,20 @@ public final class HashTree {
     return overwriteLog;
   }
 
-  /** Returns 0 for a key with one writer and one version, whose dot implies the whole state. */
+  /** A single version is left out, because its term covers it. */
   private static long computeStateHash(Key key, KeyState state) {
     List<Version> versions = state.versions();
-    if (versions.isEmpty()
-        || (versions.size() == 1
-            && state.vector().getActorCount() == 1
-            && versions.get(0).dot().actor().isWriter())) {
-      return 0;
-    }
     long hash = state.vector().getHash();
-    for (Version version : versions) {
-      hash += version.getHash(key);
+    if (versions.size() > 1) {
+      for (Version version : versions) {
+        hash += version.getHash(key);
+      }
     }
     return hash;
   }
 
   private static long computeTerm(Key key, Version version, long stateHash) {
-    long versionHash = version.getHash(key);
-    return stateHash == 0 ? versionHash : HASHER.hashLongLongToLong(versionHash, stateHash);
+    return HASHER.hashLongLongToLong(version.getHash(key), stateHash);
   }
 
   private void writeTo(ByteBuf output) {

@@ -10,6 +10,10 @@ import java.util.HexFormat;
  * for writes without a writer. {@code id} is never modified.
  */
 public record Actor(boolean isWriter, byte[] id) implements Comparable<Actor> {
+  long getHash() {
+    return Key.HASHER.hashBytesToLong(id) + (isWriter ? 1 : 0);
+  }
+
   @Override
   public int compareTo(Actor other) {
     int order = Boolean.compare(isWriter, other.isWriter);

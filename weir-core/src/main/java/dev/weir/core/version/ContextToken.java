@@ -4,36 +4,26 @@ import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.List;
 
 /**
  * The opaque context that a read returns and a write presents.
  *
  * <p>Layout, in unpadded base64url: format version (1 byte), version vector, checksum (8 bytes).
- * The checksum also covers the cluster id and the key, so a foreign token is refused. An entry
- * whose actor had a version in the read has the update time 0: the write that replaces it sets the
- * time.
+ * The checksum also covers the cluster id and the key, so a foreign token is refused.
  */
 public final class ContextToken {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private ContextToken() {}
 
-  /** Returns the token, in ASCII, of a read that saw {@code state}. */
-  public static byte[] encode(long clusterId, Key key, KeyState state) {
-    List<VersionVector.Entry> entries = new ArrayList<>(state.vector().entries);
-    entries.replaceAll(
-        entry ->
-            state.hasActor(entry.actor())
-                ? new VersionVector.Entry(entry.actor(), entry.coverage(), 0)
-                : entry);
+  /** Returns the token in ASCII. */
+  public static byte[] encode(long clusterId, Key key, VersionVector context) {
     ByteBuf output = Wire.createBuffer(64);
     output.writeByte(FORMAT_VERSION);
-    KeyStateCodec.encodeVector(new VersionVector(entries), output);
+    KeyStateCodec.encodeVector(context, output);
     output.writeLong(computeChecksum(clusterId, key, output.array(), output.writerIndex()));
     return ENCODER.encode(ByteBufUtil.getBytes(output));
   }
@@ -50,22 +40,19 @@ public final class ContextToken {
     // The decoder ignores the unused bits of the last character, so compare the re-encoded text.
     if (bodyLength < 1
         || !Arrays.equals(token, ENCODER.encode(bytes))
-        || input.getLong(bodyLength) != computeChecksum(clusterId, key, bytes, bodyLength)
-        || input.readByte() != FORMAT_VERSION) {
-      throw new IllegalArgumentException("checksum or format version mismatch");
+        || input.getLong(bodyLength) != computeChecksum(clusterId, key, bytes, bodyLength)) {
+      throw new IllegalArgumentException("checksum mismatch");
     }
-    List<VersionVector.Entry> entries;
+    int formatVersion = input.writerIndex(bodyLength).readByte();
     try {
-      entries = new ArrayList<>(KeyStateCodec.decodeVector(input.writerIndex(bodyLength)).entries);
+      return switch (formatVersion) {
+        case 1 -> Format1.decodeVector(input, timestampMs);
+        case FORMAT_VERSION -> KeyStateCodec.decodeVector(input);
+        default -> throw new IllegalArgumentException("unknown formatVersion=" + formatVersion);
+      };
     } catch (IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("truncated version vector", e);
     }
-    entries.replaceAll(
-        entry ->
-            entry.updatedAtMs() == 0
-                ? new VersionVector.Entry(entry.actor(), entry.coverage(), timestampMs)
-                : entry);
-    return new VersionVector(entries);
   }
 
   static long computeChecksum(long clusterId, Key key, byte[] bytes, int length) {

@@ -15,17 +15,43 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class DotGenerator {
+  /**
+   * A new dot.
+   *
+   * @param expired earlier writes of its actor that have expired, for the new write to replace. A
+   *     key that gets a stream of short-lived values then stays small without any collection.
+   */
+  public record Generated(Dot dot, VersionVector expired) {}
+
   private static final int MAX_COUNTER_COUNT = 16_384;
 
   /** Makes a collision among the actors of one key negligible. */
   private static final int ACTOR_ID_BYTES = 10;
 
-  private static final long EMPTY_CONTEXT_HASH = VersionVector.EMPTY.getHash();
+  /** Part of the stored digests. */
+  private static final long EMPTY_CONTEXT_HASH = Key.HASHER.hashStream().getAsLong();
+
+  /** The writes of one actor. Those below {@code expiredCount} have expired. */
+  private static final class Counter {
+    final Actor actor;
+    long count;
+    long latestExpiryMs = Long.MIN_VALUE;
+    long expiredCount;
+
+    /** The writes below this count have all expired at {@link #pendingExpiryMs}. */
+    long pendingCount;
+
+    long pendingExpiryMs = Long.MIN_VALUE;
+
+    Counter(Actor actor) {
+      this.actor = actor;
+    }
+  }
 
   private final RandomGenerator random;
 
-  /** By key hash. Two keys that share a counter only leave gaps in each other's ranges. */
-  private final Map<Long, Dot> lastDots = new LinkedHashMap<>(16, 0.75f, true);
+  /** By a hash of the key and the TTL. A collision only leaves gaps in both keys' ranges. */
+  private final Map<Long, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
 
   public DotGenerator(RandomGenerator random) {
     this.random = random;
@@ -33,22 +59,45 @@ public final class DotGenerator {
 
   /** Returns the same dot for the same operation on every node. A null value is a delete. */
   public static Dot createWriterDot(
-      byte[] writer, long sequence, byte @Nullable [] value, VersionVector context) {
+      byte[] writer,
+      long epoch,
+      long sequence,
+      byte @Nullable [] value,
+      byte @Nullable [] context) {
     long valueHash = value == null ? 0 : Key.HASHER.hashBytesToLong(value);
-    long contextHash = context.getActorCount() == 0 ? EMPTY_CONTEXT_HASH : context.getHash();
+    long contextHash = context == null ? EMPTY_CONTEXT_HASH : Key.HASHER.hashBytesToLong(context);
     long digest = Key.HASHER.hashLongLongToLong(valueHash, contextHash);
-    return new Dot(new Actor(true, writer), sequence, digest);
+    return new Dot(new Actor(true, writer), epoch, sequence, digest);
   }
 
-  public Dot generateDot(Key key) {
-    Dot last = lastDots.get(key.getHash());
-    Dot next =
-        last == null ? new Dot(createActor(), 0, 0) : new Dot(last.actor(), last.sequence() + 1, 0);
-    lastDots.put(key.getHash(), next);
-    if (lastDots.size() > MAX_COUNTER_COUNT) {
-      lastDots.remove(lastDots.keySet().iterator().next());
+  /**
+   * An actor's writes share one bound, so it takes TTLs within a factor of two only.
+   *
+   * @param ttlMs 0 for a delete, and {@link Version#NEVER_EXPIRES} for a value without a TTL
+   * @param monotonicMs this process's monotonic time, which no clock error advances
+   */
+  public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
+    Counter counter =
+        counters.computeIfAbsent(
+            key.getHash() + Long.numberOfLeadingZeros(ttlMs), unused -> new Counter(createActor()));
+    if (counters.size() > MAX_COUNTER_COUNT) {
+      counters.remove(counters.keySet().iterator().next());
     }
-    return next;
+    if (counter.pendingExpiryMs <= monotonicMs) {
+      counter.expiredCount = counter.pendingCount;
+      counter.pendingCount = counter.count;
+      counter.pendingExpiryMs = counter.latestExpiryMs;
+    }
+    counter.latestExpiryMs =
+        ttlMs == Version.NEVER_EXPIRES
+            ? Version.NEVER_EXPIRES
+            : Math.max(counter.latestExpiryMs, monotonicMs + ttlMs);
+    VersionVector expired =
+        counter.expiredCount == 0
+            ? VersionVector.EMPTY
+            : VersionVector.of(
+                new RangeCoverage(counter.actor, new long[] {0, counter.expiredCount - 1}, 0, 0));
+    return new Generated(new Dot(counter.actor, counter.count++, 0), expired);
   }
 
   private Actor createActor() {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dotted version vector set: the state of one key, or one write to it. Immutable.
  *
- * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} covers each of them. A dot
- * that is covered but not held has been replaced.
+ * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} has a marker or a range for
+ * each of them. A version that is covered but not held has been replaced.
  *
  * <p>Code on the write path loops over these lists by index: the JIT compiler does not remove their
  * iterators (journal/write-path-speed.md).
@@ -18,20 +18,26 @@ import org.jspecify.annotations.Nullable;
 public record KeyState(VersionVector vector, List<Version> versions) {
   public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
 
-  /**
-   * Two nodes' clocks can differ by this much, so a write can be stamped later than the one that
-   * replaces it. The replacement is remembered until the watermark has passed both.
-   */
-  public static final long COLLECTION_DELAY_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
-
   /** One list class for the usual sizes keeps the calls on the write path monomorphic. */
   public KeyState {
     versions = List.copyOf(versions);
   }
 
-  /** Returns a write that replaces {@code context} and its own writer's earlier sequences. */
+  /** As {@link #ofWrite(Version, long, VersionVector)}, with the default grace period. */
   public static KeyState ofWrite(Version version, VersionVector context) {
-    return new KeyState(context.merge(VersionVector.of(version)), List.of(version));
+    return ofWrite(
+        version,
+        Bounds.computeBoundMs(version, version.timestampMs(), Bounds.DEFAULT_GRACE_MS),
+        context);
+  }
+
+  /**
+   * Returns a write that replaces {@code context} and its own writer's earlier sequences. No read
+   * yields a floor above a later write's horizon, so a made-up context cannot cover future writes.
+   */
+  public static KeyState ofWrite(Version version, long boundMs, VersionVector context) {
+    var write = new KeyState(VersionVector.of(Coverage.of(version, boundMs)), List.of(version));
+    return new KeyState(context.limitFloors(version.horizonMs()), List.of()).merge(write);
   }
 
   /**
@@ -47,27 +53,44 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (vector.isReplacedBy(other.vector)) {
       return other;
     }
+    VersionVector mergedVector = vector.merge(other.vector);
     List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
     for (Version version : versions) {
       Version otherCopy = other.findVersion(version.dot());
-      if (otherCopy != null) {
-        merged.add(version.merge(otherCopy));
-      } else if (!other.vector.covers(version.dot())) {
-        merged.add(version);
+      if (otherCopy == null) {
+        if (!other.vector.covers(version)) {
+          merged.add(version);
+        }
+        continue;
+      }
+      Version copy = mergeCopies(version, other, otherCopy);
+      Dot coveringDot =
+          copy.equals(otherCopy) && copy.equals(version)
+              ? null
+              : mergedVector.findCoveringDot(copy);
+      if (coveringDot == null || coveringDot.equals(copy.dot())) {
+        merged.add(copy);
       }
     }
     for (Version version : other.versions) {
-      if (!vector.covers(version.dot())) {
+      if (findVersion(version.dot()) == null && !vector.covers(version)) {
         merged.add(version);
       }
     }
     if (merged.size() > 1) {
       merged.sort((left, right) -> left.dot().compareTo(right.dot()));
     }
-    VersionVector mergedVector = vector.merge(other.vector);
     return merged.equals(versions) && mergedVector.equals(vector)
         ? this
         : new KeyState(mergedVector, merged);
+  }
+
+  /** A write that is repeated after its bound is a new write, not a retry. */
+  private Version mergeCopies(Version copy, KeyState other, Version otherCopy) {
+    if (!vector.covers(otherCopy)) {
+      return otherCopy;
+    }
+    return other.vector.covers(copy) ? copy.merge(otherCopy) : copy;
   }
 
   /** Returns whether merging {@code other} would change this state's versions. */
@@ -76,102 +99,21 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Drops the tombstones, expired versions and vector entries that {@code watermarkMs} has passed
-   * by {@link #COLLECTION_DELAY_MS}.
+   * Forgets the writes whose bounds {@code watermarkMs} has passed. That changes no read, and no
+   * merge of a write whose horizon is at least {@code watermarkMs}.
    *
+   * @param wallTimeMs a value stays until this has passed its expiry time too
    * @return this object if there are none
    */
-  public KeyState collect(long watermarkMs) {
-    if (getCollectionTimeMs() >= watermarkMs) {
-      return this;
-    }
-    long cutoffMs = watermarkMs - COLLECTION_DELAY_MS;
-    KeyState retained = retainVersions(version -> version.getEndTimeMs() >= cutoffMs);
-    List<VersionVector.Entry> entries =
-        vector.entries.stream()
-            .filter(entry -> retained.hasActor(entry.actor()) || outlivesVersions(entry, cutoffMs))
-            .toList();
-    return new KeyState(new VersionVector(entries), retained.versions);
-  }
-
-  /**
-   * A writer's entry is collected with its last version. Replicas agree on that version's time, but
-   * not on the entry's, which a retry may have raised on one of them. The exception is an entry
-   * with a replaced dot at its highest sequence: its time is that of the replacing write.
-   */
-  private boolean outlivesVersions(VersionVector.Entry entry, long cutoffMs) {
-    return entry.updatedAtMs() >= cutoffMs
-        && !(entry.coverage() instanceof Coverage.Prefix prefix
-            && prefix.digests().length == countVersions(entry.actor()));
-  }
-
-  private long countVersions(Actor actor) {
-    return versions.stream().filter(version -> version.dot().actor().equals(actor)).count();
+  public KeyState collect(long watermarkMs, long wallTimeMs) {
+    return getCollectionTimeMs() < watermarkMs
+        ? StateCollector.collectState(this, watermarkMs, wallTimeMs)
+        : this;
   }
 
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */
   public long getCollectionTimeMs() {
-    return Math.min(getEarliestEndTimeMs(), Long.MAX_VALUE - COLLECTION_DELAY_MS)
-        + COLLECTION_DELAY_MS;
-  }
-
-  /** Covers the versions, and the vector entries of actors without one. */
-  private long getEarliestEndTimeMs() {
-    long earliestMs = Long.MAX_VALUE;
-    for (int i = 0; i < versions.size(); i++) {
-      Version version = versions.get(i);
-      earliestMs = Math.min(earliestMs, version.getEndTimeMs());
-    }
-    for (int i = 0; i < vector.entries.size(); i++) {
-      VersionVector.Entry entry = vector.entries.get(i);
-      if (!hasActor(entry.actor())) {
-        earliestMs = Math.min(earliestMs, entry.updatedAtMs());
-      }
-    }
-    return earliestMs;
-  }
-
-  /**
-   * Undoes the writes stamped before {@code timeMs}. A vector does not record which write replaced
-   * which dot, so the later versions keep only their own dots and lose their contexts.
-   */
-  public KeyState discardWritesBefore(long timeMs) {
-    List<Version> retained =
-        versions.stream().filter(version -> version.timestampMs() >= timeMs).toList();
-    VersionVector ownDots = VersionVector.EMPTY;
-    for (Version version : retained) {
-      ownDots = ownDots.merge(VersionVector.of(version));
-    }
-    return new KeyState(ownDots, retained);
-  }
-
-  /** Returns the earliest time of any version or vector entry, or {@link Long#MAX_VALUE}. */
-  public long getOldestTimeMs() {
-    long oldestMs = getEarliestEndTimeMs();
-    for (Version version : versions) {
-      oldestMs = Math.min(oldestMs, version.timestampMs());
-    }
-    return oldestMs;
-  }
-
-  /** Returns whether merging would add {@code version}, or give its dot an earlier stamp. */
-  public boolean lacksVersion(Version version) {
-    Version held = findVersion(version.dot());
-    return held == null ? !vector.covers(version.dot()) : !held.merge(version).equals(held);
-  }
-
-  public boolean hasReplaced(Dot dot) {
-    return vector.covers(dot) && findVersion(dot) == null;
-  }
-
-  /** Returns whether a write before {@code timeMs} replaced a version that {@code other} holds. */
-  public boolean replacedVersionBefore(KeyState other, long timeMs) {
-    for (Version version : other.versions) {
-      if (vector.coversSinceBefore(version.dot(), timeMs) && findVersion(version.dot()) == null) {
-        return true;
-      }
-    }
-    return false;
+    return StateCollector.getCollectionTimeMs(this);
   }
 
   /** Returns this state with the other versions marked as replaced. */
@@ -189,28 +131,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return new KeyState(vector, mapped);
   }
 
-  /**
-   * Returns this state as if each of its writes were retried at {@code nowMs}, which puts it above
-   * the watermark. Dots, expiry times and the times that clients see do not change.
-   */
-  public KeyState restamp(long nowMs) {
-    List<VersionVector.Entry> entries = new ArrayList<>(vector.entries);
-    entries.replaceAll(
-        entry ->
-            new VersionVector.Entry(
-                entry.actor(), entry.coverage(), Math.max(nowMs, entry.updatedAtMs())));
-    return new KeyState(new VersionVector(entries), versions)
-        .mapVersions(version -> version.withTimestamp(Math.max(nowMs, version.timestampMs())));
-  }
-
   public @Nullable Version findVersion(Dot dot) {
-    for (int i = 0; i < versions.size(); i++) {
-      Version version = versions.get(i);
-      if (version.dot().equals(dot)) {
-        return version;
-      }
-    }
-    return null;
+    int index =
+        SortedLists.findIndex(versions, dot, (version, key) -> version.dot().compareTo(key));
+    return index < 0 ? null : versions.get(index);
   }
 
   public int countLiveVersions(long nowMs) {
@@ -218,6 +142,15 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     for (int i = 0; i < versions.size(); i++) {
       Version version = versions.get(i);
       count += version.isLive(nowMs) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Counts the versions, markers and ranges, which determine the cost of an operation. */
+  public int countMetadataEntries() {
+    int count = versions.size();
+    for (int i = 0; i < vector.coverages.size(); i++) {
+      count += vector.coverages.get(i).getEntryCount();
     }
     return count;
   }
@@ -233,16 +166,6 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   public boolean isEmpty() {
-    return vector.entries.isEmpty();
-  }
-
-  boolean hasActor(Actor actor) {
-    for (int i = 0; i < versions.size(); i++) {
-      Version version = versions.get(i);
-      if (version.dot().actor().equals(actor)) {
-        return true;
-      }
-    }
-    return false;
+    return vector.isEmpty();
   }
 }

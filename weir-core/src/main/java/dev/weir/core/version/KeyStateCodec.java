@@ -4,20 +4,22 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * The binary forms of a {@link KeyState}. All integers are varints, except 8-byte digests.
+ * The binary forms of a {@link KeyState}. All integers are varints, except 8-byte digests. Each
+ * time in brackets is a signed difference. The decoder also reads {@link Format1}.
  *
  * <pre>
- * state    = vector, version count, version...
- * vector   = entry count, entry...
- * entry    = is writer (1 byte), id length, id, updated at, coverage
- * coverage = sequence, digest count, digest...  |  bound count, bound...
- * version  = entry index, (digest index | counter), timestamp, expiry (0: never), kind, payload
- * kind     = ordinal (1 byte)  |  ordinal + 0x40 (1 byte), write time; the latter after a restore
+ * state    = 0x00, 0x02, vector, version count, version...
+ * vector   = 2 * actor count + has floors, [generated floor, writer floor, bound], coverage...
+ * coverage = is writer (1 byte), id length, id, (marker count, marker... | ranges)
+ * marker   = epoch, sequence, digest, timestamp, bound (0: permanent)
+ * ranges   = limit count, limit..., latest horizon, bound (0: permanent)
+ * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
+ *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
+ *            payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
  * </pre>
  */
@@ -29,50 +31,53 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Carries neither. The result can be compared, but not stored. */
   METADATA;
 
+  /** In format 1 these bytes would announce two versions without an actor. */
+  private static final short HEADER = 0x0002;
+
   private static final Version.Kind[] KINDS = Version.Kind.values();
-  private static final int WRITE_TIME_FLAG = 0x40;
 
   @Override
   public void encode(KeyState state, ByteBuf output) {
+    output.writeShort(HEADER);
     encodeVector(state.vector(), output);
     Wire.writeVarLong(output, state.versions().size());
-    List<VersionVector.Entry> entries = state.vector().entries;
-    int entryIndex = 0;
     for (int i = 0; i < state.versions().size(); i++) {
-      Version version = state.versions().get(i);
-      Dot dot = version.dot();
-      while (!entries.get(entryIndex).actor().equals(dot.actor())) {
-        entryIndex++;
-      }
-      Wire.writeVarLong(output, entryIndex);
-      // A held version of a writer is always at the writer's highest sequence.
-      Wire.writeVarLong(
-          output,
-          entries.get(entryIndex).coverage() instanceof Coverage.Prefix prefix
-              ? Arrays.binarySearch(prefix.digests(), dot.digest())
-              : dot.sequence());
-      Wire.writeVarLong(output, version.timestampMs());
-      Wire.writeVarLong(
-          output, version.expiresAtMs() == Version.NEVER_EXPIRES ? 0 : version.expiresAtMs());
-      if (version.writtenAtMs() == version.timestampMs()) {
-        output.writeByte(version.kind().ordinal());
-      } else {
-        output.writeByte(version.kind().ordinal() | WRITE_TIME_FLAG);
-        Wire.writeVarLong(output, version.writtenAtMs());
-      }
-      if (version.kind() == Version.Kind.VALUE) {
-        Wire.writeVarLong(output, version.valueLength());
-        if (this == WITH_VALUES) {
-          output.writeBytes(Objects.requireNonNull(version.value(), "value is not loaded"));
-        } else if (this == WITH_LOCATIONS) {
-          Wire.writeVarLong(output, version.location());
-        }
+      encodeVersion(state.vector(), state.versions().get(i), output);
+    }
+  }
+
+  private void encodeVersion(VersionVector vector, Version version, ByteBuf output) {
+    Dot dot = version.dot();
+    int actorIndex = vector.findIndex(dot.actor());
+    Wire.writeVarLong(output, actorIndex);
+    long baseMs = 0;
+    if (vector.coverages.get(actorIndex) instanceof WriterCoverage writer) {
+      int markerIndex = writer.findIndex(dot);
+      Wire.writeVarLong(output, markerIndex);
+      baseMs = writer.markers.get(markerIndex).timestampMs();
+    } else {
+      Wire.writeVarLong(output, dot.sequence());
+    }
+    writeDifference(output, version.timestampMs() - baseMs);
+    writeDifference(output, version.horizonMs() - version.timestampMs());
+    writeDifference(output, version.writtenAtMs() - version.timestampMs());
+    writeOptionalTime(output, version.getTtlMs());
+    output.writeByte(version.kind().ordinal());
+    if (version.kind() == Version.Kind.VALUE) {
+      Wire.writeVarLong(output, version.valueLength());
+      if (this == WITH_VALUES) {
+        output.writeBytes(Objects.requireNonNull(version.value(), "value is not loaded"));
+      } else if (this == WITH_LOCATIONS) {
+        Wire.writeVarLong(output, version.location());
       }
     }
   }
 
   @Override
   public KeyState decode(ByteBuf input) {
+    if (input.readShort() != HEADER) {
+      return Format1.decodeState(this, input.readerIndex(input.readerIndex() - Short.BYTES));
+    }
     VersionVector vector = decodeVector(input);
     int versionCount = Wire.readCount(input);
     if (versionCount == 1) {
@@ -89,99 +94,171 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   private Version decodeVersion(VersionVector vector, ByteBuf input) {
-    VersionVector.Entry entry = vector.entries.get(Wire.readVarInt(input));
-    Dot dot =
-        entry.coverage() instanceof Coverage.Prefix prefix
-            ? new Dot(entry.actor(), prefix.sequence(), prefix.digests()[Wire.readVarInt(input)])
-            : new Dot(entry.actor(), Wire.readVarLong(input), 0);
-    requireValid(entry.coverage().covers(dot), "uncovered dot");
-    long timestampMs = Wire.readVarLong(input);
-    long encodedExpiry = Wire.readVarLong(input);
-    long expiresAtMs = encodedExpiry == 0 ? Version.NEVER_EXPIRES : encodedExpiry;
-    int kindByte = input.readByte();
-    Version.Kind kind = KINDS[kindByte & ~WRITE_TIME_FLAG];
-    long writtenAtMs = (kindByte & WRITE_TIME_FLAG) == 0 ? timestampMs : Wire.readVarLong(input);
-    if (kind != Version.Kind.VALUE) {
-      return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, kind, 0, null, 0);
+    Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
+    Dot dot;
+    long timestampMs;
+    if (coverage instanceof WriterCoverage writer) {
+      Marker marker = writer.markers.get(Wire.readVarInt(input));
+      dot = marker.dot();
+      timestampMs = marker.timestampMs() + readDifference(input);
+    } else {
+      dot = new Dot(coverage.actor(), Wire.readVarLong(input), 0);
+      timestampMs = readDifference(input);
+    }
+    long horizonMs = timestampMs + readDifference(input);
+    long writtenAtMs = timestampMs + readDifference(input);
+    long ttlMs = readOptionalTime(input);
+    long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : writtenAtMs + ttlMs;
+    Version.Kind kind = Wire.readEnum(input, KINDS);
+    Version version =
+        decodePayload(
+            new Version(dot, timestampMs, horizonMs, writtenAtMs, expiresAtMs, kind, 0, null, 0),
+            input);
+    requireValid(coverage.covers(version), "uncovered dot");
+    return version;
+  }
+
+  Version decodePayload(Version version, ByteBuf input) {
+    if (version.kind() != Version.Kind.VALUE) {
+      return version;
     }
     if (this == WITH_VALUES) {
       byte[] value = Wire.readBytes(input);
-      return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, kind, value.length, value, 0);
+      return version.withPayload(value.length, value, 0);
     }
     int valueLength = Wire.readVarInt(input);
-    long location = this == WITH_LOCATIONS ? Wire.readVarLong(input) : 0;
-    return new Version(
-        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, null, location);
+    return version.withPayload(
+        valueLength, null, this == WITH_LOCATIONS ? Wire.readVarLong(input) : 0);
   }
 
   static void encodeVector(VersionVector vector, ByteBuf output) {
-    Wire.writeVarLong(output, vector.entries.size());
-    for (int i = 0; i < vector.entries.size(); i++) {
-      VersionVector.Entry entry = vector.entries.get(i);
-      output.writeBoolean(entry.actor().isWriter());
-      Wire.writeBytes(output, entry.actor().id());
-      Wire.writeVarLong(output, entry.updatedAtMs());
-      if (entry.coverage() instanceof Coverage.Prefix prefix) {
-        Wire.writeVarLong(output, prefix.sequence());
-        Wire.writeVarLong(output, prefix.digests().length);
-        for (long digest : prefix.digests()) {
-          output.writeLong(digest);
+    Floors floors = vector.floors;
+    Wire.writeVarLong(output, 2L * vector.coverages.size() + (floors.isEmpty() ? 0 : 1));
+    if (!floors.isEmpty()) {
+      Wire.writeVarLong(output, floors.generatedMs());
+      Wire.writeVarLong(output, floors.writerMs());
+      writeOptionalTime(output, floors.boundMs());
+    }
+    for (int i = 0; i < vector.coverages.size(); i++) {
+      Coverage coverage = vector.coverages.get(i);
+      output.writeBoolean(coverage.actor().isWriter());
+      Wire.writeBytes(output, coverage.actor().id());
+      if (coverage instanceof WriterCoverage writer) {
+        Wire.writeVarLong(output, writer.markers.size());
+        for (int j = 0; j < writer.markers.size(); j++) {
+          encodeMarker(writer.markers.get(j), output);
         }
       } else {
-        long[] bounds = ((Coverage.Ranges) entry.coverage()).bounds();
-        Wire.writeVarLong(output, bounds.length);
-        for (long bound : bounds) {
-          Wire.writeVarLong(output, bound);
+        var ranges = (RangeCoverage) coverage;
+        Wire.writeVarLong(output, ranges.limits().length);
+        for (long limit : ranges.limits()) {
+          Wire.writeVarLong(output, limit);
         }
+        Wire.writeVarLong(output, ranges.latestTimeMs());
+        writeOptionalTime(output, ranges.boundMs());
       }
     }
   }
 
+  private static void encodeMarker(Marker marker, ByteBuf output) {
+    Wire.writeVarLong(output, marker.dot().epoch());
+    Wire.writeVarLong(output, marker.dot().sequence());
+    output.writeLong(marker.dot().digest());
+    Wire.writeVarLong(output, marker.timestampMs());
+    writeOptionalTime(output, marker.boundMs());
+  }
+
   static VersionVector decodeVector(ByteBuf input) {
-    int entryCount = Wire.readCount(input);
-    if (entryCount == 1) {
-      return new VersionVector(List.of(decodeEntry(input)));
+    int head = Wire.readVarInt(input);
+    Floors floors =
+        head % 2 == 0
+            ? Floors.NONE
+            : new Floors(readNonNegative(input), readNonNegative(input), readOptionalTime(input));
+    int actorCount = head / 2;
+    if (actorCount == 1) {
+      return new VersionVector(List.of(decodeCoverage(input)), floors);
     }
-    List<VersionVector.Entry> entries = new ArrayList<>(Math.min(entryCount, 8));
-    for (int i = 0; i < entryCount; i++) {
-      VersionVector.Entry entry = decodeEntry(input);
-      requireValid(
-          i == 0 || entries.get(i - 1).actor().compareTo(entry.actor()) < 0, "actor order");
-      entries.add(entry);
+    List<Coverage> coverages = new ArrayList<>(Math.min(actorCount, 8));
+    for (int i = 0; i < actorCount; i++) {
+      appendCoverage(coverages, decodeCoverage(input));
     }
-    return new VersionVector(entries);
+    return new VersionVector(coverages, floors);
   }
 
-  private static VersionVector.Entry decodeEntry(ByteBuf input) {
+  static void appendCoverage(List<Coverage> coverages, Coverage next) {
+    requireValid(
+        coverages.isEmpty()
+            || coverages.get(coverages.size() - 1).actor().compareTo(next.actor()) < 0,
+        "actor order");
+    coverages.add(next);
+  }
+
+  private static Coverage decodeCoverage(ByteBuf input) {
     var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
-    long updatedAtMs = Wire.readVarLong(input);
-    Coverage coverage = actor.isWriter() ? decodePrefix(input) : decodeRanges(input);
-    return new VersionVector.Entry(actor, coverage, updatedAtMs);
-  }
-
-  private static Coverage decodePrefix(ByteBuf input) {
-    long sequence = Wire.readVarLong(input);
-    requireValid(sequence >= 0, "negative sequence");
-    long[] digests = new long[Wire.readCount(input)];
-    for (int i = 0; i < digests.length; i++) {
-      digests[i] = input.readLong();
-      requireValid(i == 0 || digests[i - 1] < digests[i], "digest order");
+    if (!actor.isWriter()) {
+      return new RangeCoverage(
+          actor, decodeLimits(input), readNonNegative(input), readOptionalTime(input));
     }
-    return new Coverage.Prefix(sequence, digests);
-  }
-
-  private static Coverage decodeRanges(ByteBuf input) {
-    long[] bounds = new long[Wire.readCount(input)];
-    requireValid(bounds.length % 2 == 0, "odd bound count");
-    for (int i = 0; i < bounds.length; i++) {
-      bounds[i] = Wire.readVarLong(input);
-      requireValid(bounds[i] >= 0, "negative counter");
-      requireValid(i == 0 || bounds[i] - bounds[i - 1] >= (i % 2 == 0 ? 2 : 0), "range order");
+    int markerCount = Wire.readCount(input);
+    requireValid(markerCount > 0, "no marker");
+    if (markerCount == 1) {
+      return WriterCoverage.of(decodeMarker(actor, input));
     }
-    return new Coverage.Ranges(bounds);
+    List<Marker> markers = new ArrayList<>(Math.min(markerCount, 8));
+    for (int i = 0; i < markerCount; i++) {
+      appendMarker(markers, decodeMarker(actor, input));
+    }
+    return WriterCoverage.of(markers);
   }
 
-  private static void requireValid(boolean condition, String defect) {
+  static void appendMarker(List<Marker> markers, Marker next) {
+    requireValid(
+        markers.isEmpty()
+            || markers.get(markers.size() - 1).dot().compareWithinActor(next.dot()) < 0,
+        "marker order");
+    markers.add(next);
+  }
+
+  private static Marker decodeMarker(Actor actor, ByteBuf input) {
+    var dot = new Dot(actor, readNonNegative(input), readNonNegative(input), input.readLong());
+    return new Marker(dot, readNonNegative(input), readOptionalTime(input));
+  }
+
+  static long[] decodeLimits(ByteBuf input) {
+    long[] limits = new long[Wire.readCount(input)];
+    requireValid(limits.length > 0 && limits.length % 2 == 0, "limit count");
+    for (int i = 0; i < limits.length; i++) {
+      limits[i] = readNonNegative(input);
+      requireValid(i == 0 || limits[i] - limits[i - 1] >= (i % 2 == 0 ? 2 : 0), "range order");
+    }
+    return limits;
+  }
+
+  static long readNonNegative(ByteBuf input) {
+    long value = Wire.readVarLong(input);
+    requireValid(value >= 0, "negative number");
+    return value;
+  }
+
+  /** Writes {@link Long#MAX_VALUE} in one byte. */
+  private static void writeOptionalTime(ByteBuf output, long timeMs) {
+    Wire.writeVarLong(output, (timeMs + 1) & Long.MAX_VALUE);
+  }
+
+  private static long readOptionalTime(ByteBuf input) {
+    return (Wire.readVarLong(input) - 1) & Long.MAX_VALUE;
+  }
+
+  private static void writeDifference(ByteBuf output, long difference) {
+    Wire.writeVarLong(output, (difference << 1) ^ (difference >> 63));
+  }
+
+  private static long readDifference(ByteBuf input) {
+    long zigZag = Wire.readVarLong(input);
+    return (zigZag >>> 1) ^ -(zigZag & 1);
+  }
+
+  static void requireValid(boolean condition, String defect) {
     if (!condition) {
       throw new IllegalArgumentException("malformed key state: " + defect);
     }

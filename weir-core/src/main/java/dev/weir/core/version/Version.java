@@ -1,15 +1,19 @@
 package dev.weir.core.version;
 
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write that nothing has replaced yet. Equality covers the dot, timestamp and expiry, which are
- * the same on all converged replicas, and ignores the payload.
+ * One write that nothing has replaced yet. Equality covers the dot and the times, which are the
+ * same on all converged replicas, and ignores the payload.
  *
- * @param timestampMs when the version entered this cluster, which is what repair goes by
- * @param writtenAtMs the time that clients see: {@code timestampMs}, unless it was restored
- * @param expiresAtMs absolute time, or {@link #NEVER_EXPIRES}
+ * @param timestampMs the stamp clock's time when the version entered this cluster; repair goes by
+ *     it
+ * @param horizonMs the cluster horizon that its coordinator knew. A marker whose bound is below it
+ *     does not cover this version, whether or not a replica still holds that marker.
+ * @param writtenAtMs the wall time that clients see
+ * @param expiresAtMs wall time, or {@link #NEVER_EXPIRES}
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
  * @param location where the local store keeps the value, or 0; never sent to another node
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Version(
     Dot dot,
     long timestampMs,
+    long horizonMs,
     long writtenAtMs,
     long expiresAtMs,
     Kind kind,
@@ -32,6 +37,15 @@ public record Version(
    */
   public static final long MAX_CLOCK_SKEW_MS = 2_000;
 
+  /**
+   * The longest TTL wins, so no acknowledged TTL is cut short. Otherwise a retry changes nothing.
+   */
+  private static final Comparator<Version> COPY_ORDER =
+      Comparator.comparingLong(Version::getTtlMs)
+          .reversed()
+          .thenComparingLong(Version::timestampMs)
+          .thenComparingLong(Version::writtenAtMs);
+
   /** The ordinal is part of the storage and peer formats. */
   public enum Kind {
     VALUE,
@@ -40,33 +54,55 @@ public record Version(
     EXPIRED
   }
 
-  public static Version ofValue(Dot dot, long timestampMs, long expiresAtMs, byte[] value) {
+  /** Returns a value with {@code timeMs} on every clock. */
+  public static Version ofValue(Dot dot, long timeMs, long expiresAtMs, byte[] value) {
     return new Version(
-        dot, timestampMs, timestampMs, expiresAtMs, Kind.VALUE, value.length, value, 0);
+        dot, timeMs, timeMs, timeMs, expiresAtMs, Kind.VALUE, value.length, value, 0);
   }
 
-  public static Version ofTombstone(Dot dot, long timestampMs) {
-    return new Version(dot, timestampMs, timestampMs, NEVER_EXPIRES, Kind.TOMBSTONE, 0, null, 0);
+  /** Returns a delete with {@code timeMs} on every clock. */
+  public static Version ofTombstone(Dot dot, long timeMs) {
+    return new Version(dot, timeMs, timeMs, timeMs, NEVER_EXPIRES, Kind.TOMBSTONE, 0, null, 0);
+  }
+
+  public Version withStamp(long newTimestampMs, long newHorizonMs) {
+    return new Version(
+        dot,
+        newTimestampMs,
+        newHorizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        kind,
+        valueLength,
+        value,
+        location);
   }
 
   /** Returns this version as an index keeps it: without the value, and with its location. */
   public Version withLocation(long newLocation) {
-    return new Version(
-        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, null, newLocation);
+    return withPayload(valueLength, null, newLocation);
   }
 
   public Version withValue(byte[] loadedValue) {
-    return new Version(
-        dot, timestampMs, writtenAtMs, expiresAtMs, kind, valueLength, loadedValue, location);
+    return withPayload(valueLength, loadedValue, location);
   }
 
-  Version withTimestamp(long newTimestampMs) {
+  public Version withPayload(int newLength, byte @Nullable [] newValue, long newLocation) {
     return new Version(
-        dot, newTimestampMs, writtenAtMs, expiresAtMs, kind, valueLength, value, location);
+        dot,
+        timestampMs,
+        horizonMs,
+        writtenAtMs,
+        expiresAtMs,
+        kind,
+        newLength,
+        newValue,
+        newLocation);
   }
 
   public Version toExpired() {
-    return new Version(dot, timestampMs, writtenAtMs, expiresAtMs, Kind.EXPIRED, 0, null, 0);
+    return new Version(
+        dot, timestampMs, horizonMs, writtenAtMs, expiresAtMs, Kind.EXPIRED, 0, null, 0);
   }
 
   /** Returns whether a read at {@code nowMs} shows this version. */
@@ -74,35 +110,42 @@ public record Version(
     return kind == Kind.VALUE && expiresAtMs > nowMs;
   }
 
-  /** Returns the time of the delete or the expiry, or {@link Long#MAX_VALUE}. */
-  public long getEndTimeMs() {
-    return kind == Kind.TOMBSTONE ? timestampMs : Math.max(timestampMs, expiresAtMs);
+  /** Returns {@link #NEVER_EXPIRES} without a TTL. */
+  public long getTtlMs() {
+    return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
   }
 
-  /** Returns this version's term in a hash tree. Freeing an expired value does not change it. */
+  /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */
+  public long getExpiryStampMs() {
+    return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : timestampMs + getTtlMs();
+  }
+
+  /** Returns a hash of what equality covers. Freeing an expired value does not change it. */
   public long getHash(Key key) {
-    long actorHash =
-        Key.HASHER.hashBytesToLong(dot.actor().id()) + (dot.actor().isWriter() ? 1 : 0);
-    long dotHash = Key.HASHER.hashLongLongLongToLong(actorHash, dot.sequence(), dot.digest());
-    long timeHash = Key.HASHER.hashLongLongToLong(timestampMs, expiresAtMs);
+    long dotHash =
+        Key.HASHER.hashLongLongLongToLong(dot.actor().getHash(), dot.getHash(), horizonMs);
+    long timeHash = Key.HASHER.hashLongLongLongToLong(timestampMs, writtenAtMs, expiresAtMs);
     return Key.HASHER.hashLongLongLongToLong(key.getHash(), dotHash, timeHash);
   }
 
   /**
-   * Merges two copies of one dot, which differ when a retry was stamped again. The earliest stamp
-   * wins, so that a retry changes nothing. On a tie this copy is kept, with its payload.
+   * Merges two copies of one dot, which differ when a retry was stamped again. On a tie this copy
+   * is kept, with its payload. What replaces either copy replaces the result.
    */
   Version merge(Version other) {
-    boolean otherIsEarlier =
-        other.timestampMs < timestampMs
-            || (other.timestampMs == timestampMs && other.expiresAtMs < expiresAtMs);
-    return otherIsEarlier ? other : this;
+    Version first = COPY_ORDER.compare(this, other) <= 0 ? this : other;
+    long leastHorizonMs = Math.min(horizonMs, other.horizonMs);
+    return first.horizonMs == leastHorizonMs
+        ? first
+        : first.withStamp(first.timestampMs, leastHorizonMs);
   }
 
   @Override
   public boolean equals(Object other) {
     return other instanceof Version version
         && timestampMs == version.timestampMs
+        && horizonMs == version.horizonMs
+        && writtenAtMs == version.writtenAtMs
         && expiresAtMs == version.expiresAtMs
         && dot.equals(version.dot);
   }

@@ -20,7 +20,7 @@ class WriteRuleTest {
     WriteRule.Decision decision =
         WriteRule.decideWrite(current, createWrite(1, 5), Origin.CLIENT, 0);
 
-    assertThat(decision.result()).isEqualTo(new ApplyResult(ApplyResult.Status.SUPERSEDED, 9));
+    assertThat(decision.result()).isEqualTo(ApplyResult.ofSuperseded(0, 9));
     assertThat(decision.loggedDelta()).isNull();
   }
 
@@ -51,7 +51,7 @@ class WriteRuleTest {
   }
 
   @Test
-  void versionBelowTheWatermarkIsNeitherAcknowledgedNorRestored() {
+  void versionBelowTheWatermarkIsRefusedFromAClientAndMergedFromRepair() {
     KeyState write = createWrite(1, 1);
 
     assertThat(
@@ -59,16 +59,41 @@ class WriteRuleTest {
         .isEqualTo(ApplyResult.FAILED);
     assertThat(
             WriteRule.decideWrite(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS + 1).state())
-        .isEqualTo(KeyState.EMPTY);
-    assertThat(WriteRule.decideWrite(KeyState.EMPTY, write, Origin.REPAIR, TIMESTAMP_MS).state())
         .isEqualTo(write);
+  }
+
+  @Test
+  void metadataLimitRefusesOnlyClientWritesThatAddEntriesAndEndsWithTheirBounds() {
+    KeyState full = KeyState.EMPTY;
+    for (int writer = 0; writer < Limits.MAX_METADATA_ENTRY_COUNT / 2; writer++) {
+      full =
+          WriteRule.decideWrite(full, createDelete(writer, 1, TIMESTAMP_MS), Origin.CLIENT, 0)
+              .state();
+    }
+    KeyState extra = createDelete(-1, 1, TIMESTAMP_MS);
+    long laterMs = full.getCollectionTimeMs() + 1;
+
+    assertThat(full.countMetadataEntries()).isEqualTo(Limits.MAX_METADATA_ENTRY_COUNT);
+    assertThat(WriteRule.decideWrite(full, extra, Origin.CLIENT, 0).result())
+        .isEqualTo(ApplyResult.TOO_MUCH_METADATA);
+    assertThat(WriteRule.decideWrite(full, extra, Origin.REPAIR, 0).loggedDelta()).isEqualTo(extra);
+    assertThat(
+            WriteRule.decideWrite(full, createDelete(0, 2, TIMESTAMP_MS), Origin.CLIENT, 0)
+                .result())
+        .isEqualTo(ApplyResult.DURABLE);
+    KeyState later = createDelete(-1, 1, laterMs);
+    assertThat(WriteRule.decideWrite(full, later, Origin.CLIENT, laterMs).state()).isEqualTo(later);
+  }
+
+  private static KeyState createDelete(int writer, long sequence, long timestampMs) {
+    byte[] id = {(byte) (writer >> 8), (byte) writer};
+    Dot dot = DotGenerator.createWriterDot(id, 0, sequence, null, null);
+    return KeyState.ofWrite(Version.ofTombstone(dot, timestampMs), VersionVector.EMPTY);
   }
 
   private static KeyState createWrite(int writer, long sequence) {
     byte[] value = {1};
-    Dot dot =
-        DotGenerator.createWriterDot(
-            new byte[] {(byte) writer}, sequence, value, VersionVector.EMPTY);
+    Dot dot = DotGenerator.createWriterDot(new byte[] {(byte) writer}, 0, sequence, value, null);
     return KeyState.ofWrite(
         Version.ofValue(dot, TIMESTAMP_MS, Version.NEVER_EXPIRES, value), VersionVector.EMPTY);
   }

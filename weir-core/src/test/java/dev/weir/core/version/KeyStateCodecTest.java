@@ -46,14 +46,14 @@ class KeyStateCodecTest {
       return;
     }
 
-    assertThat(decoded.versions()).allMatch(version -> decoded.vector().covers(version.dot()));
+    assertThat(decoded.versions()).allMatch(version -> decoded.vector().covers(version));
     assertThat(roundTrip(KeyStateCodec.WITH_VALUES, decoded)).isEqualTo(decoded);
   }
 
   @Property(seed = "3", tries = 1_000)
   void damagedOrTruncatedTokenIsRefused(@ForAll long seed) {
     var random = new Random(seed);
-    byte[] token = ContextToken.encode(1, KEY, createState(random));
+    byte[] token = ContextToken.encode(1, KEY, createState(random).vector());
     byte[] damaged = token.clone();
     damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
     byte[] truncated = Arrays.copyOf(token, random.nextInt(token.length));
@@ -68,7 +68,7 @@ class KeyStateCodecTest {
   void fuzzedTokenWithValidChecksumIsRefusedOrDecoded() {
     List<byte[]> bodies =
         IntStream.range(0, 20)
-            .mapToObj(seed -> ContextToken.encode(1, KEY, createState(new Random(seed))))
+            .mapToObj(seed -> ContextToken.encode(1, KEY, createState(new Random(seed)).vector()))
             .map(Base64.getUrlDecoder()::decode)
             .map(bytes -> Arrays.copyOf(bytes, bytes.length - Long.BYTES))
             .toList();
@@ -123,7 +123,7 @@ class KeyStateCodecTest {
   @Test
   void tokenIsValidOnlyForItsKeyAndCluster() {
     KeyState state = createState(new Random(4));
-    byte[] token = ContextToken.encode(1, KEY, state);
+    byte[] token = ContextToken.encode(1, KEY, state.vector());
 
     assertThat(ContextToken.decode(1, KEY, token, 9)).isEqualTo(state.vector());
     assertThatIllegalArgumentException().isThrownBy(() -> ContextToken.decode(2, KEY, token, 9));

@@ -1,6 +1,5 @@
 package dev.weir.core.version;
 
-import static dev.weir.core.version.KeyState.COLLECTION_DELAY_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
+
+  private static final long WATERMARK_LAG_MS = 10;
+  private static final long FAR_FUTURE_MS = Long.MAX_VALUE / 2;
 
   private final DotGenerator generator = new DotGenerator(new Random(1));
 
@@ -88,81 +90,145 @@ class KeyStateTest {
   @Test
   void chainThroughEverNewActorsIsBoundedByTheWatermark() {
     var random = new Random(2);
-    KeyState state = KeyState.EMPTY;
+    KeyState first = createWrite(generateDot(generator), KeyState.EMPTY, "first", 99);
+    KeyState state = first;
     for (long timestampMs = 100; timestampMs < 1_100; timestampMs++) {
-      Dot dot = new DotGenerator(random).generateDot(KEY);
       state =
-          state
-              .merge(createWrite(dot, state, "v", timestampMs))
-              .collect(timestampMs - 10 + COLLECTION_DELAY_MS);
+          state.merge(createWrite(generateDot(new DotGenerator(random)), state, "v", timestampMs));
     }
 
-    assertThat(getValues(state)).containsExactly("v");
-    assertThat(state.vector().getActorCount()).isEqualTo(12);
+    assertThat(getValues(state.merge(first))).containsExactly("v");
+    assertThat(state.vector().getActorCount()).isEqualTo(WATERMARK_LAG_MS + 1);
   }
 
   @Test
-  void replacedActorIsKeptUntilTheWatermarkPassesTheReplacingWrite() {
-    KeyState replaced = createWriterWrite("truck", 1, "old", 100);
-    KeyState state = replaced.merge(createContextWrite(replaced, "new", 5_000));
+  void chainThroughEverNewWritersKeepsTheLatestMarkers() {
+    KeyState first = createWriterWrite("first", 1, "first", 99);
+    KeyState state = first;
+    for (long timestampMs = 100; timestampMs < 1_100; timestampMs++) {
+      var dot = new Dot(new Actor(true, Long.toString(timestampMs).getBytes(UTF_8)), 1, 0);
+      state = state.merge(createWrite(dot, state, "v", timestampMs));
+    }
 
-    assertThat(getValues(state.collect(5_000 + COLLECTION_DELAY_MS).merge(replaced)))
-        .containsExactly("new");
-    assertThat(state.collect(5_001 + COLLECTION_DELAY_MS).vector().getActorCount()).isEqualTo(1);
+    assertThat(getValues(state.merge(first))).containsExactly("v");
+    assertThat(state.vector().getActorCount()).isEqualTo(ReadContext.RETAINED_WRITER_COUNT + 1);
   }
 
   @Test
-  void lowerSequenceDoesNotRenewVectorEntryInEitherOrder() {
-    KeyState higher = createWriterWrite("truck", 9, "higher", 100);
-    KeyState replacement = createContextWrite(higher, "replacement", 100);
-    KeyState lower = createWriterWrite("truck", 5, "lower", 60_000);
+  void madeUpFloorCoversNoLaterWrite() {
+    var context = new VersionVector(List.of(), new Floors(FAR_FUTURE_MS, FAR_FUTURE_MS, 0));
+    KeyState delete = KeyState.ofWrite(Version.ofTombstone(generateDot(generator), 100), context);
 
-    for (KeyState merged : List.of(lower.merge(replacement), replacement.merge(lower))) {
-      assertThat(merged.collect(101 + COLLECTION_DELAY_MS).vector().getActorCount()).isEqualTo(1);
+    assertThat(delete.merge(createWriterWrite("truck", 1, "a", 100)).countLiveVersions(100))
+        .isOne();
+  }
+
+  @Test
+  void laterEpochReplacesAnySequence() {
+    KeyState frozen = createWriterWrite("truck", Long.MAX_VALUE, "frozen", 100);
+    var dot = new Dot(frozen.versions().get(0).dot().actor(), 1, 0, 0);
+    KeyState recovered = createWrite(dot, KeyState.EMPTY, "recovered", 200);
+
+    assertThat(getValues(frozen.merge(recovered))).containsExactly("recovered");
+    assertThat(getValues(recovered.merge(frozen))).containsExactly("recovered");
+  }
+
+  @Test
+  void replacedValueWithoutTtlNeverReturns() {
+    KeyState value = createWriterWrite("truck", 1, "old", 100);
+    KeyState collected =
+        value.merge(createExpiringWrite(2, 200, 900)).collect(FAR_FUTURE_MS, FAR_FUTURE_MS);
+
+    assertThat(collected.merge(value).countLiveVersions(1_000)).isZero();
+    assertThat(
+            collected
+                .merge(createWriterWrite("truck", 1, "old", FAR_FUTURE_MS))
+                .countLiveVersions(1_000))
+        .isZero();
+  }
+
+  @Test
+  void collectionNeedsBothClocksAndLeavesNothingOfAnExpiredValue() {
+    KeyState expiring = createExpiringWrite(1, 100, 900);
+    long boundMs = expiring.getCollectionTimeMs();
+
+    assertThat(boundMs)
+        .isBetween(900 + Bounds.DEFAULT_GRACE_MS, 900 + Bounds.DEFAULT_GRACE_MS * 17 / 16);
+    assertThat(expiring.collect(boundMs, FAR_FUTURE_MS)).isSameAs(expiring);
+    assertThat(expiring.collect(FAR_FUTURE_MS, 899)).isEqualTo(expiring);
+    assertThat(expiring.collect(boundMs + 1, 900)).isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
+  void repeatedWriteExtendsTheExpiryOnlyWithALongerTtl() {
+    KeyState original = createExpiringWrite(1, 100, 900);
+
+    assertThat(original.merge(createExpiringWrite(1, 200, 1_000)).countLiveVersions(900)).isZero();
+    assertThat(original.merge(createExpiringWrite(1, 200, 300)).countLiveVersions(899)).isOne();
+    assertThat(original.merge(createExpiringWrite(1, 200, 1_001)).countLiveVersions(1_000)).isOne();
+  }
+
+  @Test
+  void contextDoesNotCoverValuesThatAFastClockHid() {
+    KeyState state = createExpiringWrite(1, 100, 900);
+    for (long expiresAtMs : new long[] {5_000, 900, 5_000}) {
+      Version version =
+          Version.ofValue(
+              generateDot(generator), 100, expiresAtMs, Long.toString(expiresAtMs).getBytes(UTF_8));
+      state = state.merge(KeyState.ofWrite(version, VersionVector.EMPTY));
+    }
+
+    assertThat(getValues(state.merge(createContextWrite(state, "new", 1_000))))
+        .containsExactlyInAnyOrder("expiring", "900", "new");
+  }
+
+  @Test
+  void streamOfShortLivedValuesStaysSmallWithoutCollection() {
+    KeyState state = KeyState.EMPTY;
+    for (long nowMs = 0; nowMs < 60_000; nowMs += 20) {
+      DotGenerator.Generated generated = generator.generateDot(KEY, 1_000, nowMs);
+      Version version = Version.ofValue(generated.dot(), nowMs, nowMs + 1_000, new byte[1]);
+      state = state.merge(KeyState.ofWrite(version, generated.expired()));
+
+      assertThat(state.countLiveVersions(nowMs)).isEqualTo(Math.min(50, nowMs / 20 + 1));
+      assertThat(state.countMetadataEntries()).isLessThanOrEqualTo(101);
     }
   }
 
-  @Test
-  void deleteIsKeptUntilTheWatermarkPassesValueThatClockSkewStampedLater() {
-    long valueMs = 100 + 2 * Version.MAX_CLOCK_SKEW_MS;
-    KeyState value = createWriterWrite("truck", 1, "deleted", valueMs);
-    Dot deleteDot = createWriterWrite("truck", 2, "", 100).versions().get(0).dot();
-    KeyState tombstone = KeyState.ofWrite(Version.ofTombstone(deleteDot, 100), VersionVector.EMPTY);
-
-    assertThat(tombstone.collect(valueMs).merge(value).countLiveVersions(valueMs)).isZero();
+  private static Dot generateDot(DotGenerator generator) {
+    return generator.generateDot(KEY, Version.NEVER_EXPIRES, 0).dot();
   }
 
-  @Test
-  void collectionDropsOnlyDeadVersions() {
-    Dot dot = generator.generateDot(KEY);
-    KeyState expiring =
-        KeyState.ofWrite(Version.ofValue(dot, 100, 900, new byte[1]), VersionVector.EMPTY);
-    KeyState tombstone = KeyState.ofWrite(Version.ofTombstone(dot, 100), VersionVector.EMPTY);
-    KeyState permanent = createWriterWrite("truck", 1, "a", 100);
-
-    assertThat(expiring.collect(900 + COLLECTION_DELAY_MS)).isSameAs(expiring);
-    assertThat(expiring.collect(901 + COLLECTION_DELAY_MS).isEmpty()).isTrue();
-    assertThat(tombstone.collect(100 + COLLECTION_DELAY_MS)).isSameAs(tombstone);
-    assertThat(tombstone.collect(101 + COLLECTION_DELAY_MS).isEmpty()).isTrue();
-    assertThat(permanent.collect(Long.MAX_VALUE)).isSameAs(permanent);
+  private static KeyState createExpiringWrite(long sequence, long timestampMs, long expiresAtMs) {
+    var dot = new Dot(new Actor(true, "truck".getBytes(UTF_8)), sequence, 0);
+    return KeyState.ofWrite(
+        Version.ofValue(dot, timestampMs, expiresAtMs, "expiring".getBytes(UTF_8)),
+        VersionVector.EMPTY);
   }
 
   private static KeyState createWriterWrite(
       String writer, long sequence, String value, long timestampMs) {
     Dot dot =
         DotGenerator.createWriterDot(
-            writer.getBytes(UTF_8), sequence, value.getBytes(UTF_8), VersionVector.EMPTY);
+            writer.getBytes(UTF_8), 0, sequence, value.getBytes(UTF_8), null);
     return createWrite(dot, KeyState.EMPTY, value, timestampMs);
   }
 
   private KeyState createContextWrite(KeyState seen, String value, long timestampMs) {
-    return createWrite(generator.generateDot(KEY), seen, value, timestampMs);
+    return createWrite(generateDot(generator), seen, value, timestampMs);
   }
 
   private static KeyState createWrite(Dot dot, KeyState seen, String value, long timestampMs) {
     return KeyState.ofWrite(
         Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, value.getBytes(UTF_8)),
-        ContextToken.decode(1, KEY, ContextToken.encode(1, KEY, seen), timestampMs));
+        ContextToken.decode(
+            1,
+            KEY,
+            ContextToken.encode(
+                1,
+                KEY,
+                ReadContext.createContext(seen, timestampMs - WATERMARK_LAG_MS, timestampMs)),
+            timestampMs));
   }
 
   private static List<String> getValues(KeyState state) {

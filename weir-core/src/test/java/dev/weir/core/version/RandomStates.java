@@ -21,18 +21,30 @@ final class RandomStates {
       byte[] writer = {(byte) random.nextInt(2)};
       Dot dot =
           random.nextBoolean()
-              ? generators.get(random.nextInt(2)).generateDot(Key.of("key"))
-              : DotGenerator.createWriterDot(writer, random.nextInt(4), value, context);
-      if (context.getSequence(dot.actor()).orElse(-1) > dot.sequence()) {
-        continue;
-      }
+              ? generators
+                  .get(random.nextInt(2))
+                  .generateDot(Key.of("key"), Version.NEVER_EXPIRES, 0)
+                  .dot()
+              : DotGenerator.createWriterDot(
+                  writer,
+                  random.nextInt(5) / 4,
+                  random.nextInt(4),
+                  value,
+                  ContextToken.encode(1, Key.of("key"), context));
       long timestampMs = 1L + random.nextInt(3);
       long expiresAtMs = random.nextBoolean() ? Version.NEVER_EXPIRES : 10L + random.nextInt(2);
       Version version =
           value == null
               ? Version.ofTombstone(dot, timestampMs)
               : Version.ofValue(dot, timestampMs, expiresAtMs, value);
-      KeyState write = KeyState.ofWrite(version, context);
+      // Some bounds lie below other writes' horizons, but none below that of its own retry.
+      long horizonMs = Math.floorMod(dot.getHash(), 4);
+      KeyState write =
+          KeyState.ofWrite(
+              version.withStamp(timestampMs, horizonMs), horizonMs + random.nextInt(3), context);
+      if (write.versions().isEmpty()) {
+        continue;
+      }
       states.replaceAll(state -> random.nextBoolean() ? state.merge(write) : state);
     }
     return states;

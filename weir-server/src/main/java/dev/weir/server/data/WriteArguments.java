@@ -9,7 +9,8 @@ public record WriteArguments(
     byte @Nullable [] writer,
     byte @Nullable [] sequence,
     byte @Nullable [] context,
-    byte @Nullable [] ttl) {
+    byte @Nullable [] ttl,
+    byte @Nullable [] epoch) {
 
   /**
    * Checks the syntax; the coordinator checks the limits. {@code value} is null for a delete.
@@ -19,6 +20,9 @@ public record WriteArguments(
   public WriteRequest toRequest(Key key, byte @Nullable [] value) {
     if ((writer == null) != (sequence == null)) {
       throw new RequestException("WRITER and SEQ must be given together");
+    }
+    if (writer == null && epoch != null) {
+      throw new RequestException("EPOCH needs WRITER and SEQ");
     }
     // An unset variable in many clients would make them all one writer, replacing each other.
     if (writer != null && writer.length == 0) {
@@ -31,6 +35,7 @@ public record WriteArguments(
         key,
         value,
         writer,
+        epoch == null ? 0 : Arguments.parseInteger("EPOCH", epoch, 0),
         sequence == null ? 0 : Arguments.parseInteger("SEQ", sequence, 0),
         context,
         ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1));

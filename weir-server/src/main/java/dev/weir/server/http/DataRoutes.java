@@ -53,14 +53,15 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> write(
       DataService service, HttpCall call, byte @Nullable [] value) {
-    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl"));
+    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch"));
     Map<String, byte[]> parameters = call.parameters();
     var options =
         new WriteArguments(
             parameters.get("writer"),
             parameters.get("seq"),
             parameters.get("context"),
-            parameters.get("ttl"));
+            parameters.get("ttl"),
+            parameters.get("epoch"));
     var reply = new CompletableFuture<HttpReply>();
     service.write(
         options.toRequest(key, value),

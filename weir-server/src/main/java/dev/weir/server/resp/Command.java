@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands, most frequent first. */
 enum Command {
-  KV_PUT(Kind.WRITE, 2, 10),
+  KV_PUT(Kind.WRITE, 2, 12),
   KV_GET(Kind.READ, 1, 2),
   KV_MGET(Kind.KEYLESS_READ, 1, Integer.MAX_VALUE),
-  KV_DEL(Kind.WRITE, 1, 7),
+  KV_DEL(Kind.WRITE, 1, 9),
   GET(Kind.READ, 1, 1),
   KV_RANGE(Kind.READ, 1, 13),
   KV_LOCAL(Kind.READ, 1, 1),

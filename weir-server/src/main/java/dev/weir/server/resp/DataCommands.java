@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop only.
  */
 final class DataCommands {
-  private static final List<String> WRITE_OPTIONS = List.of("WRITER", "SEQ", "CONTEXT", "TTL");
+  private static final List<String> WRITE_OPTIONS =
+      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH");
 
   /** Bounds what an unordered connection, which gets no backpressure, can queue. */
   private static final int MAX_OPERATION_COUNT = 16_384;
@@ -160,7 +161,7 @@ final class DataCommands {
 
   private static WriteArguments parseWriteOptions(byte[][] arguments, int firstIndex) {
     byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, firstIndex);
-    return new WriteArguments(values[0], values[1], values[2], values[3]);
+    return new WriteArguments(values[0], values[1], values[2], values[3], values[4]);
   }
 
   private final class Write extends KeySequencer.Operation implements ResultCallback<WriteOutcome> {

@@ -330,7 +330,7 @@ public final class MemoryStore implements Store {
     long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
       if (!isCollectionPaused && partition.getState(key).getCollectionTimeMs() < watermarkMs) {
-        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs));
+        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs, expiryTimeMs));
       }
       KeyState state = partition.getState(key);
       if (state.versions().stream().anyMatch(this::isFreeable)) {

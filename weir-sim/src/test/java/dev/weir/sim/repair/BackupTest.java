@@ -144,31 +144,6 @@ class BackupTest {
   }
 
   @Test
-  void replicaRefusesRestoreBelowItsSeal() {
-    var target = new RepairFixture(configureThreeNodes());
-    for (SimulatedHost host : List.of(target.second, target.third)) {
-      host.getNode()
-          .getRepair()
-          .getPartitionStates()
-          .getTimes(target.getPartitionIndex("key"))
-          .raiseCompleteTime(target.getNowMs() + 60_000);
-    }
-    var entry = new KeyEntry(Key.of("key"), createWrite("writer", 1, 1));
-
-    assertThatThrownBy(
-            () ->
-                target.cluster.callNode(
-                    target.first,
-                    node ->
-                        node.getBackup()
-                            .restoreEntries(
-                                target.cluster.getView(),
-                                target.getPartitionIndex("key"),
-                                List.of(entry))))
-        .hasMessageContaining("below sealTimeMs");
-  }
-
-  @Test
   void coordinatorWithUnconfirmedClockRefusesRestore() {
     var target = new RepairFixture(configureThreeNodes());
     SimulatedCluster cluster = target.cluster;

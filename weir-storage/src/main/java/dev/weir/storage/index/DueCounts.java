@@ -34,9 +34,9 @@ final class DueCounts {
     }
     long roundingMs = Rows.getBucketEndMs(0);
     for (Version version : state.versions()) {
-      if (version.expiresAtMs() == timeMs) {
-        long ttlMs = timeMs - version.timestampMs();
-        roundingMs = Long.highestOneBit(Math.max(MIN_ROUNDING_MS, ttlMs / ROUNDINGS_PER_TTL));
+      long lifetimeMs = timeMs - version.timestampMs();
+      if (version.expiresAtMs() != Version.NEVER_EXPIRES) {
+        roundingMs = Long.highestOneBit(Math.max(MIN_ROUNDING_MS, lifetimeMs / ROUNDINGS_PER_TTL));
       }
     }
     return Math.min(Math.max(0, timeMs) | (roundingMs - 1), NEVER_DUE - 1) + 1;

@@ -296,7 +296,6 @@ public final class Exchange {
         && remote.versions().stream()
             .anyMatch(
                 version ->
-                    local.vector().covers(version.dot())
-                        && local.findVersion(version.dot()) == null);
+                    local.vector().covers(version) && local.findVersion(version.dot()) == null);
   }
 }

@@ -161,7 +161,9 @@ final class EntryFetcher {
    * first, because its collectable part may still replace a local version.
    */
   KeyState collectState(Target target, KeyState state) {
-    return state.collect(store.getWatermarkMs(target.partitionIndex()));
+    return state.collect(
+        store.getWatermarkMs(target.partitionIndex()),
+        context.node().clock().getExpiryCutoffMillis());
   }
 
   private CompletableFuture<Void> fetchDeferred(

@@ -1,0 +1,31 @@
+package dev.weir.core.version;
+
+/**
+ * A write's <em>bound</em> is the stamp clock's time up to which the key remembers that write. It
+ * is fixed when the write is made, so all replicas agree on it.
+ */
+public final class Bounds {
+  /** The bound of a value without a TTL, of which an old disk can hold a live copy for ever. */
+  public static final long PERMANENT = Long.MAX_VALUE;
+
+  public static final long DEFAULT_GRACE_MS = 600_000;
+
+  private static final int STEPS_PER_LIFETIME = 32;
+
+  private Bounds() {}
+
+  /**
+   * Returns {@code stampMs} plus the TTL, which is 0 for a delete, plus {@code graceMs}. The sum is
+   * rounded up by one to two steps, so that most retries get the same bound and the drift of the
+   * stamp clock shortens none.
+   */
+  public static long computeBoundMs(Version version, long stampMs, long graceMs) {
+    boolean isDelete = version.kind() == Version.Kind.TOMBSTONE;
+    if (!isDelete && version.expiresAtMs() == Version.NEVER_EXPIRES) {
+      return PERMANENT;
+    }
+    long lifetimeMs = (isDelete ? 0 : version.getTtlMs()) + graceMs;
+    long stepMs = Long.highestOneBit(Math.max(1, lifetimeMs / STEPS_PER_LIFETIME));
+    return (stampMs + lifetimeMs + stepMs) | (stepMs - 1);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.weir.core.version;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A generated actor's dots, exactly: its writes do not replace each other, so a gap matters.
+ *
+ * @param limits inclusive first and last counters of sorted ranges that do not touch; not empty
+ */
+record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs)
+    implements Coverage {
+  @Override
+  public boolean covers(Version version) {
+    int index = Arrays.binarySearch(limits, version.dot().sequence());
+    return index >= 0 || (-index - 1) % 2 == 1;
+  }
+
+  @Override
+  public Coverage merge(Coverage coverage) {
+    var other = (RangeCoverage) coverage;
+    long[] union = new long[limits.length + other.limits.length];
+    int length = 0;
+    int index = 0;
+    int otherIndex = 0;
+    while (index < limits.length || otherIndex < other.limits.length) {
+      long first;
+      long last;
+      if (otherIndex == other.limits.length
+          || (index < limits.length && limits[index] <= other.limits[otherIndex])) {
+        first = limits[index++];
+        last = limits[index++];
+      } else {
+        first = other.limits[otherIndex++];
+        last = other.limits[otherIndex++];
+      }
+      if (length > 0 && first - 1 <= union[length - 1]) {
+        union[length - 1] = Math.max(union[length - 1], last);
+      } else {
+        union[length++] = first;
+        union[length++] = last;
+      }
+    }
+    return new RangeCoverage(
+        actor,
+        Arrays.copyOf(union, length),
+        Math.max(latestTimeMs, other.latestTimeMs),
+        Math.max(boundMs, other.boundMs));
+  }
+
+  /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */
+  @Nullable RangeCoverage removeCounters(long[] sortedCounters) {
+    var remaining = new LongArrayList();
+    int counterIndex = 0;
+    for (int i = 0; i < limits.length; i += 2) {
+      long first = limits[i];
+      while (counterIndex < sortedCounters.length
+          && sortedCounters[counterIndex] <= limits[i + 1]) {
+        long counter = sortedCounters[counterIndex++];
+        if (first < counter) {
+          remaining.add(first);
+          remaining.add(counter - 1);
+        }
+        first = counter + 1;
+      }
+      if (first <= limits[i + 1]) {
+        remaining.add(first);
+        remaining.add(limits[i + 1]);
+      }
+    }
+    return remaining.isEmpty()
+        ? null
+        : new RangeCoverage(actor, remaining.toLongArray(), latestTimeMs, boundMs);
+  }
+
+  @Override
+  public long getLatestTimeMs() {
+    return latestTimeMs;
+  }
+
+  @Override
+  public long getBoundMs() {
+    return boundMs;
+  }
+
+  @Override
+  public int getEntryCount() {
+    return limits.length / 2;
+  }
+
+  @Override
+  public long getHash() {
+    return Key.HASHER
+        .hashStream()
+        .putLongArray(limits)
+        .putLong(latestTimeMs)
+        .putLong(boundMs)
+        .getAsLong();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RangeCoverage coverage
+        && latestTimeMs == coverage.latestTimeMs
+        && boundMs == coverage.boundMs
+        && actor.equals(coverage.actor)
+        && Arrays.equals(limits, coverage.limits);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(limits);
+  }
+
+  @Override
+  public String toString() {
+    return actor + Arrays.toString(limits) + " at " + latestTimeMs + " until " + boundMs;
+  }
+}

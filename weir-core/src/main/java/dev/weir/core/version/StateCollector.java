@@ -1,0 +1,110 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Implements {@link KeyState#collect}.
+ *
+ * <p>Invariant: while a key remembers anything, it keeps its <em>last version</em>, the one with
+ * the highest bound. Hash trees have terms for versions only, so repair finds the markers through
+ * it.
+ */
+final class StateCollector {
+  private StateCollector() {}
+
+  static KeyState collectState(KeyState state, long watermarkMs, long wallTimeMs) {
+    VersionVector vector = state.vector();
+    KeyState collected =
+        dropUnusedEntries(
+            state.retainVersions(
+                version ->
+                    getBoundMs(vector, version) >= watermarkMs || version.isLive(wallTimeMs)),
+            watermarkMs);
+    Version last = findLastVersion(state);
+    if (collected.isEmpty() || last == null || collected.findVersion(last.dot()) != null) {
+      return collected;
+    }
+    return dropUnusedEntries(
+        state.retainVersions(version -> version.equals(last) || version.isLive(wallTimeMs)),
+        watermarkMs);
+  }
+
+  /** Drops the markers, ranges and floors below {@code watermarkMs} that no version needs. */
+  private static KeyState dropUnusedEntries(KeyState state, long watermarkMs) {
+    Set<Actor> actors =
+        state.versions().stream().map(version -> version.dot().actor()).collect(Collectors.toSet());
+    List<Coverage> coverages = new ArrayList<>();
+    for (Coverage coverage : state.vector().coverages) {
+      if (coverage instanceof WriterCoverage writer) {
+        List<Marker> markers =
+            writer.markers.stream()
+                .filter(
+                    marker ->
+                        marker.boundMs() >= watermarkMs || state.findVersion(marker.dot()) != null)
+                .toList();
+        if (!markers.isEmpty()) {
+          coverages.add(WriterCoverage.of(markers));
+        }
+      } else if (coverage.getBoundMs() >= watermarkMs || actors.contains(coverage.actor())) {
+        coverages.add(coverage);
+      }
+    }
+    Floors floors = state.vector().floors;
+    return new KeyState(
+        new VersionVector(coverages, floors.boundMs() >= watermarkMs ? floors : Floors.NONE),
+        state.versions());
+  }
+
+  /** Returns the least bound apart from the last version's, or else that one. */
+  static long getCollectionTimeMs(KeyState state) {
+    VersionVector vector = state.vector();
+    if (vector.floors.isEmpty()
+        && vector.coverages.size() == 1
+        && vector.coverages.get(0) instanceof WriterCoverage writer
+        && writer.markers.size() == 1) {
+      return writer.markers.get(0).boundMs();
+    }
+    Version last = findLastVersion(state);
+    int otherCount = vector.floors.isEmpty() ? 0 : 1;
+    long leastMs = vector.floors.isEmpty() ? Bounds.PERMANENT : vector.floors.boundMs();
+    for (Coverage coverage : vector.coverages) {
+      if (coverage instanceof WriterCoverage writer) {
+        for (Marker marker : writer.markers) {
+          if (last == null || !marker.dot().equals(last.dot())) {
+            otherCount++;
+            leastMs = Math.min(leastMs, marker.boundMs());
+          }
+        }
+      } else if (last == null || !coverage.actor().equals(last.dot().actor())) {
+        otherCount++;
+        leastMs = Math.min(leastMs, coverage.getBoundMs());
+      }
+    }
+    return otherCount == 0 && last != null ? getBoundMs(vector, last) : leastMs;
+  }
+
+  private static @Nullable Version findLastVersion(KeyState state) {
+    Version last = null;
+    long maxBoundMs = Long.MIN_VALUE;
+    for (Version version : state.versions()) {
+      long boundMs = getBoundMs(state.vector(), version);
+      if (boundMs >= maxBoundMs) {
+        last = version;
+        maxBoundMs = boundMs;
+      }
+    }
+    return last;
+  }
+
+  private static long getBoundMs(VersionVector vector, Version heldVersion) {
+    Coverage coverage = Objects.requireNonNull(vector.findCoverage(heldVersion.dot().actor()));
+    return coverage instanceof WriterCoverage writer
+        ? writer.markers.get(writer.findIndex(heldVersion.dot())).boundMs()
+        : coverage.getBoundMs();
+  }
+}

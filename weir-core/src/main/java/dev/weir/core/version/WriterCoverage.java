@@ -1,0 +1,160 @@
+package dev.weir.core.version;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer's markers.
+ *
+ * <p>Invariant: there is at least one, they are sorted by dot, and each has a higher bound than all
+ * markers of later positions. A writer that keeps its TTL therefore has one marker, and one that
+ * deleted a value without a TTL has two.
+ */
+final class WriterCoverage implements Coverage {
+  private static final long NO_BOUND = Long.MIN_VALUE;
+  private static final long[] NO_LATER_BOUNDS = {NO_BOUND};
+
+  final List<Marker> markers;
+
+  /** For each marker, the highest bound among the markers of later positions. */
+  private final long[] laterBoundsMs;
+
+  private WriterCoverage(List<Marker> markers) {
+    this.markers = List.copyOf(markers);
+    this.laterBoundsMs = computeLaterBounds(this.markers);
+  }
+
+  static WriterCoverage of(Marker marker) {
+    return new WriterCoverage(List.of(marker));
+  }
+
+  /** Drops those of {@code sortedMarkers} that a later one outlasts. */
+  static WriterCoverage of(List<Marker> sortedMarkers) {
+    long[] laterBoundsMs = computeLaterBounds(sortedMarkers);
+    List<Marker> retained = new ArrayList<>(sortedMarkers.size());
+    for (int i = 0; i < sortedMarkers.size(); i++) {
+      if (sortedMarkers.get(i).boundMs() > laterBoundsMs[i]) {
+        retained.add(sortedMarkers.get(i));
+      }
+    }
+    return new WriterCoverage(retained);
+  }
+
+  private static long[] computeLaterBounds(List<Marker> markers) {
+    if (markers.size() == 1) {
+      return NO_LATER_BOUNDS;
+    }
+    long[] laterBoundsMs = new long[markers.size()];
+    long maxBoundMs = NO_BOUND;
+    for (int i = markers.size() - 1; i >= 0; i--) {
+      boolean sharesPosition =
+          i + 1 < markers.size()
+              && markers.get(i).dot().comparePosition(markers.get(i + 1).dot()) == 0;
+      laterBoundsMs[i] = sharesPosition ? laterBoundsMs[i + 1] : maxBoundMs;
+      maxBoundMs = Math.max(maxBoundMs, markers.get(i).boundMs());
+    }
+    return laterBoundsMs;
+  }
+
+  @Override
+  public Actor actor() {
+    return markers.get(0).dot().actor();
+  }
+
+  /** Returns the index of the marker of {@code dot}, or a negative number. */
+  int findIndex(Dot dot) {
+    return SortedLists.findIndex(
+        markers, dot, (marker, key) -> marker.dot().compareWithinActor(key));
+  }
+
+  @Override
+  public boolean covers(Version version) {
+    int index = findIndex(version.dot());
+    int nextIndex = index >= 0 ? index : -index - 1;
+    if (nextIndex == markers.size()) {
+      return false;
+    }
+    if (laterBoundsMs[nextIndex] >= version.horizonMs()) {
+      return true;
+    }
+    return index >= 0
+        ? markers.get(index).boundMs() >= version.horizonMs()
+        : findCoveringDot(version) != null;
+  }
+
+  /** Returns the latest dot whose marker covers {@code version}. */
+  @Nullable Dot findCoveringDot(Version version) {
+    for (int i = markers.size() - 1; i >= 0; i--) {
+      Dot dot = markers.get(i).dot();
+      int order = dot.comparePosition(version.dot());
+      if (markers.get(i).boundMs() >= version.horizonMs()
+          && (order > 0 || (order == 0 && dot.digest() == version.dot().digest()))) {
+        return dot;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether both have one marker, and that of {@code other} is later and lasts as long. */
+  boolean isReplacedBy(WriterCoverage other) {
+    return markers.size() == 1
+        && other.markers.size() == 1
+        && markers.get(0).dot().comparePosition(other.markers.get(0).dot()) < 0
+        && markers.get(0).boundMs() <= other.markers.get(0).boundMs()
+        && actor().equals(other.actor());
+  }
+
+  @Override
+  public Coverage merge(Coverage other) {
+    return of(
+        SortedLists.mergeLists(
+            markers,
+            ((WriterCoverage) other).markers,
+            (left, right) -> left.dot().compareWithinActor(right.dot()),
+            Marker::merge));
+  }
+
+  @Override
+  public long getLatestTimeMs() {
+    return markers.stream().mapToLong(Marker::timestampMs).max().orElseThrow();
+  }
+
+  @Override
+  public long getBoundMs() {
+    return markers.stream().mapToLong(Marker::boundMs).max().orElseThrow();
+  }
+
+  @Override
+  public int getEntryCount() {
+    return markers.size();
+  }
+
+  @Override
+  public long getHash() {
+    long hash = 0;
+    for (int i = 0; i < markers.size(); i++) {
+      Marker marker = markers.get(i);
+      hash +=
+          Key.HASHER.hashLongLongLongToLong(
+              marker.dot().getHash(), marker.timestampMs(), marker.boundMs());
+    }
+    return hash;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof WriterCoverage coverage && markers.equals(coverage.markers);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hashCode(markers);
+  }
+
+  @Override
+  public String toString() {
+    return markers.toString();
+  }
+}
