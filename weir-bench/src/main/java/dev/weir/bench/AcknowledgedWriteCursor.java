@@ -2,10 +2,9 @@ package dev.weir.bench;
 
 import java.util.BitSet;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Yields the newest acknowledged write of each key among the writes logged before its creation.
+ * Yields the newest acknowledged write of each key among the writes below an index.
  *
  * <p>Vehicles are divided into strata, and each stratum is scanned from the newest write to the
  * oldest. The first strata are therefore a sample of the whole run and of every partition.
@@ -20,29 +19,29 @@ final class AcknowledgedWriteCursor {
 
   private final WriteLog log;
   private final long endIndex;
+  private final int stratumCount;
   private final int endStratum;
-  private final @Nullable Predicate<KeyKind> remainderFilter;
+  private final Predicate<KeyKind> kindFilter;
   private final BitSet visitedLatestKeys = new BitSet();
   private final BitSet visitedSharedKeys = new BitSet();
   private int stratum;
   private long nextIndex;
 
   /**
-   * Covers the strata from {@code firstStratum} up to {@code endStratum}, exclusive.
-   *
-   * @param remainderFilter if not null, the keys of all later strata that one last scan yields
+   * Divides the vehicles into {@code stratumCount} strata, and covers those below {@code
+   * endStratum}.
    */
   AcknowledgedWriteCursor(
       WriteLog log,
       long endIndex,
-      int firstStratum,
+      int stratumCount,
       int endStratum,
-      @Nullable Predicate<KeyKind> remainderFilter) {
+      Predicate<KeyKind> kindFilter) {
     this.log = log;
     this.endIndex = endIndex;
+    this.stratumCount = stratumCount;
     this.endStratum = endStratum;
-    this.remainderFilter = remainderFilter;
-    stratum = firstStratum;
+    this.kindFilter = kindFilter;
     nextIndex = endIndex - 1;
   }
 
@@ -51,7 +50,7 @@ final class AcknowledgedWriteCursor {
   }
 
   boolean isExhausted() {
-    return stratum == endStratum + (remainderFilter == null ? 0 : 1);
+    return stratum == endStratum;
   }
 
   long findNext() {
@@ -64,7 +63,9 @@ final class AcknowledgedWriteCursor {
       long index = nextIndex--;
       int vehicleIndex = log.getVehicleIndex(index);
       KeyKind kind = log.getKind(index);
-      if (!isSelected(vehicleIndex, kind) || !log.hasFlag(index, WriteLog.ACKNOWLEDGED)) {
+      if (vehicleIndex % stratumCount != stratum
+          || !kindFilter.test(kind)
+          || !log.hasFlag(index, WriteLog.ACKNOWLEDGED)) {
         continue;
       }
       if (kind == KeyKind.HISTORY) {
@@ -77,11 +78,5 @@ final class AcknowledgedWriteCursor {
       }
     }
     return NONE;
-  }
-
-  private boolean isSelected(int vehicleIndex, KeyKind kind) {
-    return (remainderFilter != null && stratum == endStratum)
-        ? vehicleIndex % STRATUM_COUNT >= endStratum && remainderFilter.test(kind)
-        : vehicleIndex % STRATUM_COUNT == stratum;
   }
 }

@@ -114,17 +114,17 @@ public final class BenchConfig {
   @Option(names = "--convergence-timeout", description = "Promise 3: the limit, in seconds.")
   public double convergenceTimeoutSeconds = 60;
 
-  @Option(names = "--convergence-rate", description = "Promise 3: KV.LOCAL reads per second.")
+  @Option(names = "--convergence-rate", description = "Promise 3: values verified per second.")
   public double convergenceRate = 100_000;
 
   @Option(
       names = "--convergence-share",
-      description = "Promise 3: share of vehicles to check, rounded up to a multiple of 1/16.")
+      description = "Promise 3: share of vehicles whose values are verified, in steps of 1/16.")
   public double convergenceShare = 1;
 
   @Option(
       names = "--convergence-node",
-      description = "Promise 3: check the sequences of this node's copies outside the sample too.")
+      description = "Promise 3: refuse to start unless this node has copies to check.")
   public @Nullable String convergenceNode;
 
   @Option(

@@ -172,7 +172,7 @@ public final class BenchRun implements AutoCloseable {
     return checkConvergence(config.convergenceRate);
   }
 
-  /** Like {@link #checkConvergence()}, with {@code readRate} local reads per second. */
+  /** Like {@link #checkConvergence()}, with {@code readRate} value reads per second. */
   public CompletableFuture<Verdict> checkConvergence(double readRate) {
     waitForConvergenceCheck();
     long nowNanos = System.nanoTime();

@@ -77,41 +77,28 @@ final class GuaranteeChecks {
       return new Verdict(3, Status.NOT_CHECKED, "no convergence check ran");
     }
     double limit = config.convergenceTimeoutSeconds;
+    String mismatch =
+        sweep.lastMismatchSeconds() < 0
+            ? "none was seen behind"
+            : String.format(
+                Locale.ROOT, "one was last seen behind at %.1f s", sweep.lastMismatchSeconds());
     if (sweep.unconfirmedCount() > 0 || sweep.lastMismatchSeconds() > limit) {
-      // An unfinished sweep may not have reached its retries since the limit passed.
-      boolean proven = sweep.complete() || sweep.lastMismatchSeconds() > limit;
-      return new Verdict(
-          3, proven ? Status.FAIL : Status.INCONCLUSIVE, describeUnconfirmed(sweep, "copies"));
+      return new Verdict(3, Status.FAIL, describeUnconfirmed(sweep, "copies") + "; " + mismatch);
     }
-    int stratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
     String detail =
         String.format(
             Locale.ROOT,
-            "%d copies%s confirmed after %.1f s (limit %.0f s); %s",
+            "all %d copies confirmed after %.1f s (limit %.0f s); %s; %d values verified",
             sweep.confirmedCount(),
-            stratumCount == AcknowledgedWriteCursor.STRATUM_COUNT
-                ? ""
-                : " (%d of every 16 vehicles%s)"
-                    .formatted(
-                        stratumCount,
-                        config.convergenceNode == null
-                            ? ""
-                            : ", and all on " + config.convergenceNode),
             sweep.elapsedSeconds(),
             limit,
-            sweep.lastMismatchSeconds() < 0
-                ? "none was seen behind"
-                : String.format(
-                    Locale.ROOT,
-                    "one was last seen behind at %.1f s",
-                    sweep.lastMismatchSeconds()));
+            mismatch,
+            sweep.valueCount());
     if (!sweep.complete() || sweep.elapsedSeconds() > limit) {
       return new Verdict(
           3,
           Status.INCONCLUSIVE,
-          detail
-              + "; the scan did not finish in time: raise --convergence-rate or lower"
-              + " --convergence-share");
+          detail + "; the check was too slow to show when the copies arrived");
     }
     return new Verdict(3, sweep.confirmedCount() > 0 ? Status.PASS : Status.INCONCLUSIVE, detail);
   }

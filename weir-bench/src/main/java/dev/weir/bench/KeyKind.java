@@ -7,5 +7,9 @@ enum KeyKind {
   /** One key per report, with a TTL. */
   HISTORY,
   /** A key with several writers, contexts and deletes. */
-  SHARED
+  SHARED;
+
+  boolean hasSingleWriter() {
+    return this != SHARED;
+  }
 }

@@ -9,19 +9,13 @@ import org.jspecify.annotations.Nullable;
  * missing OK write is a violation at once; a HINTED write may appear until the timeout.
  */
 final class ReadBackSweep extends Sweep {
-  /** Past the timeout, the sweep continues while it confirms a key at least this often. */
-  private static final double MAX_IDLE_SECONDS = 10;
-
   /** The in-flight limit bounds the load; the read-back runs after the measured phases. */
   private static final double PROBE_RATE = 1e7;
 
-  private final double timeoutSeconds;
   private boolean hasStarted;
-  private double lastMismatchSeconds = -1;
 
   ReadBackSweep(Worker worker, BenchConfig config) {
-    super(worker, config, System.nanoTime(), PROBE_RATE);
-    timeoutSeconds = config.verifyTimeoutSeconds;
+    super(worker, config, System.nanoTime(), PROBE_RATE, config.verifyTimeoutSeconds);
   }
 
   @Override
@@ -46,38 +40,13 @@ final class ReadBackSweep extends Sweep {
   }
 
   @Override
-  void recordMismatch(History.Read read, String copyName, double seconds) {
-    lastMismatchSeconds = Math.max(lastMismatchSeconds, seconds);
-  }
-
-  @Override
-  double getLastMismatchSeconds() {
-    return lastMismatchSeconds;
-  }
-
-  @Override
-  boolean hasPendingMismatches() {
-    return false;
-  }
-
-  @Override
   @Nullable AcknowledgedWriteCursor beginPass() {
     if (hasStarted) {
       return null;
     }
     hasStarted = true;
+    int stratumCount = AcknowledgedWriteCursor.STRATUM_COUNT;
     return new AcknowledgedWriteCursor(
-        history.log, endIndex, 0, AcknowledgedWriteCursor.STRATUM_COUNT, null);
-  }
-
-  @Override
-  boolean shouldPauseScan(long unconfirmedCount, double elapsedSeconds) {
-    return false;
-  }
-
-  @Override
-  boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds) {
-    return elapsedSeconds > timeoutSeconds
-        && elapsedSeconds - lastConfirmationSeconds > Math.min(MAX_IDLE_SECONDS, timeoutSeconds);
+        history.log, history.log.getSize(), stratumCount, stratumCount, kind -> true);
   }
 }

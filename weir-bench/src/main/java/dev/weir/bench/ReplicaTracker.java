@@ -8,24 +8,21 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas of one worker's partitions during a convergence check, and the check's time limit. A
- * former replica deletes its copy, so a mismatch counts only once a later lookup has shown that its
- * node is still a replica. Owned by the worker's thread.
+ * The replicas of one worker's partitions during a convergence check. A former replica deletes its
+ * copy, so a mismatch counts only once a later lookup has shown that its node is still a replica.
+ * Owned by the worker's thread.
  */
 final class ReplicaTracker {
-  /** Time past the timeout in which a mismatch can still prove that the timeout was missed. */
-  private static final double MAX_GRACE_SECONDS = 5;
-
   private static final long LOOKUP_INTERVAL_NANOS = 250_000_000;
 
   private record Copy(int partition, String nodeName) {}
 
   private final Worker worker;
-  private final double timeoutSeconds;
+
   private final List<List<String>> replicaNames;
   private final ReplicaMap initialMap;
   private final BitSet workerPartitions = new BitSet();
-  private final BitSet changedPartitions = new BitSet();
+  private final List<BitSet> subscriptions = new ArrayList<>();
 
   /** The time of each copy's last mismatch, until a lookup starts for it. */
   private Map<Copy, Double> pendingMismatches = new HashMap<>();
@@ -34,15 +31,14 @@ final class ReplicaTracker {
   private long nextLookupNanos = System.nanoTime();
   private double lastMismatchSeconds = -1;
 
-  ReplicaTracker(Worker worker, BenchConfig config, ReplicaMap replicaMap) {
+  ReplicaTracker(Worker worker, ReplicaMap replicaMap) {
     this.worker = worker;
-    timeoutSeconds = config.convergenceTimeoutSeconds;
+
     initialMap = replicaMap;
     replicaNames = new ArrayList<>(replicaMap.replicaNamesByPartition());
     for (int index = 0; index < worker.history.keySpace.getVehicleCount(); index++) {
       workerPartitions.set(getPartition(index));
     }
-    changedPartitions.or(workerPartitions);
   }
 
   int getPartition(int vehicleIndex) {
@@ -59,15 +55,18 @@ final class ReplicaTracker {
 
   private void updatePartition(int partition, List<String> names) {
     if (!replicaNames.set(partition, names).equals(names)) {
-      changedPartitions.set(partition);
+      subscriptions.forEach(changedPartitions -> changedPartitions.set(partition));
     }
   }
 
-  /** Returns the partitions whose replicas changed since the last call; at first, all. */
-  BitSet takeChangedPartitions() {
-    BitSet partitions = (BitSet) changedPartitions.clone();
-    changedPartitions.clear();
-    return partitions;
+  /**
+   * Returns a set of all partitions, to which each partition is added again when its replicas
+   * change. The caller clears it.
+   */
+  BitSet subscribeToChanges() {
+    BitSet changedPartitions = (BitSet) workerPartitions.clone();
+    subscriptions.add(changedPartitions);
+    return changedPartitions;
   }
 
   void recordMismatch(int partition, String nodeName, double seconds) {
@@ -81,11 +80,6 @@ final class ReplicaTracker {
 
   boolean hasPendingMismatches() {
     return lookupCount > 0 || !pendingMismatches.isEmpty();
-  }
-
-  boolean hasTimedOut(double elapsedSeconds) {
-    return lastMismatchSeconds > timeoutSeconds
-        || elapsedSeconds > timeoutSeconds + Math.min(MAX_GRACE_SECONDS, timeoutSeconds);
   }
 
   void poll(long nowNanos) {

@@ -4,250 +4,256 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Promise 3 for the convergence node's single-writer keys outside the sample. That node is catching
- * up, so the sweep reads only sequences, in batches of one partition, and leaves a partition alone
- * for a while after a mismatch. Its rate follows this worker's own number of keys, because a few
- * workers can own nearly all of them. Owned by the worker's thread.
+ * Confirms every replica's copy of single-writer keys by its sequence, which a node looks up in its
+ * index without reading the value. Each node has its own queue and rate, so a slow or unreachable
+ * node delays no other, and reads one partition after another, so that its index blocks stay
+ * cached. Owned by the worker's thread.
  */
 final class SequenceSweep implements WorkerCheck {
-  private static final int BATCH_KEY_COUNT = 512;
+  private static final int MAX_IN_FLIGHT_COUNT_PER_NODE = 8;
+  private static final double MAX_RETRY_INTERVAL_SECONDS = 0.5;
 
-  /** The batch that tests a partition that is new, or was behind. */
-  private static final int TEST_KEY_COUNT = 32;
-
-  private static final int MAX_IN_FLIGHT_COUNT = 4;
-  private static final long RETRY_INTERVAL_NANOS = 1_000_000_000;
-
-  /** The normal rate reads all keys in this share of the timeout. */
+  /** The normal rate reads all of a node's keys in this share of the timeout. */
   private static final double DURATION_SHARE = 1.0 / 3;
 
   /** The rate rises if the remaining keys would not be read by this share of the timeout. */
-  private static final double DEADLINE_SHARE = 0.9;
+  private static final double DEADLINE_SHARE = 2.0 / 3;
 
+  // These bound the time that one poll takes from the load.
   private static final int MAX_LISTED_COUNT_PER_POLL = 8192;
+  private static final int MAX_BATCH_COUNT_PER_POLL = 8;
 
-  private static final class Partition {
-    final int index;
+  private static final class NodeQueue {
+    /** The copies with unconfirmed or unread writes, by partition. */
+    final Map<Integer, PartitionCopy> copies = new LinkedHashMap<>();
 
-    /** The unconfirmed writes, newest first: those are the likeliest to be missing. */
-    final LongArrayList writeIndexes = new LongArrayList();
+    /** The partitions that the node replicates, confirmed ones included. */
+    final BitSet partitions = new BitSet();
 
-    int firstUnconfirmed;
-    int mismatchCount;
-    boolean hasPassedTest;
-    boolean isInFlight;
-    long nextReadNanos = System.nanoTime();
-    String example = "";
-
-    Partition(int index) {
-      this.index = index;
-    }
-
-    int getRemainingCount() {
-      return writeIndexes.size() - firstUnconfirmed;
-    }
+    long listedCount;
+    int inFlightCount;
+    double nextSendSeconds;
   }
 
-  private final CompletableFuture<SweepResult> result = new CompletableFuture<>();
   private final Worker worker;
   private final History history;
-  private final ReplicaTracker replicas;
-  private final String nodeName;
-  private final long startNanos;
-  private final long endIndex;
-  private final int sampledStratumCount;
   private final double timeoutSeconds;
-  private final Map<Integer, Partition> partitions = new LinkedHashMap<>();
-
-  /** The node's partitions whose keys have been listed, or are being listed. */
-  private final BitSet listedPartitions = new BitSet();
-
-  private BitSet cursorPartitions = new BitSet();
-  private @Nullable AcknowledgedWriteCursor cursor;
-  private long listedCount;
+  private final long startNanos;
+  private final double minKeyRate;
+  private final ReplicaTracker replicas;
+  private final AcknowledgedWriteCursor cursor;
+  private final BitSet changedPartitions;
+  private final FailureStreak failures;
+  private final LongList[] writeIndexesByPartition;
+  private final Map<String, NodeQueue> queuesByName = new HashMap<>();
+  private final Deque<NodeQueue> sendOrder = new ArrayDeque<>();
   private long confirmedCount;
-  private int inFlightCount;
-  private double keyBudget;
-  private long lastPollNanos = System.nanoTime();
+  private double lastReplySeconds;
 
+  /** {@code minKeyRate} is in keys per second, over all nodes. */
   SequenceSweep(
       Worker worker,
-      BenchConfig config,
+      double timeoutSeconds,
       long startNanos,
-      String nodeName,
-      ReplicaTracker replicas) {
+      double minKeyRate,
+      ReplicaTracker replicas,
+      AcknowledgedWriteCursor cursor) {
     this.worker = worker;
-    this.replicas = replicas;
-    this.nodeName = nodeName;
+    this.timeoutSeconds = timeoutSeconds;
     this.startNanos = startNanos;
+    this.minKeyRate = minKeyRate;
+    this.replicas = replicas;
+    this.cursor = cursor;
     history = worker.history;
-    endIndex = history.log.getSize();
-    sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(config.convergenceShare);
-    timeoutSeconds = config.convergenceTimeoutSeconds;
+    changedPartitions = replicas.subscribeToChanges();
+    failures = new FailureStreak(timeoutSeconds);
+    writeIndexesByPartition = new LongList[changedPartitions.length()];
+    Arrays.setAll(writeIndexesByPartition, partition -> new LongArrayList());
   }
 
   @Override
-  public CompletableFuture<SweepResult> getResult() {
-    return result;
-  }
-
-  @Override
-  public void poll(long nowNanos) {
-    replicas.poll(nowNanos);
-    if (cursor == null) {
-      followRingChanges();
-    }
-    double elapsedSeconds = toSeconds(nowNanos);
-    boolean isFinished = cursor == null && partitions.isEmpty() && !replicas.hasPendingMismatches();
-    if (isFinished || replicas.hasTimedOut(elapsedSeconds)) {
-      result.complete(createResult(isFinished, elapsedSeconds));
-    } else if (cursor != null) {
-      listKeys(cursor);
-    } else {
-      sendBatches(nowNanos, elapsedSeconds);
-    }
-    lastPollNanos = nowNanos;
-  }
-
-  private SweepResult createResult(boolean isFinished, double elapsedSeconds) {
+  public SweepResult getResult() {
+    List<PartitionCopy> copies =
+        sendOrder.stream().flatMap(queue -> queue.copies.values().stream()).toList();
     return new SweepResult(
         confirmedCount,
-        partitions.values().stream().mapToLong(partition -> partition.mismatchCount).sum(),
-        isFinished,
-        elapsedSeconds,
-        replicas.getLastMismatchSeconds(),
-        partitions.values().stream()
-            .filter(partition -> partition.mismatchCount > 0)
+        0,
+        copies.stream().mapToLong(PartitionCopy::getUnconfirmedCount).sum(),
+        cursor.isExhausted() && copies.stream().noneMatch(PartitionCopy::hasUnreadWrites),
+        lastReplySeconds,
+        -1,
+        copies.stream()
+            .filter(copy -> copy.getUnconfirmedCount() > 0)
             .limit(SweepResult.MAX_EXAMPLE_COUNT)
-            .map(partition -> partition.example)
+            .map(copy -> copy.example)
             .toList());
   }
 
-  /** Drops the partitions that the node has lost, and starts to list those that it has gained. */
-  private void followRingChanges() {
-    cursorPartitions = replicas.takeChangedPartitions();
-    for (int index : cursorPartitions.stream().toArray()) {
-      boolean isReplica = replicas.getReplicaNames(index).contains(nodeName);
-      cursorPartitions.set(index, isReplica && !listedPartitions.get(index));
-      listedPartitions.set(index, isReplica);
-      if (!isReplica) {
-        partitions.remove(index);
+  @Override
+  public boolean poll(long nowNanos) {
+    if (!cursor.isExhausted()) {
+      listWrites();
+      return false;
+    }
+    changedPartitions.stream().forEach(this::assignPartition);
+    changedPartitions.clear();
+    if (failures.hasTimedOut() || sendOrder.stream().allMatch(queue -> queue.copies.isEmpty())) {
+      return true;
+    }
+    int batchCount = 0;
+    for (int step = 0; step < sendOrder.size() && batchCount < MAX_BATCH_COUNT_PER_POLL; step++) {
+      NodeQueue queue = sendOrder.remove();
+      sendOrder.add(queue);
+      while (trySendBatch(queue, toSeconds(nowNanos))) {
+        batchCount++;
       }
     }
-    if (!cursorPartitions.isEmpty()) {
-      cursor =
-          new AcknowledgedWriteCursor(
-              history.log,
-              endIndex,
-              sampledStratumCount,
-              sampledStratumCount,
-              kind -> kind != KeyKind.SHARED);
-    }
+    return false;
   }
 
-  private void listKeys(AcknowledgedWriteCursor writes) {
+  private void listWrites() {
     for (int step = 0; step < MAX_LISTED_COUNT_PER_POLL; step++) {
-      long writeIndex = writes.findNext();
+      long writeIndex = cursor.findNext();
       if (writeIndex == AcknowledgedWriteCursor.NONE) {
-        break;
-      }
-      int index = replicas.getPartition(history.log.getVehicleIndex(writeIndex));
-      if (cursorPartitions.get(index)) {
-        partitions.computeIfAbsent(index, Partition::new).writeIndexes.add(writeIndex);
-        listedCount++;
-      }
-    }
-    if (writes.isExhausted()) {
-      cursor = null;
-    }
-  }
-
-  private void sendBatches(long nowNanos, double elapsedSeconds) {
-    long remainingCount = 0;
-    for (Partition partition : partitions.values()) {
-      remainingCount += partition.getRemainingCount();
-    }
-    double keysPerSecond =
-        Math.max(
-            listedCount / (DURATION_SHARE * timeoutSeconds),
-            remainingCount / Math.max(0.001, DEADLINE_SHARE * timeoutSeconds - elapsedSeconds));
-    keyBudget =
-        Math.min(BATCH_KEY_COUNT, keyBudget + keysPerSecond * (nowNanos - lastPollNanos) / 1e9);
-    for (Partition partition : partitions.values()) {
-      if (keyBudget <= 0 || inFlightCount == MAX_IN_FLIGHT_COUNT) {
         return;
       }
-      if (!partition.isInFlight && nowNanos - partition.nextReadNanos >= 0) {
-        sendBatch(partition);
-      }
+      int partition = replicas.getPartition(history.log.getVehicleIndex(writeIndex));
+      writeIndexesByPartition[partition].add(writeIndex);
     }
   }
 
-  private void sendBatch(Partition partition) {
-    int keyCount =
-        Math.min(
-            partition.getRemainingCount(),
-            partition.hasPassedTest ? BATCH_KEY_COUNT : TEST_KEY_COUNT);
-    List<byte[]> keys = new ArrayList<>(keyCount);
-    for (int offset = 0; offset < keyCount; offset++) {
-      keys.add(getKey(partition.writeIndexes.getLong(partition.firstUnconfirmed + offset)));
+  /** Queues the partition on its new replicas, and drops it from its former ones. */
+  private void assignPartition(int partition) {
+    List<String> names = replicas.getReplicaNames(partition);
+    LongList writeIndexes = writeIndexesByPartition[partition];
+    if (writeIndexes.isEmpty()) {
+      return;
     }
-    keyBudget -= keyCount;
-    inFlightCount++;
-    partition.isInFlight = true;
+    for (String name : names) {
+      NodeQueue queue = queuesByName.computeIfAbsent(name, unused -> createQueue());
+      if (!queue.partitions.get(partition)) {
+        queue.partitions.set(partition);
+        queue.copies.put(partition, new PartitionCopy(partition, name, writeIndexes));
+        queue.listedCount += writeIndexes.size();
+      }
+    }
+    queuesByName.forEach(
+        (name, queue) -> {
+          if (queue.partitions.get(partition) && !names.contains(name)) {
+            queue.partitions.clear(partition);
+            queue.copies.remove(partition);
+          }
+        });
+  }
+
+  private NodeQueue createQueue() {
+    NodeQueue queue = new NodeQueue();
+    sendOrder.add(queue);
+    return queue;
+  }
+
+  private boolean trySendBatch(NodeQueue queue, double nowSeconds) {
+    if (nowSeconds < queue.nextSendSeconds || queue.inFlightCount == MAX_IN_FLIGHT_COUNT_PER_NODE) {
+      return false;
+    }
+    for (PartitionCopy copy : queue.copies.values()) {
+      if (copy.isDue(nowSeconds)) {
+        PartitionCopy.Batch batch = copy.takeBatch();
+        double intervalSeconds = batch.writeIndexes().length / getKeyRate(queue, nowSeconds);
+        // A late poll makes up for at most one window of batches.
+        queue.nextSendSeconds =
+            Math.max(
+                    queue.nextSendSeconds,
+                    nowSeconds - MAX_IN_FLIGHT_COUNT_PER_NODE * intervalSeconds)
+                + intervalSeconds;
+        sendBatch(queue, copy, batch);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private double getKeyRate(NodeQueue queue, double nowSeconds) {
+    long remainingCount =
+        queue.copies.values().stream().mapToLong(PartitionCopy::getRemainingCount).sum();
+    return Math.max(
+        Math.max(
+            minKeyRate / sendOrder.size(), queue.listedCount / (DURATION_SHARE * timeoutSeconds)),
+        remainingCount / Math.max(0.001, DEADLINE_SHARE * timeoutSeconds - nowSeconds));
+  }
+
+  private void sendBatch(NodeQueue queue, PartitionCopy copy, PartitionCopy.Batch batch) {
+    List<byte[]> keys = Arrays.stream(batch.writeIndexes()).mapToObj(this::getKey).toList();
+    queue.inFlightCount++;
     double sendSeconds = toSeconds(System.nanoTime());
     worker
         .store
-        .getLocalSequences(nodeName, keys)
-        .whenCompleteAsync(
-            (sequences, failure) -> handleReply(partition, keyCount, sequences, sendSeconds),
-            worker);
+        .getLocalSequences(copy.nodeName, keys)
+        .whenComplete(
+            (sequences, failure) ->
+                worker.execute(() -> handleReply(queue, copy, batch, sequences, sendSeconds)));
   }
 
   /** {@code sequences} is null if the read failed. */
   private void handleReply(
-      Partition partition, int keyCount, long @Nullable [] sequences, double sendSeconds) {
-    inFlightCount--;
-    partition.isInFlight = false;
-    LongList batch =
-        partition.writeIndexes.subList(
-            partition.firstUnconfirmed, partition.firstUnconfirmed + keyCount);
+      NodeQueue queue,
+      PartitionCopy copy,
+      PartitionCopy.Batch batch,
+      long @Nullable [] sequences,
+      double sendSeconds) {
+    queue.inFlightCount--;
+    lastReplySeconds = toSeconds(System.nanoTime());
+    LongList failedIndexes = findUnconfirmed(batch.writeIndexes(), sequences);
+    copy.finishBatch(batch, failedIndexes);
+    if (failedIndexes.size() < batch.writeIndexes().length) {
+      confirmedCount += batch.writeIndexes().length - failedIndexes.size();
+      failures.recordConfirmation();
+    }
+    if (copy.getRemainingCount() == 0) {
+      queue.copies.remove(copy.partition, copy);
+    }
+    if (failedIndexes.isEmpty()) {
+      return;
+    }
+    failures.recordFailure(sendSeconds);
+    copy.example =
+        "%s: %s %s"
+            .formatted(
+                copy.nodeName,
+                new String(getKey(failedIndexes.getLong(0)), US_ASCII),
+                sequences == null ? "could not be read" : "lacks its acknowledged sequence");
+    if (sequences != null) {
+      replicas.recordMismatch(copy.partition, copy.nodeName, sendSeconds);
+    }
+    if (sequences == null || batch.isRetry()) {
+      // Retries are closer together near the limit, where their time decides the verdict.
+      double limitDistanceSeconds = Math.abs(timeoutSeconds - lastReplySeconds);
+      copy.delayReadsUntil(
+          lastReplySeconds + Math.min(MAX_RETRY_INTERVAL_SECONDS, limitDistanceSeconds / 4));
+    }
+  }
+
+  private LongList findUnconfirmed(long[] writeIndexes, long @Nullable [] sequences) {
     long nowMs = System.currentTimeMillis();
-    // The unconfirmed writes move to the end of the batch, where the next one starts.
-    int mismatchCount = 0;
-    for (int offset = keyCount - 1; offset >= 0; offset--) {
-      long writeIndex = batch.getLong(offset);
-      if (sequences == null || !history.isConfirmedBy(writeIndex, sequences[offset], nowMs)) {
-        batch.set(keyCount - ++mismatchCount, writeIndex);
+    LongList failedIndexes = new LongArrayList();
+    for (int offset = 0; offset < writeIndexes.length; offset++) {
+      if (sequences == null
+          || !history.isConfirmedBy(writeIndexes[offset], sequences[offset], nowMs)) {
+        failedIndexes.add(writeIndexes[offset]);
       }
     }
-    partition.firstUnconfirmed += keyCount - mismatchCount;
-    confirmedCount += keyCount - mismatchCount;
-    partition.mismatchCount = mismatchCount;
-    partition.hasPassedTest = mismatchCount == 0;
-    if (mismatchCount > 0) {
-      partition.nextReadNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
-      partition.example =
-          "%s: %s %s"
-              .formatted(
-                  nodeName,
-                  new String(getKey(batch.getLong(keyCount - 1)), US_ASCII),
-                  sequences == null ? "could not be read" : "lacks its acknowledged sequence");
-      if (sequences != null) {
-        replicas.recordMismatch(partition.index, nodeName, sendSeconds);
-      }
-    } else if (partition.getRemainingCount() == 0) {
-      partitions.remove(partition.index, partition);
-    }
+    return failedIndexes;
   }
 
   private byte[] getKey(long writeIndex) {

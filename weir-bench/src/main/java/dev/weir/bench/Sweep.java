@@ -33,9 +33,8 @@ abstract class Sweep implements WorkerCheck {
 
   final History history;
   final Store store;
-  final long endIndex;
 
-  private final CompletableFuture<SweepResult> result = new CompletableFuture<>();
+  private final FailureStreak failures;
   private final Worker worker;
   private final long startNanos;
   private final double probesPerNano;
@@ -50,6 +49,7 @@ abstract class Sweep implements WorkerCheck {
   private LongArrayFIFOQueue currentRetries = new LongArrayFIFOQueue();
 
   private LongArrayFIFOQueue nextRetries = new LongArrayFIFOQueue();
+  private boolean isScanStopped;
   private long lastRetryRoundNanos;
   private long nextRetryNanos;
   private long lastPollNanos;
@@ -57,14 +57,15 @@ abstract class Sweep implements WorkerCheck {
   private int inFlightCount;
   private long unconfirmedCount;
   private long confirmedCount;
-  private double lastConfirmationSeconds;
+  private double lastReplySeconds;
 
-  Sweep(Worker worker, BenchConfig config, long startNanos, double probeRate) {
+  Sweep(
+      Worker worker, BenchConfig config, long startNanos, double probeRate, double timeoutSeconds) {
     this.worker = worker;
     this.startNanos = startNanos;
     history = worker.history;
     store = worker.store;
-    endIndex = history.log.getSize();
+    failures = new FailureStreak(timeoutSeconds);
     probesPerNano = probeRate / 1e9;
     maxInFlightCount = Math.min(MAX_IN_FLIGHT_COUNT, MAX_IN_FLIGHT_BYTES / config.valueSize);
     burstCount =
@@ -85,45 +86,40 @@ abstract class Sweep implements WorkerCheck {
   abstract boolean recordViolation(
       History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs);
 
-  /** {@code seconds} is the start of the read. */
-  abstract void recordMismatch(History.Read read, String copyName, double seconds);
-
-  abstract double getLastMismatchSeconds();
-
-  /** Returns whether a recorded mismatch may yet count, or not. */
-  abstract boolean hasPendingMismatches();
+  /** Called for a discrepancy that is read again. {@code seconds} is the start of the read. */
+  void recordMismatch(History.Read read, String copyName, double seconds) {}
 
   /** Called at first, and whenever every probe is confirmed. Null means that no pass is needed. */
   abstract @Nullable AcknowledgedWriteCursor beginPass();
 
-  /** Returns whether only retries are sent for now. */
-  abstract boolean shouldPauseScan(long unconfirmedCount, double elapsedSeconds);
-
-  abstract boolean hasTimedOut(double elapsedSeconds, double lastConfirmationSeconds);
-
-  @Override
-  public CompletableFuture<SweepResult> getResult() {
-    return result;
+  /** Starts no further probe. The sweep ends once those already started are confirmed. */
+  void stopScan() {
+    isScanStopped = true;
   }
 
   @Override
-  public void poll(long nowNanos) {
-    if (cursor == null || (cursor.isExhausted() && inFlightCount == 0 && unconfirmedCount == 0)) {
-      cursor = beginPass();
+  public SweepResult getResult() {
+    return new SweepResult(
+        confirmedCount,
+        confirmedCount,
+        unconfirmedCount,
+        isScanEnded(),
+        lastReplySeconds,
+        -1,
+        List.copyOf(examples.values()));
+  }
+
+  private boolean isScanEnded() {
+    return isScanStopped || cursor == null || cursor.isExhausted();
+  }
+
+  @Override
+  public boolean poll(long nowNanos) {
+    if (isScanEnded() && inFlightCount == 0 && unconfirmedCount == 0) {
+      cursor = isScanStopped ? null : beginPass();
     }
-    boolean isFinished = cursor == null && !hasPendingMismatches();
-    double elapsedSeconds = toSeconds(nowNanos);
-    if (isFinished || hasTimedOut(elapsedSeconds, lastConfirmationSeconds)) {
-      boolean hasFailures = cursor != null && cursor.isExhausted() && unconfirmedCount > 0;
-      result.complete(
-          new SweepResult(
-              confirmedCount,
-              unconfirmedCount,
-              isFinished || (hasFailures && !hasPendingMismatches()),
-              elapsedSeconds,
-              getLastMismatchSeconds(),
-              List.copyOf(examples.values())));
-      return;
+    if (cursor == null || failures.hasTimedOut()) {
+      return true;
     }
     probeBudget =
         Math.min(maxInFlightCount, probeBudget + (nowNanos - lastPollNanos) * probesPerNano);
@@ -134,14 +130,15 @@ abstract class Sweep implements WorkerCheck {
       nextRetries = emptyQueue;
       lastRetryRoundNanos = nowNanos;
     }
-    if (cursor != null && probeBudget >= burstCount) {
-      sendProbes(cursor, !shouldPauseScan(unconfirmedCount, elapsedSeconds));
+    if (probeBudget >= burstCount) {
+      sendProbes(cursor);
     }
+    return false;
   }
 
   /** Alternates between new keys and retries, so that neither starves the other. */
-  private void sendProbes(AcknowledgedWriteCursor writes, boolean mayScan) {
-    boolean scanning = mayScan;
+  private void sendProbes(AcknowledgedWriteCursor writes) {
+    boolean scanning = !isScanStopped;
     for (int step = 0; step < MAX_IN_FLIGHT_COUNT; step++) {
       if (probeBudget < 1 || inFlightCount >= maxInFlightCount) {
         return;
@@ -188,6 +185,7 @@ abstract class Sweep implements WorkerCheck {
       ReadResult reply,
       long sendNanos) {
     inFlightCount--;
+    lastReplySeconds = toSeconds(System.nanoTime());
     unconfirmedCount -= retry ? 1 : 0;
     examples.remove(probe);
     String problem = reply.isOk() ? "" : "failed with " + reply.code();
@@ -198,7 +196,7 @@ abstract class Sweep implements WorkerCheck {
       if (recordViolation(read, reply, discrepancy, nowMs) || discrepancy == null) {
         settled = true;
         confirmedCount += discrepancy == null ? 1 : 0;
-        lastConfirmationSeconds = toSeconds(System.nanoTime());
+        failures.recordConfirmation();
       } else {
         problem = discrepancy.describe();
         recordMismatch(read, copyName, toSeconds(sendNanos));
@@ -207,6 +205,7 @@ abstract class Sweep implements WorkerCheck {
     history.endRead(read);
     if (!settled) {
       unconfirmedCount++;
+      failures.recordFailure(toSeconds(sendNanos));
       nextRetries.enqueue(probe);
       if (retry) {
         long nowNanos = System.nanoTime();

@@ -5,16 +5,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a {@link Sweep}. Times are seconds since its start.
+ * The outcome of a {@link WorkerCheck}. Times are seconds since its start.
  *
  * @param confirmedCount reads that found what the history requires
+ * @param valueCount reads that also verified the value's bytes
  * @param unconfirmedCount keys or copies that were wrong or unreadable at their last read
  * @param complete whether every selected key was read at least once
- * @param lastMismatchSeconds the start of the last read that found a discrepancy, or -1
+ * @param elapsedSeconds the time of the last reply
+ * @param lastMismatchSeconds the start of the last read that found a replica behind, or -1
  * @param examples descriptions of unconfirmed keys or copies
  */
 record SweepResult(
     long confirmedCount,
+    long valueCount,
     long unconfirmedCount,
     boolean complete,
     double elapsedSeconds,
@@ -26,8 +29,13 @@ record SweepResult(
     if (first == null || second == null) {
       return first == null ? second : first;
     }
+    return add(first, second);
+  }
+
+  static SweepResult add(SweepResult first, SweepResult second) {
     return new SweepResult(
         first.confirmedCount + second.confirmedCount,
+        first.valueCount + second.valueCount,
         first.unconfirmedCount + second.unconfirmedCount,
         first.complete && second.complete,
         Math.max(first.elapsedSeconds, second.elapsedSeconds),

@@ -8,7 +8,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Runs the sweeps of one generator's workers, with or without load. Methods block. */
 final class Verifier implements AutoCloseable {
@@ -69,16 +68,11 @@ final class Verifier implements AutoCloseable {
     Map<ReplicaTracker, Worker> trackers = new ConcurrentHashMap<>();
     List<CompletableFuture<SweepResult>> results =
         startChecks(
-            worker ->
-                createConvergenceChecks(
-                    worker,
-                    startNanos,
-                    readRate,
-                    () -> {
-                      var tracker = new ReplicaTracker(worker, config, replicaMap);
-                      trackers.put(tracker, worker);
-                      return tracker;
-                    }));
+            worker -> {
+              var tracker = new ReplicaTracker(worker, replicaMap);
+              trackers.put(tracker, worker);
+              return new ConvergenceCheck(worker, config, startNanos, readRate, tracker);
+            });
     CompletableFuture<Void> finished =
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
     var highestEpoch = new AtomicLong();
@@ -114,16 +108,6 @@ final class Verifier implements AutoCloseable {
     return GuaranteeChecks.evaluateConvergence(config, total);
   }
 
-  private List<WorkerCheck> createConvergenceChecks(
-      Worker worker, long startNanos, double readRate, Supplier<ReplicaTracker> trackerFactory) {
-    var sample = new ConvergenceSweep(worker, config, startNanos, readRate, trackerFactory.get());
-    String nodeName = config.convergenceNode;
-    return nodeName == null
-        ? List.of(sample)
-        : List.of(
-            sample, new SequenceSweep(worker, config, startNanos, nodeName, trackerFactory.get()));
-  }
-
   private static boolean waitUntilDone(CompletableFuture<Void> future) {
     return future
         .thenApply(unused -> true)
@@ -134,7 +118,7 @@ final class Verifier implements AutoCloseable {
   /** Checks promise 1. The load must have stopped. */
   void readBack() {
     List<CompletableFuture<SweepResult>> results =
-        startChecks(worker -> List.of(new ReadBackSweep(worker, config)));
+        startChecks(worker -> new ReadBackSweep(worker, config));
     for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
       CheckResults checks = workers.get(index).history.results;
@@ -143,10 +127,9 @@ final class Verifier implements AutoCloseable {
   }
 
   /** Calls {@code factory} on each worker's thread, and returns one result per worker. */
-  private List<CompletableFuture<SweepResult>> startChecks(
-      Function<Worker, List<WorkerCheck>> factory) {
+  private List<CompletableFuture<SweepResult>> startChecks(Function<Worker, WorkerCheck> factory) {
     return workers.stream()
-        .map(worker -> worker.call(() -> worker.startChecks(factory.apply(worker))).join())
+        .map(worker -> worker.call(() -> worker.startCheck(factory.apply(worker))).join())
         .toList();
   }
 

@@ -1,7 +1,5 @@
 package dev.weir.bench;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +27,8 @@ final class Worker implements Executor, AutoCloseable {
   private final long tickNanos;
   private volatile boolean closed;
   private @Nullable LoadGenerator generator;
-  private final List<WorkerCheck> checks = new ArrayList<>();
+  private @Nullable WorkerCheck check;
+  private CompletableFuture<SweepResult> checkResult = new CompletableFuture<>();
 
   private Worker(History history, Store store, long tickNanos) {
     this.history = history;
@@ -79,16 +78,13 @@ final class Worker implements Executor, AutoCloseable {
   }
 
   /** Must be called on the worker's thread. */
-  CompletableFuture<SweepResult> startChecks(List<WorkerCheck> newChecks) {
-    if (!checks.isEmpty()) {
+  CompletableFuture<SweepResult> startCheck(WorkerCheck newCheck) {
+    if (check != null) {
       throw new IllegalStateException("a convergence check or a read-back is already running");
     }
-    checks.addAll(newChecks);
-    CompletableFuture<SweepResult> total = newChecks.get(0).getResult();
-    for (WorkerCheck check : newChecks.subList(1, newChecks.size())) {
-      total = total.thenCombine(check.getResult(), SweepResult::merge);
-    }
-    return failOnTermination(total);
+    check = newCheck;
+    checkResult = new CompletableFuture<>();
+    return failOnTermination(checkResult);
   }
 
   private void runLoop() {
@@ -99,9 +95,9 @@ final class Worker implements Executor, AutoCloseable {
         if (generator != null) {
           behind |= generator.poll(nowNanos);
         }
-        if (!checks.isEmpty()) {
-          checks.forEach(check -> check.poll(nowNanos));
-          checks.removeIf(check -> check.getResult().isDone());
+        if (check != null && check.poll(nowNanos)) {
+          checkResult.complete(check.getResult());
+          check = null;
         }
         if (!behind) {
           LockSupport.parkNanos(nowNanos + tickNanos - System.nanoTime());

@@ -1,10 +1,10 @@
 package dev.weir.bench;
 
-import java.util.concurrent.CompletableFuture;
-
-/** A check that a worker polls on its thread until it has a result. */
+/** A check that a worker polls on its thread. */
 interface WorkerCheck {
-  void poll(long nowNanos);
+  /** Sends the reads that are due, and returns whether the check has ended. */
+  boolean poll(long nowNanos);
 
-  CompletableFuture<SweepResult> getResult();
+  /** Returns the findings so far. */
+  SweepResult getResult();
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.weir.bench.FakeStore.Defect;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,10 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whole runs against {@link FakeStore}. Phases last for a number of writes, not for a time. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BenchRunTest {
+  private static final double SHORT_TIMEOUT_SECONDS = 0.5;
+
   private final FakeStore store = new FakeStore();
   private final BenchConfig config = new BenchConfig();
   private final List<Progress> progressReports = new CopyOnWriteArrayList<>();
@@ -136,7 +140,9 @@ class BenchRunTest {
       waitForWrites(2000);
       store.isolatedNode = "";
       CompletableFuture<Verdict> verdict = run.checkConvergence();
-      waitUntil(() -> store.localReadCount.get() > 1000);
+      waitUntil(() -> store.localReadCount.get() > 0);
+      // Returns after every worker has suspended its reads.
+      run.getReport();
       long quorumReadCount = store.quorumReadCount.get();
       waitForWrites(2000);
       assertThat(store.quorumReadCount).hasValue(quorumReadCount);
@@ -150,98 +156,121 @@ class BenchRunTest {
   }
 
   @Test
-  void convergenceScanPausesWhileManyCopiesAreBehind() {
-    config.workload = BenchConfig.Workload.HISTORY;
-    config.sharedShare = 0;
+  void convergenceReadsNoValueAndFewSequencesWhileReplicaIsBehind() {
+    configureHistoryOnly();
     try (BenchRun run = startRun()) {
       store.isolatedNode = "n2";
       waitForWrites(12_000);
+      run.stop();
+      long copyCount = 3 * store.writeCount.get();
       CompletableFuture<Verdict> verdict = run.checkConvergence();
-      waitForWrites(8000);
-      // The whole scan takes 36,000 reads.
-      assertThat(store.localReadCount.get()).isLessThan(18_000);
+      waitUntil(() -> store.sequenceReadCount.get() > copyCount + 500);
+      assertThat(store.localReadCount).hasValue(0);
+      assertThat(store.sequenceReadCount.get()).isLessThan(copyCount + copyCount / 8);
 
-      store.isolatedNode = "";
       store.repairReplicas();
       assertThat(verdict.join().status()).isEqualTo(PASS);
-      assertThat(store.localReadCount.get()).isGreaterThan(30_000);
+      assertThat(verdict.join().detail())
+          .contains("all " + copyCount + " copies", " " + copyCount + " values verified");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATEST", "HISTORY"})
+  void convergenceFailsForOneMissingCopyWithoutReadingItsValue(BenchConfig.Workload workload) {
+    configureHistoryOnly();
+    config.workload = workload;
+    config.threadCount = 1;
+    Verdict verdict = checkConvergenceAfter(() -> store.keyLostOnN2 = store.lastKeyOnN2);
+    assertThat(verdict.status()).isEqualTo(FAIL);
+    assertThat(verdict.detail()).contains("n2: " + store.keyLostOnN2);
+    assertThat(store.localReadCount).hasValue(0);
+  }
+
+  @Test
+  void convergenceFailsForOneCopyThatArrivesAfterTheLimit() {
+    configureHistoryOnly();
+    Verdict verdict =
+        checkConvergenceAfter(
+            () -> {
+              store.keyLostOnN2 = store.lastKeyOnN2;
+              store.lostKeyDelay = Duration.ofMillis((long) (SHORT_TIMEOUT_SECONDS * 1000));
+            });
+    assertThat(verdict.status()).isEqualTo(FAIL);
+    assertThat(verdict.detail()).contains("last seen behind");
+  }
+
+  @Test
+  void convergenceFailsForOneCopyWithWrongBytes() {
+    configureHistoryOnly();
+    try (BenchRun run = startRun()) {
+      waitForWrites(2000);
+      run.stop();
+      store.keyCorruptOnN2 = store.lastKeyOnN2;
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> verdict.isDone() || run.getReport().getVerdict(2).status() == FAIL);
+      assertThat(verdict).isNotDone();
+      assertThat(run.getReport().getVerdict(2).detail()).contains(store.keyCorruptOnN2);
     }
   }
 
   @Test
-  void convergenceNodeIsCheckedOutsideTheSample() {
+  void convergenceFailsForUnreachableReplica() {
+    Verdict verdict = checkConvergenceAfter(() -> store.unreachableNode = "n1");
+    assertThat(verdict.status()).isEqualTo(FAIL);
+    assertThat(verdict.detail()).contains("n1: ", "could not be read");
+  }
+
+  @Test
+  void convergenceIgnoresFormerReplica() {
+    try (BenchRun run = startRun()) {
+      store.isolatedNode = "n2";
+      waitForWrites(500);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> store.localReadCount.get() > 0);
+      store.removedNode = "n2";
+      assertThat(verdict.join().status()).isEqualTo(PASS);
+    }
+  }
+
+  @Test
+  void convergenceIsInconclusiveIfCopiesAreFirstReadAfterTheLimit() {
+    Verdict verdict =
+        checkConvergenceAfter(() -> store.pauseAtNextLocalRead(SHORT_TIMEOUT_SECONDS, () -> {}));
+    assertThat(verdict.status()).isEqualTo(INCONCLUSIVE);
+  }
+
+  @Test
+  void mismatchOnFormerReplicaDoesNotCountAsBehind() {
+    configureHistoryOnly();
+    try (BenchRun run = startRun()) {
+      waitForWrites(2000);
+      run.stop();
+      store.pauseAtNextLocalRead(0, () -> store.removedNode = "n2");
+      Verdict verdict = run.checkConvergence().join();
+      assertThat(verdict.status()).isEqualTo(PASS);
+      // n2 has confirmed nothing, so this count includes the copies of its replacements.
+      assertThat(verdict.detail())
+          .contains("all " + 3 * store.writeCount.get() + " copies", "none was seen behind");
+    }
+  }
+
+  /** One key per write. */
+  private void configureHistoryOnly() {
     config.workload = BenchConfig.Workload.HISTORY;
     config.sharedShare = 0;
     config.duplicateShare = 0;
-    config.convergenceShare = 0.01;
-    config.convergenceNode = "n2";
-    config.convergenceTimeoutSeconds = 15;
+  }
+
+  private Verdict checkConvergenceAfter(Runnable fault) {
+    config.convergenceTimeoutSeconds = SHORT_TIMEOUT_SECONDS;
     try (BenchRun run = startRun()) {
-      waitForWrites(4000);
-      long writeCount = store.writeCount.get();
+      waitForWrites(2000);
+      run.stop();
+      fault.run();
       Verdict verdict = run.checkConvergence().join();
-      assertThat(verdict.status()).isEqualTo(PASS);
-      assertThat(verdict.detail()).contains("1 of every 16 vehicles, and all on n2");
-      // n2 holds 3/4 of the keys. The sample reads 3/16 copies per key.
-      assertThat(store.sequenceReadCount.get()).isGreaterThan(writeCount / 2);
-      assertThat(store.localReadCount.get()).isLessThan(writeCount / 2);
-    }
-  }
-
-  @Test
-  void convergenceNodeFailsForOneMissingKey() {
-    config.workload = BenchConfig.Workload.HISTORY;
-    config.sharedShare = 0;
-    config.convergenceShare = 0.01;
-    config.convergenceNode = "n2";
-    config.convergenceTimeoutSeconds = 2;
-    try (BenchRun run = startRun()) {
-      waitForWrites(2000);
-      store.keyLostOnN2 = store.lastKeyOnN2;
-      waitForWrites(2000);
-      Verdict verdict = run.checkConvergence().join();
-      assertThat(verdict.status()).isEqualTo(FAIL);
-      assertThat(verdict.detail()).contains("n2: " + store.keyLostOnN2);
-    }
-  }
-
-  /** The timeout passes before the periodic refresh of the ring. */
-  @Test
-  void formerReplicaThatDeletedItsCopiesDoesNotFailConvergence() {
-    config.convergenceShare = 0.5;
-    config.convergenceNode = "n2";
-    config.convergenceTimeoutSeconds = 2;
-    try (BenchRun run = startRun()) {
-      store.isolatedNode = "n2";
-      waitForWrites(500);
-      CompletableFuture<Verdict> verdict = run.checkConvergence();
-      waitUntil(() -> store.localReadCount.get() > 0);
-      store.removedNode = "n2";
-      assertThat(verdict.join().status()).isNotEqualTo(FAIL);
-    }
-  }
-
-  @Test
-  void convergenceFollowsRingChange() {
-    try (BenchRun run = startRun()) {
-      store.isolatedNode = "n2";
-      waitForWrites(500);
-      CompletableFuture<Verdict> verdict = run.checkConvergence();
-      waitUntil(() -> store.localReadCount.get() > 0);
-      store.removedNode = "n2";
-      assertThat(verdict.join().status()).isEqualTo(PASS);
-    }
-  }
-
-  @Test
-  void convergenceIsInconclusiveWhenTheScanCannotFinish() {
-    config.convergenceTimeoutSeconds = 0.2;
-    config.convergenceRate = 100;
-    try (BenchRun run = startRun()) {
-      waitForWrites(2000);
-      assertThat(run.checkConvergence().join().status()).isEqualTo(INCONCLUSIVE);
-      assertThat(store.localReadCount.get()).isLessThan(500);
       assertThat(run.getReport().isPassed()).isFalse();
+      return verdict;
     }
   }
 

@@ -108,6 +108,10 @@ final class DiscardServer implements AutoCloseable {
       case "KV.REPLICAS" -> output.writeCharSequence("*3\r\n+n0\r\n+n1\r\n+n2\r\n", UTF_8);
       case "KV.GET" -> writeAbsent(output, "QUORUM");
       case "KV.LOCAL" -> writeAbsent(output, "LOCAL");
+      case "KV.LOCALSEQ" -> {
+        RespWriter.writeArrayHeader(output, arguments.length - 1);
+        output.writeCharSequence("$-1\r\n".repeat(arguments.length - 1), UTF_8);
+      }
       case "KV.MGET" -> {
         RespWriter.writeArrayHeader(output, arguments.length - 1);
         for (int index = 1; index < arguments.length; index++) {

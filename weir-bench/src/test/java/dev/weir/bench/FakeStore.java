@@ -3,6 +3,7 @@ package dev.weir.bench;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.protocol.Slots;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,9 +64,18 @@ final class FakeStore implements Store {
   /** This node is not a replica of any partition, and has deleted its copies. */
   volatile String removedNode = "";
 
+  /** This node answers no local read. */
+  volatile String unreachableNode = "";
+
+  volatile String keyCorruptOnN2 = "";
   volatile String keyLostOnN2 = "";
   volatile String lastKeyOnN2 = "";
 
+  /** If set, the lost key arrives once two reads have found it missing for longer than this. */
+  volatile Duration lostKeyDelay;
+
+  private final List<Long> lostKeyReadTimesNanos = new ArrayList<>();
+  private final AtomicReference<Runnable> nextLocalReadAction = new AtomicReference<>(() -> {});
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final Random random = new Random(7);
   private final Map<String, KeyState> states = new HashMap<>();
@@ -195,12 +206,25 @@ final class FakeStore implements Store {
   @Override
   public CompletableFuture<ReadResult> getLocal(String nodeName, byte[] key) {
     localReadCount.incrementAndGet();
-    return schedule(() -> createResult(getCopy(nodeName, key)));
+    if (nodeName.equals(unreachableNode)) {
+      return CompletableFuture.completedFuture(ReadResult.ofError("UNAVAILABLE"));
+    }
+    return schedule(
+        () -> {
+          ReadResult result = createResult(getCopy(nodeName, key));
+          if (nodeName.equals("n2") && new String(key, US_ASCII).equals(keyCorruptOnN2)) {
+            result.siblings().forEach(sibling -> sibling.value()[sibling.value().length - 1] ^= 1);
+          }
+          return result;
+        });
   }
 
   @Override
   public CompletableFuture<long[]> getLocalSequences(String nodeName, List<byte[]> keys) {
     sequenceReadCount.addAndGet(keys.size());
+    if (nodeName.equals(unreachableNode)) {
+      return CompletableFuture.failedFuture(new IllegalStateException("connection refused"));
+    }
     return schedule(
         () ->
             keys.stream()
@@ -213,9 +237,36 @@ final class FakeStore implements Store {
                 .toArray());
   }
 
+  /** Before the next local read, the store stops for {@code seconds} and runs {@code action}. */
+  void pauseAtNextLocalRead(double seconds, Runnable action) {
+    nextLocalReadAction.set(
+        () -> {
+          long endNanos = System.nanoTime() + (long) (seconds * 1e9);
+          Waits.waitUntil(() -> System.nanoTime() - endNanos >= 0);
+          action.run();
+        });
+  }
+
+  /** The second late read was also sent late, because it follows the reply to the first. */
+  private void recordLostKeyRead() {
+    lostKeyReadTimesNanos.add(System.nanoTime());
+    int count = lostKeyReadTimesNanos.size();
+    if (lostKeyDelay != null
+        && count > 1
+        && lostKeyReadTimesNanos.get(count - 2) - lostKeyReadTimesNanos.get(0)
+            > lostKeyDelay.toNanos()) {
+      keyLostOnN2 = "";
+    }
+  }
+
   private KeyState getCopy(String nodeName, byte[] key) {
+    nextLocalReadAction.getAndSet(() -> {}).run();
     String name = new String(key, US_ASCII);
-    if (nodeName.equals(removedNode) || (nodeName.equals("n2") && name.equals(keyLostOnN2))) {
+    if (nodeName.equals(removedNode)) {
+      return KeyState.EMPTY;
+    }
+    if (nodeName.equals("n2") && name.equals(keyLostOnN2)) {
+      recordLostKeyRead();
       return KeyState.EMPTY;
     }
     return outdatedCopies.getOrDefault(

@@ -30,7 +30,8 @@ class WeirStoreTest {
         BenchRun run = BenchRun.start(createConfig(), store, "healthy", progress -> {})) {
       waitUntil(() -> run.getReport().getPhase("healthy").writes().ok() >= 300);
       run.stop();
-      assertThat(run.checkConvergence().join().detail()).contains("nor a successor");
+      assertThat(run.checkConvergence().join().detail())
+          .contains("lacks its acknowledged sequence");
       run.verifyWrites();
       assertThat(run.getReport().getVerdict(1).detail()).contains("LOST_WRITE");
       assertThat(run.getReport().getVerdict(3).status()).isEqualTo(Verdict.Status.FAIL);

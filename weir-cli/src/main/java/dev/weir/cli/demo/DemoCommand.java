@@ -44,10 +44,10 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int MIN_LOCAL_READ_RATE = 10_000;
 
   /**
-   * Promise 3's check costs one disk read per copy and must end within the promise's 60 s, so above
-   * this rate it samples the vehicles.
+   * Promise 3's check confirms every copy by its sequence. Verifying a copy's bytes costs a disk
+   * read, so above this rate that part samples the vehicles.
    */
-  private static final double MAX_CHECKED_WRITE_RATE = 5_000;
+  private static final double MAX_CHECKED_WRITE_RATE = 1_250;
 
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
