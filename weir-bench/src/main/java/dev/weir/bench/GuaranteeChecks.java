@@ -7,9 +7,9 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the checker's findings and the phases' figures into one verdict per promise. */
-final class GuaranteeChecks {
-  private static final double MIN_THROUGHPUT_PERCENT = 80;
-  private static final double MAX_P99_MS = 50;
+public final class GuaranteeChecks {
+  public static final double MIN_THROUGHPUT_PERCENT = 80;
+  public static final double MAX_P99_MS = 50;
   private static final double MAX_REPLY_MS = 2000;
   private static final int REPLICA_COUNT = 3;
 
@@ -127,7 +127,7 @@ final class GuaranteeChecks {
     if (baseline.accepted() == 0) {
       return new Verdict(4, Status.INCONCLUSIVE, "the baseline phase accepted no write");
     }
-    double percent = 100 * fault.acceptedPerSecond() / baseline.acceptedPerSecond();
+    double percent = getThroughputPercent(baseline, fault);
     boolean kept = percent >= MIN_THROUGHPUT_PERCENT && fault.acceptedP99Ms() < MAX_P99_MS;
     return new Verdict(
         4,
@@ -143,6 +143,10 @@ final class GuaranteeChecks {
             MAX_P99_MS,
             fault.offered() - fault.accepted(),
             fault.offered()));
+  }
+
+  public static double getThroughputPercent(Figures baseline, Figures fault) {
+    return 100 * fault.acceptedPerSecond() / baseline.acceptedPerSecond();
   }
 
   private static @Nullable Figures findWrites(List<PhaseReport> phases, String name) {

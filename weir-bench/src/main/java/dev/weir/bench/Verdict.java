@@ -7,6 +7,8 @@ public record Verdict(int promise, Status status, String detail) {
     FAIL,
     /** The check ran, found no violation, and lacks the evidence to pass. */
     INCONCLUSIVE,
+    /** A timing limit was missed, and the host was too slow or too busy to test it. */
+    HOST_LIMITED,
     /** The run did not include this check. */
     NOT_CHECKED
   }

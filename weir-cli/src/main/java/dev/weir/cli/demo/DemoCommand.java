@@ -49,6 +49,7 @@ public final class DemoCommand implements Callable<Integer> {
    */
   private static final double MAX_CHECKED_WRITE_RATE = 1_250;
 
+  private static final Duration HOST_SAMPLE_DURATION = Duration.ofSeconds(1);
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Three copies of a value with its metadata, if no garbage is collected. */
@@ -113,7 +114,8 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter progress = json ? spec.commandLine().getErr() : spec.commandLine().getOut();
-    DemoSizing sizing = DemoSizing.detectFromHost();
+    HostLoad hostLoad = HostLoad.measurePeak(HOST_SAMPLE_DURATION);
+    DemoSizing sizing = DemoSizing.forHost(hostLoad);
     BenchConfig config = createBenchConfig(requireNonNullElse(rate, sizing.writeRate()));
     var durations =
         new DemoScenario.Durations(
@@ -133,6 +135,10 @@ public final class DemoCommand implements Callable<Integer> {
       missingCache.get().create(temporaryDirectory, progress);
     }
 
+    if (hostLoad.isBusy()) {
+      progress.println(
+          "The host is busy (" + hostLoad.describe() + "), so the demo is sized for the rest");
+    }
     progress.println("Weir demo on " + sizing.describe());
     progress.printf(
         Locale.ROOT,

@@ -1,5 +1,10 @@
 package dev.weir.cli.demo;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.weir.bench.GuaranteeChecks;
+import dev.weir.bench.PhaseReport;
 import dev.weir.bench.Report;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.Verdict.Status;
@@ -14,6 +19,7 @@ import java.util.Map;
 /**
  * What a demo measured, and the verdicts that follow from it.
  *
+ * @param hostLoad in the busiest part of the fault phase
  * @param hungTransferCount transfers without progress for the whole fault phase
  * @param healthCodes what {@code weir status} reported at the end of the fault phase
  * @param isolatedWrites writes to the only live node: first with the others paused, then killed
@@ -21,6 +27,7 @@ import java.util.Map;
  */
 record DemoResult(
     Report report,
+    HostLoad hostLoad,
     ContinuousRepair.Result repair,
     int hungTransferCount,
     List<String> healthCodes,
@@ -45,23 +52,27 @@ record DemoResult(
 
   boolean isPassed() {
     return exitedNodes.isEmpty()
-        && listVerdicts().stream().allMatch(verdict -> verdict.status() == Status.PASS);
+        && listVerdicts().stream()
+            .allMatch(
+                verdict ->
+                    verdict.status() == Status.PASS || verdict.status() == Status.HOST_LIMITED);
   }
 
   String describeFault() {
     return ("full repair rebuilt %d trees and repaired %d keys (longest time"
-            + " without progress: %d ms); %d transfers hung throughout; weir status reported %s")
+            + " without progress: %d ms); %d transfers hung throughout; weir status reported %s; %s")
         .formatted(
             repair.treesRebuilt(),
             repair.keysRepaired(),
             repair.longestStallMs(),
             hungTransferCount,
-            healthCodes);
+            healthCodes,
+            hostLoad.describe());
   }
 
   /** Good latency counts only if the faults were really present. */
   private Verdict evaluateTripleFault() {
-    Verdict measured = report.getVerdict(4);
+    Verdict measured = attributeToHost(report.getVerdict(4));
     List<String> gaps = new ArrayList<>();
     if (repair.treesRebuilt() == 0 || repair.longestStallMs() > MAX_REPAIR_STALL_MS) {
       gaps.add("repair did not progress throughout");
@@ -72,10 +83,44 @@ record DemoResult(
     if (hungTransferCount == 0) {
       gaps.add("no transfer hung throughout");
     }
-    if (gaps.isEmpty() || measured.status() != Status.PASS) {
+    if (gaps.isEmpty() || measured.status() == Status.FAIL) {
       return measured;
     }
     return new Verdict(4, Status.INCONCLUSIVE, String.join("; ", gaps) + "; " + measured.detail());
+  }
+
+  /**
+   * A slow or busy host explains a long tail. It does not excuse lost throughput, or a fault that
+   * delays the median write of the degraded node's keys by as much as the limit.
+   */
+  private Verdict attributeToHost(Verdict measured) {
+    if (measured.status() != Status.FAIL) {
+      return measured;
+    }
+    PhaseReport baseline = report.getPhase(report.config().baselinePhase);
+    PhaseReport fault = report.getPhase(report.config().faultPhase);
+    boolean isBaselineSlow = baseline.writes().acceptedP99Ms() >= GuaranteeChecks.MAX_P99_MS;
+    boolean isOnlyTailSlow =
+        GuaranteeChecks.getThroughputPercent(baseline.writes(), fault.writes())
+                >= GuaranteeChecks.MIN_THROUGHPUT_PERCENT
+            && getDegradedMedianMs(fault) - getDegradedMedianMs(baseline)
+                < GuaranteeChecks.MAX_P99_MS;
+    if (!isOnlyTailSlow || !(isBaselineSlow || hostLoad.isBusy())) {
+      return measured;
+    }
+    return new Verdict(
+        4,
+        Status.HOST_LIMITED,
+        (isBaselineSlow
+                ? "the host, not the fault, is the cause: the p99 exceeded the limit before any fault"
+                : "the host was too busy to test the p99: " + hostLoad.describe())
+            + "; "
+            + measured.detail());
+  }
+
+  private static double getDegradedMedianMs(PhaseReport phase) {
+    return requireNonNullElse(
+        requireNonNull(phase.watchedNode()).writes().p50Ms(), Double.POSITIVE_INFINITY);
   }
 
   private Verdict evaluateIsolatedWrites() {

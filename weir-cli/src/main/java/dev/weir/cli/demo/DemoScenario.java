@@ -105,7 +105,7 @@ final class DemoScenario {
       }
       ContinuousRepair repair = new ContinuousRepair(admin);
       HostFault hostFault = new HostFault(cluster, faultyNode, variant);
-      Polling.sleep(durations.fault());
+      HostLoad hostLoad = HostLoad.measurePeak(durations.fault());
       List<Long> hungIds = transfers.listHungIds(durations.fault());
       List<String> healthCodes =
           admin.get("/v1/status").path("health").findValuesAsText("code").stream()
@@ -137,6 +137,7 @@ final class DemoScenario {
       }
       return new DemoResult(
           load.getReport(),
+          hostLoad,
           repairResult,
           hungIds.size(),
           healthCodes,

@@ -2,11 +2,8 @@ package dev.weir.cli.demo;
 
 import dev.weir.cli.api.CommandException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.math.BigInteger;
 import java.util.OptionalInt;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The cluster and the load that fit a machine.
@@ -31,11 +28,16 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
   /** At a rate too low for batching, each write wakes about a dozen threads; journal/demo.md. */
   private static final int WRITE_RATE_PER_SCARCE_CORE = 75;
 
-  private static final Pattern CPU_RANGE = Pattern.compile("Cpus_allowed_list:\\s*(\\d+)-(\\d+)\n");
+  private static final int MIN_BUSY_CORE_COUNT = 2;
 
-  static DemoSizing detectFromHost() {
+  /** On a busy host, sizes for the cores that other processes leave, and pins nothing. */
+  static DemoSizing forHost(HostLoad load) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return forMachine(coreCount, findFirstCpu(coreCount));
+    if (!load.isBusy()) {
+      return forMachine(coreCount, findFirstCpu(coreCount));
+    }
+    int freeCount = Math.max(MIN_BUSY_CORE_COUNT, load.countFreeCpus());
+    return forMachine(Math.min(coreCount, freeCount), OptionalInt.empty());
   }
 
   static DemoSizing forMachine(int coreCount, OptionalInt firstCpu) {
@@ -92,18 +94,12 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
     }
   }
 
-  /** Present only on Linux, if this process may use all of one range of {@code coreCount} CPUs. */
+  /** Present if this process may use exactly one range of {@code coreCount} CPUs. */
   private static OptionalInt findFirstCpu(int coreCount) {
-    try {
-      Matcher range = CPU_RANGE.matcher(Files.readString(Path.of("/proc/self/status")));
-      if (!range.find()) {
-        return OptionalInt.empty();
-      }
-      int firstCpu = Integer.parseInt(range.group(1));
-      int lastCpu = Integer.parseInt(range.group(2));
-      return lastCpu - firstCpu + 1 == coreCount ? OptionalInt.of(firstCpu) : OptionalInt.empty();
-    } catch (IOException e) {
-      return OptionalInt.empty();
-    }
+    BigInteger cpuMask = HostLoad.readCpuMask();
+    int firstCpu = cpuMask.getLowestSetBit();
+    boolean isOneRange =
+        cpuMask.bitCount() == coreCount && cpuMask.bitLength() - firstCpu == coreCount;
+    return isOneRange ? OptionalInt.of(firstCpu) : OptionalInt.empty();
   }
 }

@@ -3,6 +3,8 @@ package dev.weir.cli.demo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.bench.BenchConfig;
+import dev.weir.bench.Figures;
+import dev.weir.bench.PhaseReport;
 import dev.weir.bench.Report;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.Verdict.Status;
@@ -14,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test spoils one measurement of a passing run. */
 class DemoResultTest {
@@ -23,13 +28,19 @@ class DemoResultTest {
   private RingHistory.Result rings = new RingHistory.Result(9, 100, List.of());
   private WriteProbe.Result probe = new WriteProbe.Result(Map.of("-UNAVAILABLE", 100), 0, 1_500);
   private List<String> exitedNodes = List.of();
+  private HostLoad hostLoad = new HostLoad(8, 0.02);
+  private List<PhaseReport> phases = List.of();
+  private int failedPromise;
 
   private DemoResult createResult() {
     List<Verdict> verdicts =
-        IntStream.rangeClosed(1, 5).mapToObj(i -> new Verdict(i, Status.PASS, "")).toList();
-    Report report = new Report(new BenchConfig(), List.of(0), List.of(), verdicts);
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(i -> new Verdict(i, i == failedPromise ? Status.FAIL : Status.PASS, ""))
+            .toList();
+    Report report = new Report(new BenchConfig(), List.of(0), phases, verdicts);
     return new DemoResult(
         report,
+        hostLoad,
         repair,
         hungTransferCount,
         List.of(),
@@ -50,6 +61,56 @@ class DemoResultTest {
   @Test
   void passesWithAllEvidence() {
     assertThat(createResult().isPassed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.02, 10, 1000, 5, FAIL",
+    "0.02, 50, 1000, 5, HOST_LIMITED",
+    "0.60, 10, 1000, 5, HOST_LIMITED",
+    "0.60, 70, 799, 5, FAIL",
+    "0.60, 70, 1000, 55, FAIL"
+  })
+  void onlyLongTailOnSlowOrBusyHostIsAttributedToHost(
+      double otherShare, double baselineP99Ms, long faultRate, double faultP50Ms, Status expected) {
+    failedPromise = 4;
+    hostLoad = new HostLoad(8, otherShare);
+    phases =
+        List.of(
+            createPhase("healthy", 1000, 5, baselineP99Ms),
+            createPhase("fault", faultRate, faultP50Ms, 90));
+    assertThat(createResult().listVerdicts().get(3).status()).isEqualTo(expected);
+    assertThat(createResult().isPassed()).isEqualTo(expected == Status.HOST_LIMITED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void busyHostExcusesNoOtherPromise(int promise) {
+    failedPromise = promise;
+    hostLoad = new HostLoad(8, 0.9);
+    assertVerdict(promise, Status.FAIL);
+  }
+
+  private static PhaseReport createPhase(String name, long rate, double p50Ms, double p99Ms) {
+    var writes =
+        new Figures(
+            rate,
+            rate,
+            rate,
+            0,
+            0,
+            Map.of(),
+            100,
+            (double) rate,
+            p50Ms,
+            p99Ms,
+            p99Ms,
+            p99Ms,
+            p99Ms,
+            p99Ms);
+    var watched = new PhaseReport.WatchedNode("n2", writes, writes, null);
+    return new PhaseReport(
+        name, 1, writes, writes, null, null, watched, new PhaseReport.Client(0, 0, 0), null);
   }
 
   @Test
