@@ -25,6 +25,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- One test JVM per 4 cores, and at least one. -->
+    <forkCount>0.25C</forkCount>
     <!-- processing and classfile report annotations of dependencies, not this project's code. -->
     <javac.lint>-Xlint:all,-processing,-classfile</javac.lint>
     <!-- Netty returns a future from every write; keys and values are byte arrays; wire formats use ordinals. -->
@@ -210,6 +212,10 @@
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.6</version>
+          <configuration>
+            <!-- A JVM holds its port reservations until it exits. -->
+            <reuseForks>false</reuseForks>
+          </configuration>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -3,10 +3,10 @@ package dev.weir.server;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -15,21 +15,39 @@ public final class TestSupport {
   /** Below Linux's ephemeral range, so no outgoing connection takes a port after the check. */
   private static final int FIRST_PORT = 26_200;
 
-  private static final int PORT_GROUP_COUNT = 260;
-  private static final AtomicInteger nextGroupIndex =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_GROUP_COUNT));
+  private static final int BLOCK_COUNT = 37;
+  private static final int PORT_GROUP_COUNT = 33;
+  private static final AtomicInteger nextGroupIndex = new AtomicInteger();
+
+  /** The first port of this JVM's block. It stays bound, so that other test JVMs skip the block. */
+  private static final ServerSocket RESERVATION = reserveBlock();
 
   private TestSupport() {}
+
+  private static ServerSocket reserveBlock() {
+    for (int index = 0; ; index++) {
+      try {
+        return bindLoopback(FIRST_PORT + index * (1 + 3 * PORT_GROUP_COUNT));
+      } catch (IOException e) {
+        if (index == BLOCK_COUNT - 1) {
+          throw new UncheckedIOException("no free port block from " + FIRST_PORT, e);
+        }
+      }
+    }
+  }
 
   /** Returns a port that is free together with the next two. */
   public static int findFreePorts() {
     for (int attempt = 0; attempt < PORT_GROUP_COUNT; attempt++) {
-      int port = FIRST_PORT + 3 * (nextGroupIndex.getAndIncrement() % PORT_GROUP_COUNT);
+      int port =
+          RESERVATION.getLocalPort()
+              + 1
+              + 3 * (nextGroupIndex.getAndIncrement() % PORT_GROUP_COUNT);
       if (isPortFree(port) && isPortFree(port + 1) && isPortFree(port + 2)) {
         return port;
       }
     }
-    throw new IllegalStateException("no free ports from " + FIRST_PORT);
+    throw new IllegalStateException("no free ports from " + RESERVATION.getLocalPort());
   }
 
   public static ServerSocket bindLoopback(int port) throws IOException {

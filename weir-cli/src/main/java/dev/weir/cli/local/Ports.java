@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds unused loopback ports by binding them. */
@@ -16,26 +17,52 @@ public final class Ports {
   // Below the ephemeral range, also where it is widened to 15,000, so that no outgoing connection
   // takes a stopped node's port.
   private static final int FIRST_CANDIDATE_PORT = 12_000;
-  private static final int CANDIDATE_BLOCK_COUNT = 40;
+  private static final int CANDIDATE_COUNT = 280;
 
-  /** Not a multiple of the port stride, so that the ports of neighbouring blocks interleave. */
-  private static final int BLOCK_SIZE = 23;
+  /** Held until this process exits. Guarded by the class. */
+  private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();
 
   private Ports() {}
 
-  /** Returns a base port at which {@code nodeCount} nodes can start. */
-  public static int findBasePort(int nodeCount) {
-    // A random first block makes concurrent callers unlikely to select the same one.
-    int firstBlock = ThreadLocalRandom.current().nextInt(CANDIDATE_BLOCK_COUNT);
-    for (int i = 0; i < CANDIDATE_BLOCK_COUNT; i++) {
-      int basePort = FIRST_CANDIDATE_PORT + (firstBlock + i) % CANDIDATE_BLOCK_COUNT * BLOCK_SIZE;
-      if (IntStream.range(0, nodeCount)
-          .allMatch(node -> findUsedPort(basePort + node * ClusterOptions.PORT_STRIDE).isEmpty())) {
-        return basePort;
+  /**
+   * Returns a base port at which {@code nodeCount} nodes can start. No other caller, in any
+   * process, gets these ports while this process runs.
+   */
+  public static synchronized int findBasePort(int nodeCount) {
+    int reservedCount = 0;
+    for (int index = 0; index < CANDIDATE_COUNT; index++) {
+      int clientPort = FIRST_CANDIDATE_PORT + index * ClusterOptions.PORT_STRIDE;
+      if (reservedCount == 0 && !areAvailable(clientPort, nodeCount)) {
+        continue;
+      }
+      reservedCount = tryReserve(clientPort) ? reservedCount + 1 : 0;
+      if (reservedCount == nodeCount) {
+        return clientPort - (nodeCount - 1) * ClusterOptions.PORT_STRIDE;
       }
     }
     throw new CommandException(
         "no free ports for %d nodes from port %d".formatted(nodeCount, FIRST_CANDIDATE_PORT));
+  }
+
+  private static boolean areAvailable(int basePort, int nodeCount) {
+    // The reservation is tested first, because testing a port binds it while its owner may start.
+    return IntStream.range(0, nodeCount)
+        .map(index -> basePort + index * ClusterOptions.PORT_STRIDE)
+        .allMatch(port -> canBind(getReservationPort(port)) && findUsedPort(port).isEmpty());
+  }
+
+  /** The last port of a node's stride, which the node does not use. */
+  private static int getReservationPort(int clientPort) {
+    return clientPort + ClusterOptions.PORT_STRIDE - 1;
+  }
+
+  private static boolean tryReserve(int clientPort) {
+    try {
+      return RESERVATIONS.add(
+          new ServerSocket(getReservationPort(clientPort), 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Returns the first used port of the node with {@code clientPort}. */
