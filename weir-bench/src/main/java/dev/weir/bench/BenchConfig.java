@@ -1,6 +1,10 @@
 package dev.weir.bench;
 
+import dev.weir.bench.history.KeySpace;
+import dev.weir.bench.history.WriteLog;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.Slots;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -132,7 +136,7 @@ public final class BenchConfig {
       description = "Promise 1: seconds to wait for a write that is not yet readable.")
   public double verifyTimeoutSeconds = 60;
 
-  int getWorkerCount() {
+  public int getWorkerCount() {
     if (threadCount > 0) {
       return threadCount;
     }
@@ -146,7 +150,29 @@ public final class BenchConfig {
     return 1.0 / generatorCount / getWorkerCount();
   }
 
-  boolean isClosedLoop() {
+  /** Selects the vehicles of one of this generator's workers. */
+  KeySpace createKeySpace(String runId, int workerIndex) {
+    int workerCount = getWorkerCount();
+    IntArrayList ids = new IntArrayList();
+    int ownedCount = 0;
+    for (int id = 0; id < vehicleCount; id++) {
+      int owner =
+          shardBySlot
+              ? KeySpace.computeSlot(id) * generatorCount / Slots.SLOT_COUNT
+              : id % generatorCount;
+      if (owner == generatorIndex && ownedCount++ % workerCount == workerIndex) {
+        ids.add(id);
+      }
+    }
+    if (ids.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--vehicles=%d leaves no vehicle for thread %d of generator %d"
+              .formatted(vehicleCount, workerIndex, generatorIndex));
+    }
+    return new KeySpace(runId, ids.toIntArray(), valueSize);
+  }
+
+  public boolean isClosedLoop() {
     return concurrency > 0;
   }
 
@@ -180,11 +206,11 @@ public final class BenchConfig {
     requireRange("--verify-timeout", verifyTimeoutSeconds, 0.1, 86_400);
   }
 
-  static void requireWriteRate(String name, double writeRate) {
+  public static void requireWriteRate(String name, double writeRate) {
     requireRange(name, writeRate, 0, 100_000_000);
   }
 
-  static void requireRange(String name, double value, double minimum, double maximum) {
+  public static void requireRange(String name, double value, double minimum, double maximum) {
     if (!(value >= minimum && value <= maximum)) {
       throw new IllegalArgumentException(
           "%s must be between %s and %s, but is %s"

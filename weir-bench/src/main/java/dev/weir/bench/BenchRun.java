@@ -1,5 +1,8 @@
 package dev.weir.bench;
 
+import dev.weir.bench.history.History;
+import dev.weir.bench.history.WriteLog;
+import dev.weir.bench.store.ReplicaMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,8 +69,8 @@ public final class BenchRun implements AutoCloseable {
     requireReplica("--convergence-node", config.convergenceNode, replicaMap);
     List<History> histories =
         IntStream.range(0, config.getWorkerCount())
-            .mapToObj(index -> new KeySpace(config, runId, index))
-            .map(keySpace -> new History(config, keySpace, new WriteLog(startEpochMs)))
+            .mapToObj(index -> config.createKeySpace(runId, index))
+            .map(keySpace -> new History(config.ttlSeconds, keySpace, new WriteLog(startEpochMs)))
             .toList();
     long delayMs = config.startAtEpochMs - System.currentTimeMillis();
     if (config.startAtEpochMs != 0 && delayMs < 0) {
@@ -103,7 +106,7 @@ public final class BenchRun implements AutoCloseable {
     return run;
   }
 
-  static void validatePhaseName(String name) {
+  public static void validatePhaseName(String name) {
     if (!PHASE_NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "phase name '%s' must consist of letters, digits, '_', '.' and '-'".formatted(name));
@@ -269,6 +272,27 @@ public final class BenchRun implements AutoCloseable {
       verifier.addTo(results);
       return Report.from(results);
     }
+  }
+
+  /**
+   * Merges the saved results of one run's generators, and saves them if {@code outputDirectory} is
+   * given.
+   */
+  public static Report mergeRecorded(List<Path> directories, @Nullable Path outputDirectory)
+      throws IOException {
+    RunResults first = new RunDirectory(directories.get(0)).loadResults();
+    RunResults merged = RunResults.createEmpty(first.config());
+    merged.add(first);
+    for (Path directory : directories.subList(1, directories.size())) {
+      merged.add(new RunDirectory(directory).loadResults());
+    }
+    Report report = Report.fromMerged(merged);
+    if (outputDirectory != null) {
+      RunDirectory output = new RunDirectory(outputDirectory);
+      output.createDirectory();
+      output.saveResults(merged, report);
+    }
+    return report;
   }
 
   private RunResults collectResults() {

@@ -1,6 +1,9 @@
 package dev.weir.bench;
 
 import dev.weir.bench.Verdict.Status;
+import dev.weir.bench.findings.CheckResults;
+import dev.weir.bench.findings.MissingReplies;
+import dev.weir.bench.findings.SweepResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,10 @@
 package dev.weir.bench;
 
-import dev.weir.bench.Store.ReadResult;
+import dev.weir.bench.findings.Violations;
+import dev.weir.bench.history.History;
+import dev.weir.bench.history.KeyKind;
+import dev.weir.bench.history.WriteLog;
+import dev.weir.bench.store.DataOperations.ReadResult;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.Collections;

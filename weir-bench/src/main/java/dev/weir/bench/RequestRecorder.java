@@ -1,5 +1,6 @@
 package dev.weir.bench;
 
+import dev.weir.bench.store.ReplicaMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

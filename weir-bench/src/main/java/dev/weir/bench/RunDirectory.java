@@ -2,6 +2,9 @@ package dev.weir.bench;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import dev.weir.bench.history.History;
+import dev.weir.bench.history.SharedKeyModel;
+import dev.weir.bench.history.WriteLog;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -110,8 +113,8 @@ record RunDirectory(Path path) {
       int workerIndex = histories.size();
       histories.add(
           new History(
-              file.config,
-              new KeySpace(file.config, file.runId, workerIndex),
+              file.config.ttlSeconds,
+              file.config.createKeySpace(file.runId, workerIndex),
               WriteLog.loadFromFile(getLogFile(workerIndex), file.startEpochMs, worker.writeCount),
               worker.sharedKeys));
     }

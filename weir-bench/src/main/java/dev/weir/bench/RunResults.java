@@ -1,5 +1,6 @@
 package dev.weir.bench;
 
+import dev.weir.bench.findings.CheckResults;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;

@@ -1,5 +1,13 @@
 package dev.weir.bench;
 
+import dev.weir.bench.check.ConvergenceCheck;
+import dev.weir.bench.check.ReadBackSweep;
+import dev.weir.bench.check.ReplicaTracker;
+import dev.weir.bench.check.WorkerCheck;
+import dev.weir.bench.findings.CheckResults;
+import dev.weir.bench.findings.SweepResult;
+import dev.weir.bench.history.History;
+import dev.weir.bench.store.ReplicaMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,9 +77,15 @@ final class Verifier implements AutoCloseable {
     List<CompletableFuture<SweepResult>> results =
         startChecks(
             worker -> {
-              var tracker = new ReplicaTracker(worker, replicaMap);
+              var tracker = new ReplicaTracker(worker.createCheckContext(), replicaMap);
               trackers.put(tracker, worker);
-              return new ConvergenceCheck(worker, config, startNanos, readRate, tracker);
+              return new ConvergenceCheck(
+                  worker.createCheckContext(),
+                  config.convergenceTimeoutSeconds,
+                  startNanos,
+                  readRate * config.getWorkerShare(),
+                  config.convergenceShare,
+                  tracker);
             });
     CompletableFuture<Void> finished =
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
@@ -118,7 +132,8 @@ final class Verifier implements AutoCloseable {
   /** Checks promise 1. The load must have stopped. */
   void readBack() {
     List<CompletableFuture<SweepResult>> results =
-        startChecks(worker -> new ReadBackSweep(worker, config));
+        startChecks(
+            worker -> new ReadBackSweep(worker.createCheckContext(), config.verifyTimeoutSeconds));
     for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
       CheckResults checks = workers.get(index).history.results;

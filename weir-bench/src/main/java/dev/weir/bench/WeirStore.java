@@ -2,6 +2,7 @@ package dev.weir.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.bench.findings.MissingReplies;
 import dev.weir.client.OverdueListener;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;

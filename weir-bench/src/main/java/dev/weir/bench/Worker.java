@@ -1,5 +1,9 @@
 package dev.weir.bench;
 
+import dev.weir.bench.check.CheckContext;
+import dev.weir.bench.check.WorkerCheck;
+import dev.weir.bench.findings.SweepResult;
+import dev.weir.bench.history.History;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -43,6 +47,10 @@ final class Worker implements Executor, AutoCloseable {
     thread.setDaemon(true);
     thread.start();
     return worker;
+  }
+
+  CheckContext createCheckContext() {
+    return new CheckContext(history, store, this);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.weir.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.weir.bench.findings.MissingReplies;
 import dev.weir.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,8 +26,8 @@ import java.util.stream.IntStream;
  * An in-memory store with the client protocol's semantics and selectable defects. Requests run on
  * one thread after a random delay, so they overtake each other.
  */
-final class FakeStore implements Store {
-  enum Defect {
+public final class FakeStore implements Store {
+  public enum Defect {
     NONE,
     LOSE_OK_WRITES,
     LOSE_HINTED_WRITES,
@@ -38,7 +39,7 @@ final class FakeStore implements Store {
     REFUSE_AS_SUPERSEDED
   }
 
-  static final int NODE_COUNT = 4;
+  public static final int NODE_COUNT = 4;
   static final int PARTITION_COUNT = 8;
 
   private record Version(long dot, Sibling sibling) {}
@@ -49,14 +50,14 @@ final class FakeStore implements Store {
     static final KeyState EMPTY = new KeyState(List.of(), Map.of(), Set.of());
   }
 
-  final AtomicLong writeCount = new AtomicLong();
+  public final AtomicLong writeCount = new AtomicLong();
   final AtomicLong quorumReadCount = new AtomicLong();
   final AtomicLong localReadCount = new AtomicLong();
   final AtomicLong sequenceReadCount = new AtomicLong();
-  volatile Defect defect = Defect.NONE;
+  public volatile Defect defect = Defect.NONE;
 
   /** The share of writes that fail, half of them stored all the same; as many are HINTED. */
-  volatile double faultShare;
+  public volatile double faultShare;
 
   /** This node misses writes while set. */
   volatile String isolatedNode = "";
@@ -164,7 +165,7 @@ final class FakeStore implements Store {
   }
 
   /** Loses all data, as a power loss without durable writes would. */
-  void clearData() {
+  public void clearData() {
     executor.execute(states::clear);
   }
 
@@ -308,7 +309,7 @@ final class FakeStore implements Store {
   @Override
   public void close() {}
 
-  void shutDown() {
+  public void shutDown() {
     executor.shutdownNow();
   }
 }

@@ -2,6 +2,8 @@ package dev.weir.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.bench.history.KeyKind;
+import dev.weir.bench.history.KeySpace;
 import dev.weir.protocol.Slots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,7 +27,7 @@ class KeySpaceTest {
     List<String> writers = new ArrayList<>();
     for (int worker = 0; worker < 8; worker++) {
       config.generatorIndex = worker / 2;
-      KeySpace keySpace = new KeySpace(config, "test", worker % 2);
+      KeySpace keySpace = config.createKeySpace("test", worker % 2);
       for (int index = 0; index < keySpace.getVehicleCount(); index++) {
         writers.add(keySpace.getWriter(index));
         int slot = Slots.getSlot(keySpace.getKey(KeyKind.HISTORY, index, 42));
@@ -40,7 +42,7 @@ class KeySpaceTest {
 
   @Test
   void consecutiveValuesAreIncompressible() throws IOException {
-    KeySpace keySpace = new KeySpace(config, "test", 0);
+    KeySpace keySpace = config.createKeySpace("test", 0);
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (DeflaterOutputStream deflater = new DeflaterOutputStream(compressed)) {
       for (int index = 0; index < 100; index++) {

@@ -5,6 +5,8 @@ import static dev.weir.bench.Verdict.Status.PASS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.weir.bench.findings.MissingReplies;
+import dev.weir.bench.store.ReplicaMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,6 +3,7 @@ package dev.weir.bench;
 import static dev.weir.bench.Waits.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.bench.findings.MissingReplies;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

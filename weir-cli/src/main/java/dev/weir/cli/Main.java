@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.bench.BenchCommand;
+import dev.weir.bench.command.BenchCommand;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.command.BackupCommands;
