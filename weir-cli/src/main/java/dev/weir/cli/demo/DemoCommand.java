@@ -41,7 +41,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int REPORT_INTERVAL_SECONDS = 10;
   private static final int WRITES_PER_READ = 10;
   private static final int LOCAL_READS_PER_WRITE = 8;
-  private static final int MIN_LOCAL_READ_RATE = 10_000;
+  private static final int MIN_LOCAL_READ_RATE = 2_500;
 
   /**
    * Promise 3's check confirms every copy by its sequence. Verifying a copy's bytes costs a disk

@@ -96,7 +96,7 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
 
   /** Present if this process may use exactly one range of {@code coreCount} CPUs. */
   private static OptionalInt findFirstCpu(int coreCount) {
-    BigInteger cpuMask = HostLoad.readCpuMask();
+    BigInteger cpuMask = HostLoad.ALLOWED_CPUS;
     int firstCpu = cpuMask.getLowestSetBit();
     boolean isOneRange =
         cpuMask.bitCount() == coreCount && cpuMask.bitLength() - firstCpu == coreCount;

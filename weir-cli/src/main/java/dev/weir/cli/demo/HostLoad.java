@@ -7,16 +7,22 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * The CPU time that other processes and the hypervisor took from the CPUs that this process may
- * use. The nodes' own time is excluded, so their background work cannot make the host look busy.
+ * The share of CPU time, from 0 to 1, that other processes and the hypervisor took. The nodes' own
+ * time is excluded, so their background work cannot make the host look busy.
  *
- * @param otherShare from 0 to 1
+ * @param allowedCpuShare of the {@code allowedCpuCount} CPUs that this process may use
+ * @param hostShare of all CPUs, whose processes share the disk, the caches and the physical cores
  */
-record HostLoad(int cpuCount, double otherShare) {
+record HostLoad(int allowedCpuCount, double allowedCpuShare, double hostShare) {
   private static final double MIN_BUSY_SHARE = 0.15;
 
   /** Long enough to average out the kernel's sampling error on two CPUs. */
@@ -28,58 +34,79 @@ record HostLoad(int cpuCount, double otherShare) {
   /** The columns user, nice, system and steal. Interrupts are mostly the nodes' own I/O. */
   private static final List<Integer> BUSY_COLUMNS = List.of(1, 2, 3, 8);
 
+  /** The CPUs that this process could use at its start, before the load generator was pinned. */
+  static final BigInteger ALLOWED_CPUS = readCpuMask();
+
+  record Sample(double timeSeconds, double ownCpuSeconds, List<String> statLines) {
+    /** Has one value per selected CPU. */
+    private LongSummaryStatistics sumBusyTicks(IntPredicate cpuFilter) {
+      return statLines.stream()
+          .filter(line -> line.matches("cpu\\d.*"))
+          .map(line -> line.substring("cpu".length()).split(" ", -1))
+          .filter(columns -> cpuFilter.test(Integer.parseInt(columns[0])))
+          .mapToLong(
+              columns ->
+                  BUSY_COLUMNS.stream().mapToLong(index -> Long.parseLong(columns[index])).sum())
+          .summaryStatistics();
+    }
+  }
+
   boolean isBusy() {
-    return otherShare >= MIN_BUSY_SHARE;
+    return getHigherShare() >= MIN_BUSY_SHARE;
+  }
+
+  private double getHigherShare() {
+    return Math.max(allowedCpuShare, hostShare);
   }
 
   int countFreeCpus() {
-    return (int) Math.round(cpuCount * (1 - otherShare));
+    return (int) Math.round(allowedCpuCount * (1 - allowedCpuShare));
   }
 
   String describe() {
-    return "other processes took %d%% of the CPU time".formatted(Math.round(otherShare * 100));
+    return "other processes took %d%% of the CPU time"
+        .formatted(Math.round(getHigherShare() * 100));
   }
 
   /** Blocks for {@code duration}, and returns the load of its busiest window. */
   static HostLoad measurePeak(Duration duration) {
-    BigInteger cpuMask = readCpuMask();
     long windowCount = Math.max(1, duration.dividedBy(WINDOW));
-    double peakShare = 0;
+    List<HostLoad> loads = new ArrayList<>();
     for (long index = 0; index < windowCount; index++) {
-      long startNanos = System.nanoTime();
-      double startSeconds = readOtherCpuSeconds(cpuMask);
+      Sample start = takeSample();
       Polling.sleep(duration.dividedBy(windowCount));
-      double otherSeconds = readOtherCpuSeconds(cpuMask) - startSeconds;
-      double totalSeconds = (System.nanoTime() - startNanos) / 1e9 * cpuMask.bitCount();
-      peakShare = Math.max(peakShare, otherSeconds / totalSeconds);
+      loads.add(between(start, takeSample(), ALLOWED_CPUS));
     }
-    return new HostLoad(cpuMask.bitCount(), Math.min(1, peakShare));
+    return Collections.max(loads, Comparator.comparingDouble(HostLoad::getHigherShare));
   }
 
-  private static double readOtherCpuSeconds(BigInteger cpuMask) {
+  static HostLoad between(Sample start, Sample end, BigInteger cpuMask) {
+    return new HostLoad(
+        cpuMask.bitCount(),
+        getOtherShare(start, end, cpuMask::testBit),
+        getOtherShare(start, end, cpu -> true));
+  }
+
+  private static double getOtherShare(Sample start, Sample end, IntPredicate cpuFilter) {
+    LongSummaryStatistics endTicks = end.sumBusyTicks(cpuFilter);
+    double busySeconds =
+        (endTicks.getSum() - start.sumBusyTicks(cpuFilter).getSum()) / TICKS_PER_SECOND;
+    double otherSeconds = busySeconds - (end.ownCpuSeconds - start.ownCpuSeconds);
+    return Math.max(
+        0, Math.min(1, otherSeconds / (end.timeSeconds - start.timeSeconds) / endTicks.getCount()));
+  }
+
+  private static Sample takeSample() {
     ProcessHandle self = ProcessHandle.current();
     long ownMs =
         Stream.concat(Stream.of(self), self.children())
             .flatMap(process -> process.info().totalCpuDuration().stream())
             .mapToLong(Duration::toMillis)
             .sum();
-    return parseBusySeconds(readLines("/proc/stat"), cpuMask) - ownMs / 1e3;
+    return new Sample(System.nanoTime() / 1e9, ownMs / 1e3, readLines("/proc/stat"));
   }
 
-  static double parseBusySeconds(List<String> statLines, BigInteger cpuMask) {
-    long tickCount = 0;
-    for (String line : statLines) {
-      String[] columns = line.split(" ", -1);
-      if (columns[0].matches("cpu\\d+")
-          && cpuMask.testBit(Integer.parseInt(columns[0].substring(3)))) {
-        tickCount += BUSY_COLUMNS.stream().mapToLong(index -> Long.parseLong(columns[index])).sum();
-      }
-    }
-    return tickCount / TICKS_PER_SECOND;
-  }
-
-  /** Returns the CPUs that this process may use. */
-  static BigInteger readCpuMask() {
+  private static BigInteger readCpuMask() {
     return readLines("/proc/self/status").stream()
         .filter(line -> line.startsWith("Cpus_allowed:"))
         .map(line -> new BigInteger(line.replaceAll(".*:|[\\s,]", ""), 16))

@@ -28,7 +28,7 @@ class DemoResultTest {
   private RingHistory.Result rings = new RingHistory.Result(9, 100, List.of());
   private WriteProbe.Result probe = new WriteProbe.Result(Map.of("-UNAVAILABLE", 100), 0, 1_500);
   private List<String> exitedNodes = List.of();
-  private HostLoad hostLoad = new HostLoad(8, 0.02);
+  private HostLoad hostLoad = new HostLoad(8, 0, 0.02);
   private List<PhaseReport> phases = List.of();
   private int failedPromise;
 
@@ -74,7 +74,7 @@ class DemoResultTest {
   void onlyLongTailOnSlowOrBusyHostIsAttributedToHost(
       double otherShare, double baselineP99Ms, long faultRate, double faultP50Ms, Status expected) {
     failedPromise = 4;
-    hostLoad = new HostLoad(8, otherShare);
+    hostLoad = new HostLoad(8, 0, otherShare);
     phases =
         List.of(
             createPhase("healthy", 1000, 5, baselineP99Ms),
@@ -87,7 +87,7 @@ class DemoResultTest {
   @ValueSource(ints = {1, 2, 3, 5})
   void busyHostExcusesNoOtherPromise(int promise) {
     failedPromise = promise;
-    hostLoad = new HostLoad(8, 0.9);
+    hostLoad = new HostLoad(8, 0, 0.9);
     assertVerdict(promise, Status.FAIL);
   }
 
