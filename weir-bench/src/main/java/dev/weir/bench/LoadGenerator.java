@@ -4,6 +4,7 @@ import dev.weir.bench.findings.Violations;
 import dev.weir.bench.history.History;
 import dev.weir.bench.history.KeyKind;
 import dev.weir.bench.history.WriteLog;
+import dev.weir.bench.store.DataOperations;
 import dev.weir.bench.store.DataOperations.ReadResult;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
@@ -212,7 +213,7 @@ final class LoadGenerator {
         scheduledNanos);
   }
 
-  private void submitWrite(Store.Write write, long scheduledNanos) {
+  private void submitWrite(DataOperations.Write write, long scheduledNanos) {
     long writeIndex = write.sequence();
     store.write(
         write,
