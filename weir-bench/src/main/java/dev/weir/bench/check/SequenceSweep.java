@@ -197,7 +197,7 @@ final class SequenceSweep implements WorkerCheck {
   }
 
   private void sendBatch(NodeQueue queue, PartitionCopy copy, PartitionCopy.Batch batch) {
-    List<byte[]> keys = Arrays.stream(batch.writeIndexes()).mapToObj(this::getKey).toList();
+    List<byte[]> keys = createKeys(batch.writeIndexes());
     queue.inFlightCount++;
     double sendSeconds = toSeconds(System.nanoTime());
     context
@@ -236,7 +236,7 @@ final class SequenceSweep implements WorkerCheck {
         "%s: %s %s"
             .formatted(
                 copy.nodeName,
-                new String(getKey(failedIndexes.getLong(0)), US_ASCII),
+                new String(createKeys(failedIndexes.getLong(0)).get(0), US_ASCII),
                 sequences == null ? "could not be read" : "lacks its acknowledged sequence");
     if (sequences != null) {
       replicas.recordMismatch(copy.partition, copy.nodeName, sendSeconds);
@@ -261,9 +261,20 @@ final class SequenceSweep implements WorkerCheck {
     return failedIndexes;
   }
 
-  private byte[] getKey(long writeIndex) {
-    return history.keySpace.getKey(
-        history.log.getKind(writeIndex), history.log.getVehicleIndex(writeIndex), writeIndex);
+  private List<byte[]> createKeys(long... writeIndexes) {
+    // A loop of its own lets the CPU overlap the cache misses in the log.
+    int[] vehicleIndexes = new int[writeIndexes.length];
+    for (int offset = 0; offset < writeIndexes.length; offset++) {
+      vehicleIndexes[offset] = history.log.getVehicleIndex(writeIndexes[offset]);
+    }
+    byte[][] keys = new byte[writeIndexes.length][];
+    for (int offset = 0; offset < keys.length; offset++) {
+      long writeIndex = writeIndexes[offset];
+      keys[offset] =
+          history.keySpace.getKey(
+              history.log.getKind(writeIndex), vehicleIndexes[offset], writeIndex);
+    }
+    return Arrays.asList(keys);
   }
 
   private double toSeconds(long nanos) {
