@@ -84,6 +84,8 @@ class EndToEndIT {
     runCommand("put @truck second --writer b --seq 1");
     assertThat(runCommand("get @truck").lines()).containsExactlyInAnyOrder("first", "second");
     assertThat(runWeir("put @truck old --writer a --seq 1").stderr()).contains("SUPERSEDED");
+    assertThat(runCommand("put @truck reset --writer a --seq 1 --epoch 1")).isEqualTo("OK");
+    assertThat(runCommand("get @truck").lines()).containsExactlyInAnyOrder("reset", "second");
 
     runCommand(
         "put @truck merged --context " + runJsonCommand("get @truck").get("context").asText());

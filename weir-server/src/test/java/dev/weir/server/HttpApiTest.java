@@ -30,6 +30,10 @@ class HttpApiTest extends SharedCluster {
         .startsWith("{\"value\":\"aGk=\",\"writer\":\"dw==\",\"sequence\":\"7\",\"timestamp_ms\":");
     assertThat(http.send("PUT " + path + "?writer=w&seq=6", "old").getOutcome())
         .isEqualTo("409 SUPERSEDED");
+    http.send("PUT /v1/kv/reset?writer=w&seq=7", "frozen");
+    assertThat(http.send("PUT /v1/kv/reset?writer=w&seq=1&epoch=1", "moving").status())
+        .isEqualTo(200);
+    assertThat(client.call("GET", "reset")).isEqualTo("moving");
 
     String context = body.get("context").asText();
     assertThat(http.send("DELETE " + path + "?context=" + context, "").status()).isEqualTo(200);

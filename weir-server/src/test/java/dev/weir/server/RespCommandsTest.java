@@ -55,6 +55,23 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
+  void laterEpochRestartsTheSequenceWithoutASibling() throws IOException {
+    client.call("KV.PUT", "reset", "frozen", "WRITER", "w", "SEQ", "4070908800000");
+
+    assertThat(client.call("KV.PUT", "reset", "moving", "WRITER", "w", "SEQ", "1", "epoch", "1"))
+        .isEqualTo("+OK");
+    assertThat(client.callForText("KV.PUT", "reset", "late", "WRITER", "w", "SEQ", "4070908800001"))
+        .isEqualTo(
+            "-SUPERSEDED sequence 4070908800001 of writer w is replaced by sequence 1 in epoch 1");
+    assertThat(client.call("GET", "reset")).isEqualTo("moving");
+    assertThat(client.call("KV.DEL", "reset", "WRITER", "w", "SEQ", "2", "EPOCH", "1"))
+        .isEqualTo("+OK");
+    assertThat(client.call("GET", "reset")).isNull();
+    assertThat(client.callForText("KV.PUT", "reset", "v", "EPOCH", "1"))
+        .isEqualTo("-ERR EPOCH needs WRITER and SEQ");
+  }
+
+  @Test
   void readsTheLocalCopyAndListsReplicas() throws Exception {
     client.call("KV.PUT", "local", "v", "TTL", "3600");
     TestSupport.waitUntil(

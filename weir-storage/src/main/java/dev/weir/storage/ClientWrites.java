@@ -132,9 +132,7 @@ final class ClientWrites {
       return;
     }
     long watermarkMs = index.getWatermarkMs(key.partitionIndex());
-    if (unmergedBytes > MAX_UNMERGED_BYTES
-        || WriteRule.decideWrite(KeyState.EMPTY, delta, origin, watermarkMs).loggedDelta()
-            == null) {
+    if (unmergedBytes > MAX_UNMERGED_BYTES || WriteRule.isBelowWatermark(delta, watermarkMs)) {
       writer.refuseWrite(callback);
       return;
     }

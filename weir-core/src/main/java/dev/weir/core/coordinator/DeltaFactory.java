@@ -85,8 +85,14 @@ final class DeltaFactory {
           ErrorCode.SUPERSEDED,
           describeSuperseded(dot, coveringDot.epoch(), coveringDot.sequence()));
     }
-    return KeyState.ofWrite(
-        version, Bounds.computeBoundMs(version, time.maxStampMs(), graceMs), replaced);
+    KeyState delta =
+        KeyState.ofWrite(
+            version, Bounds.computeBoundMs(version, time.maxStampMs(), graceMs), replaced);
+    // No read can have seen the dot that was just generated.
+    if (delta.versions().isEmpty()) {
+      throw createContextRefusal();
+    }
+    return delta;
   }
 
   static String describeSuperseded(Dot dot, long currentEpoch, long currentSequence) {
@@ -139,9 +145,13 @@ final class DeltaFactory {
     try {
       return ContextToken.decode(clusterId, request.key(), token, timestampMs);
     } catch (IllegalArgumentException e) {
-      throw new RefusedException(
-          ErrorCode.BADCONTEXT,
-          "the context is damaged, or comes from another key or cluster; read the key again");
+      throw createContextRefusal();
     }
+  }
+
+  private static RefusedException createContextRefusal() {
+    return new RefusedException(
+        ErrorCode.BADCONTEXT,
+        "the context is damaged, or comes from another key or cluster; read the key again");
   }
 }

@@ -26,10 +26,14 @@ public final class WriteRule {
         : decideClientWrite(current, delta, watermarkMs);
   }
 
+  /** A store refuses such a client write, because it may have collected a marker that covers it. */
+  public static boolean isBelowWatermark(KeyState write, long watermarkMs) {
+    return write.versions().get(0).horizonMs() < watermarkMs;
+  }
+
   private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {
     Version version = write.versions().get(0);
-    // The store may have collected a marker that covers such a write.
-    if (version.horizonMs() < watermarkMs) {
+    if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
     Decision decision = mergeDelta(current, write);

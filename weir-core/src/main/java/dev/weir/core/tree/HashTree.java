@@ -65,6 +65,7 @@ public final class HashTree {
       leaves[leafIndex] -= term;
       buckets.removeTerm(oldVersions.get(i).timestampMs(), term);
     }
+    leaves[leafIndex] += computeMarkerTerm(key, newState) - computeMarkerTerm(key, oldState);
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
       overwriteLog.recordOverwrite(key);
     }
@@ -139,6 +140,15 @@ public final class HashTree {
       }
     }
     return hash;
+  }
+
+  /**
+   * A merge can leave a key with markers and no version. Such a key has a term in its leaf only.
+   */
+  private static long computeMarkerTerm(Key key, KeyState state) {
+    return state.versions().isEmpty() && !state.isEmpty()
+        ? HASHER.hashLongLongToLong(key.getHash(), state.vector().getHash())
+        : 0;
   }
 
   private static long computeTerm(Key key, Version version, long stateHash) {

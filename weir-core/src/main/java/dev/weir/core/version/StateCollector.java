@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Implements {@link KeyState#collect}.
  *
- * <p>Invariant: while a key remembers anything, it keeps its <em>last version</em>, the one with
- * the highest bound. Hash trees have terms for versions only, so repair finds the markers through
- * it.
+ * <p>Invariant: while a key remembers anything, collection keeps its <em>last version</em>, the one
+ * with the highest bound. Time buckets have terms for versions only, so a comparison by time finds
+ * the markers through it, and a deleted key needs no further collection.
  */
 final class StateCollector {
   private StateCollector() {}

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
+import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -164,7 +166,9 @@ class CollectionModelTest {
       KeyState last = replicas.get(0).collect(nowMs, nowMs);
       assertThat(last.getCollectionTimeMs()).as("seed=%d", seed).isEqualTo(Long.MAX_VALUE);
       assertThat(last.isEmpty() || !isHistory).as("seed=%d leaves %s", seed, last).isTrue();
-      assertThat(last.versions().isEmpty())
+      var tree = new HashTree();
+      tree.updateKey(KEY, KeyState.EMPTY, last);
+      assertThat(Arrays.stream(tree.copyLeaves()).allMatch(leaf -> leaf == 0))
           .as("seed=%d leaves %s", seed, last)
           .isEqualTo(last.isEmpty());
       assertThat(KeyStateCodec.METADATA.fromBytes(KeyStateCodec.METADATA.toBytes(last)))

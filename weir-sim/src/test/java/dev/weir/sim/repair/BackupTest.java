@@ -126,6 +126,33 @@ class BackupTest {
   }
 
   @Test
+  void restoreRevivesNothingThatWasReplacedLongAgo() {
+    var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    submitWrite(fixture, "deleted", "value", "a", 1, 0).getResult();
+    submitWrite(fixture, "expiring", "value", "a", 1, 86_400).getResult();
+    fixture.cluster.writeValue(fixture.first, "chain", "first");
+    List<KeyEntry> backup = readBackup(fixture, () -> {});
+    submitWrite(fixture, "deleted", null, "a", 2, 0).getResult();
+    submitWrite(fixture, "expiring", null, "a", 2, 0).getResult();
+    SimulatedCluster cluster = fixture.cluster;
+    byte[] context =
+        cluster
+            .waitForResponse(cluster.submitRead(fixture.first, "chain", false))
+            .getResult()
+            .context();
+    var request = new WriteRequest(Key.of("chain"), "second".getBytes(UTF_8), null, 0, context, 0);
+    cluster.waitForResponse(cluster.submitWrite(fixture.second, request)).getResult();
+    waitForWatermark(fixture, fixture.getNowMs() + 60_000);
+    fixture.runSeconds(30);
+
+    restoreBackup(fixture, backup, () -> {});
+
+    assertThat(readSiblings(fixture, "deleted")).isEmpty();
+    assertThat(readSiblings(fixture, "expiring")).isEmpty();
+    assertThat(cluster.readValues(fixture.first, "chain")).containsExactly("second");
+  }
+
+  @Test
   void replicaThatMissedRestoreIsRepairedAboveWatermark() {
     var source = new RepairFixture(configureThreeNodes());
     source.storeKeys("key", 200, source.first, source.second, source.third);
