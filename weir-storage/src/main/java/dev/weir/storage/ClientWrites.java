@@ -240,8 +240,13 @@ final class ClientWrites {
       answeredUnmergedCount--;
     } else {
       write.isAnswered = true;
-      // The watermark was checked before the append.
-      WriteRule.Decision decision = WriteRule.decideWrite(current, write.delta, write.origin, 0);
+      // The write was logged, so a watermark that has passed it since must not refuse it.
+      long watermarkMs =
+          Math.min(
+              index.getWatermarkMs(write.key.partitionIndex()),
+              write.delta.versions().get(0).horizonMs());
+      WriteRule.Decision decision =
+          WriteRule.decideWrite(current, write.delta, write.origin, watermarkMs);
       long sequence = write.position.sequence();
       if (decision.loggedDelta() != null) {
         index.replaceState(write.key, current, decision.state());

@@ -129,7 +129,6 @@ class ReplayTest extends StoreTestBase {
     nowMs += ROUND_MS;
     var release = blockThreads(fixture.store.resources.lookupThread);
     var writes = new ArrayList<CompletableFuture<?>>();
-    LogStore store = fixture.store;
     for (int i = 0; i < KEY_COUNT; i++) {
       Key key = getKey(random.nextInt(KEY_COUNT));
       switch (random.nextInt(16)) {

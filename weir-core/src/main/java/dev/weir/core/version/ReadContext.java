@@ -26,13 +26,14 @@ public final class ReadContext {
    * @param watermarkMs {@code state} reflects every acknowledged write below this horizon
    */
   public static VersionVector createContext(KeyState state, long watermarkMs, long wallTimeMs) {
+    KeyState collected = state.collect(watermarkMs, wallTimeMs);
     List<Version> hidden =
-        state.versions().stream()
+        collected.versions().stream()
             .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
             .filter(version -> !version.isLive(wallTimeMs))
             .toList();
     long maxFloorMs = hidden.stream().mapToLong(Floors::getTimeMs).reduce(watermarkMs, Math::min);
-    return raiseFloors(removeVersions(state.vector(), hidden), maxFloorMs);
+    return raiseFloors(removeVersions(collected.vector(), hidden), maxFloorMs);
   }
 
   private static VersionVector removeVersions(VersionVector vector, List<Version> versions) {

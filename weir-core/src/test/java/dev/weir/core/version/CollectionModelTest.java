@@ -106,7 +106,7 @@ class CollectionModelTest {
               ? contexts.get(0)
               : random.nextBoolean() ? pickItem(contexts) : contexts.get(contexts.size() - 1);
       long ttlMs =
-          isHistory || random.nextBoolean() ? random.nextInt(4) * 4 : Version.NEVER_EXPIRES;
+          isHistory || random.nextBoolean() ? random.nextInt(4) * 4L : Version.NEVER_EXPIRES;
       if (random.nextBoolean()) {
         DotGenerator.Generated generated = generator.generateDot(KEY, ttlMs, nowMs);
         return new Request(
