@@ -16,6 +16,10 @@ final class BulkReader {
     remainingTerminatorBytes = 2;
   }
 
+  void discardPayload() {
+    target = null;
+  }
+
   boolean isActive() {
     return remainingTerminatorBytes > 0;
   }

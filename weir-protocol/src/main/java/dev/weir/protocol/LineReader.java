@@ -10,7 +10,9 @@ final class LineReader {
   static final int MAX_LINE_BYTES = 64 * 1024;
   private static final int MAX_QUOTED_BYTES = 32;
 
-  private byte[] bytes = new byte[64];
+  private static final int INITIAL_CAPACITY_BYTES = 64;
+
+  private byte[] bytes = new byte[INITIAL_CAPACITY_BYTES];
   private int length;
   private boolean complete;
   private boolean endsWithCrLf;
@@ -44,6 +46,18 @@ final class LineReader {
 
   boolean isWithinLine() {
     return !complete && length > 0;
+  }
+
+  /** Frees the memory of a long line that is complete and no longer needed. */
+  void shrinkBuffer() {
+    if (complete && bytes.length > INITIAL_CAPACITY_BYTES) {
+      bytes = new byte[INITIAL_CAPACITY_BYTES];
+    }
+  }
+
+  /** Returns the memory that this line takes beyond that of a short one. */
+  int getExtraBytes() {
+    return bytes.length - INITIAL_CAPACITY_BYTES;
   }
 
   private void growBuffer() {

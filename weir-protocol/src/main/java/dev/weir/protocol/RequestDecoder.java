@@ -24,6 +24,12 @@ public final class RequestDecoder {
   /** The sum of the argument lengths; admits the largest {@code KV.MGET}. */
   public static final int MAX_REQUEST_BYTES = MAX_ARGUMENT_COUNT * Limits.MAX_KEY_BYTES;
 
+  /** Approximates an array's header and reference, so that empty arguments count too. */
+  public static final int ARGUMENT_OVERHEAD_BYTES = 20;
+
+  private static final Request.Refused MEMORY_REFUSAL =
+      new Request.Refused(ErrorCode.OVERLOADED, "too many large requests are being received");
+
   private static final byte[][] NO_ARGUMENTS = new byte[0][];
 
   private final LineReader line = new LineReader();
@@ -45,9 +51,24 @@ public final class RequestDecoder {
     this.availableBytes = availableBytes;
   }
 
-  /** Returns the bytes allocated for the arguments of the incomplete request. */
+  /** Returns the bytes allocated for the incomplete request. */
   public long getBufferedBytes() {
-    return arguments.length == 0 ? 0 : requestBytes;
+    long argumentBytes = arguments.length == 0 ? 0 : requestBytes;
+    return argumentBytes + (long) arguments.length * ARGUMENT_OVERHEAD_BYTES + line.getExtraBytes();
+  }
+
+  /**
+   * Frees the incomplete request and skips its remainder. Returns its refusal, or null if no array
+   * is being buffered.
+   */
+  public Request.@Nullable Refused abandonRequest() {
+    if (arguments.length == 0) {
+      return null;
+    }
+    isSkipping = true;
+    arguments = NO_ARGUMENTS;
+    bulk.discardPayload();
+    return MEMORY_REFUSAL;
   }
 
   /** Returns whether the input so far ends inside a request. */
@@ -62,6 +83,15 @@ public final class RequestDecoder {
    * @throws RespProtocolException if the stream is malformed
    */
   public @Nullable Request decode(ByteBuf input) {
+    Request request = readRequest(input);
+    line.shrinkBuffer();
+    if (line.getExtraBytes() > availableBytes) {
+      throw new RespProtocolException("line exceeds availableBytes=" + availableBytes);
+    }
+    return request;
+  }
+
+  private @Nullable Request readRequest(ByteBuf input) {
     while (true) {
       if (bulk.isActive()) {
         if (!bulk.readPayload(input)) {
@@ -101,7 +131,7 @@ public final class RequestDecoder {
       return createCountRefusal(argumentCount);
     }
     arguments = new byte[(int) remainingArgumentCount][];
-    return null;
+    return getBufferedBytes() > availableBytes ? abandonRequest() : null;
   }
 
   private Request.@Nullable Refused startArgument() {
@@ -117,9 +147,8 @@ public final class RequestDecoder {
         refusal = createRefusal("argument " + index, length, "bytes", Limits.MAX_VALUE_BYTES);
       } else if (requestBytes > maxRequestBytes) {
         refusal = createRefusal("request", requestBytes, "bytes or more", maxRequestBytes);
-      } else if (requestBytes > availableBytes) {
-        refusal =
-            new Request.Refused(ErrorCode.OVERLOADED, "too many large requests are being received");
+      } else if (getBufferedBytes() > availableBytes) {
+        refusal = MEMORY_REFUSAL;
       } else {
         arguments[index] = new byte[(int) length];
         bulk.startPayload(length, arguments[index]);

@@ -113,12 +113,27 @@ class RequestDecoderTest {
   @Test
   void countsAnIncompleteRequestAndShedsOnePastTheAvailableMemory() {
     RequestDecoder decoder = new RequestDecoder();
-    decoder.setAvailableBytes(8);
+    int overheadBytes = 2 * RequestDecoder.ARGUMENT_OVERHEAD_BYTES;
+    decoder.setAvailableBytes(overheadBytes + 8);
     assertThat(decodeToText(decoder, "*2\r\n" + encodeBulk(5), 1)).isEmpty();
-    assertThat(decoder.getBufferedBytes()).isEqualTo(5);
+    assertThat(decoder.getBufferedBytes()).isEqualTo(overheadBytes + 5);
     assertThat(decodeToText(decoder, encodeBulk(5) + PING, 1))
         .containsExactly("OVERLOADED too many large requests are being received", "PING");
     assertThat(decoder.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void skipsTheRemainderOfARequestThatIsAbandonedAtAnyOffset() {
+    String request = "*2\r\n$4\r\nECHO\r\n$8\r\n\r\nQUIT\r\n\r\n";
+    for (int offset = "*2\r\n".length(); offset < request.length(); offset++) {
+      RequestDecoder decoder = new RequestDecoder();
+      assertThat(decodeToText(decoder, request.substring(0, offset), 1)).isEmpty();
+      assertThat(decoder.abandonRequest()).isNotNull();
+      assertThat(decoder.abandonRequest()).isNull();
+      assertThat(decoder.getBufferedBytes()).isZero();
+      assertThat(decodeToText(decoder, request.substring(offset) + PING, 1))
+          .containsExactly("PING");
+    }
   }
 
   @Test

@@ -38,11 +38,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -57,6 +59,7 @@ public final class WeirServer implements AutoCloseable {
   private static final long EXIT_TIMEOUT_SECONDS = 10;
 
   private static final int RESOLVER_THREAD_COUNT = 4;
+  private static final int MAX_QUEUED_HANDSHAKE_COUNT = 4096;
 
   private final Deque<AutoCloseable> resources;
   private final NettyEventLoop loop;
@@ -75,7 +78,9 @@ public final class WeirServer implements AutoCloseable {
     }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
-    var tls = new Tls(settings, worker);
+    var tls = new Tls(settings, startHandshakeThread(self.id() + "-tls-peer"));
+    Tls clientTls = tls.withHandshakeExecutor(startHandshakeThread(self.id() + "-tls-client"));
+    Tls httpTls = tls.withHandshakeExecutor(startHandshakeThread(self.id() + "-tls-http"));
     CompletableFuture<Void> preload = ClassPreloader.startLoading();
 
     DataDirectory directory =
@@ -96,8 +101,8 @@ public final class WeirServer implements AutoCloseable {
     var clientAddress = new InetSocketAddress(address, listen.port());
     var httpAddress = new InetSocketAddress(address, listen.getHttpPort());
     var peerAddress = new InetSocketAddress(address, listen.getPeerPort());
-    var clientListener = new Listener("client", clientAddress, loop.getGroup(), tls);
-    var httpListener = new Listener("HTTP", httpAddress, httpThread, tls);
+    var clientListener = new Listener("client", clientAddress, loop.getGroup(), clientTls);
+    var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls);
     var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls);
 
     var network =
@@ -209,6 +214,20 @@ public final class WeirServer implements AutoCloseable {
   private Executor startThreadPool(String name, int threadCount) {
     ExecutorService pool =
         Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    resources.push(pool::shutdownNow);
+    return pool;
+  }
+
+  /** The queue is bounded because the task of a closed connection stays in it. */
+  private Executor startHandshakeThread(String name) {
+    var pool =
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_HANDSHAKE_COUNT),
+            new DefaultThreadFactory(name, true));
     resources.push(pool::shutdownNow);
     return pool;
   }

@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Two of the three nodes are frozen, so every write waits for its whole deadline. */
 class StalledPipelineTest extends SharedCluster {
-  private final CountDownLatch resume = new CountDownLatch(1);
 
   @Override
   String[] getSettings() {
@@ -20,28 +17,7 @@ class StalledPipelineTest extends SharedCluster {
 
   @BeforeAll
   void freezePeers() {
-    for (int index : List.of(1, 2)) {
-      cluster
-          .getServer(index)
-          .queryNode(
-              node -> {
-                node.getContext().loop().execute(this::waitUntilResumed);
-                return true;
-              });
-    }
-  }
-
-  private void waitUntilResumed() {
-    try {
-      resume.await();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  @AfterAll
-  void resumePeers() {
-    resume.countDown();
+    List.of(1, 2).forEach(cluster::freezeNode);
   }
 
   /** Each further 16,384 commands once waited for one more deadline. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class TestCluster implements AutoCloseable {
   private final List<String> overrides;
   private final int[] ports;
   private final List<WeirServer> servers = new ArrayList<>();
+  private final CompletableFuture<Boolean> isClosing = new CompletableFuture<>();
 
   TestCluster(Path directory, Map<String, String> environment, String... overrides) {
     this(
@@ -35,7 +37,7 @@ final class TestCluster implements AutoCloseable {
     this.directory = directory;
     this.environment = environment;
     this.overrides = List.of(overrides);
-    IntStream.range(0, NODE_COUNT).forEach(index -> servers.add(startNode(index)));
+    IntStream.range(0, ports.length).forEach(index -> servers.add(startNode(index)));
   }
 
   static ServerOptions.Builder createOptions(
@@ -64,7 +66,7 @@ final class TestCluster implements AutoCloseable {
   void formRing(Callable<RespTestClient> connector) throws Exception {
     servers
         .get(0)
-        .queryNode(node -> node.getOperations().initCluster(NODE_COUNT, PARTITION_COUNT, false))
+        .queryNode(node -> node.getOperations().initCluster(ports.length, PARTITION_COUNT, false))
         .get(60, TimeUnit.SECONDS);
     for (WeirServer server : servers) {
       TestSupport.waitUntil(
@@ -91,6 +93,20 @@ final class TestCluster implements AutoCloseable {
     return new RespTestClient(ports[index]);
   }
 
+  /** Blocks the node's event loop, as SIGSTOP would, until this cluster is closed. */
+  void freezeNode(int index) {
+    var isFrozen = new CompletableFuture<Boolean>();
+    servers
+        .get(index)
+        .queryNode(node -> node.getContext().loop())
+        .execute(
+            () -> {
+              isFrozen.complete(true);
+              isClosing.join();
+            });
+    isFrozen.join();
+  }
+
   void stopNode(int index) {
     servers.get(index).close();
   }
@@ -102,6 +118,7 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosing.complete(true);
     servers.forEach(WeirServer::close);
   }
 }

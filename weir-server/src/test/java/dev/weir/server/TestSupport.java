@@ -2,11 +2,13 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.weir.server.loop.NettyEventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -61,6 +63,13 @@ public final class TestSupport {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Runs {@code task}, and waits for the end of that pass, at which the output is flushed. */
+  public static void runOnLoop(NettyEventLoop loop, Runnable task) {
+    CompletableFuture.runAsync(task, loop)
+        .thenRunAsync(() -> {}, next -> loop.execute(() -> loop.executeAfterNextRead(next)))
+        .join();
   }
 
   public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {

@@ -8,6 +8,6 @@ public enum TrafficClass {
   CONTROL,
   /** Repair, handoff and transfer. */
   BACKGROUND,
-  /** Range reads, whose large replies must not delay a write. */
+  /** Range reads and other large read replies, which must not delay a write. */
   RANGE
 }

@@ -203,7 +203,13 @@ public final class Replica {
     long omittedBytes = valueBytes > read.maxValueBytes() ? valueBytes : 0;
     KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState;
     var reply = new ReadReply(read.requestId(), epoch, status, watermarkMs, state, omittedBytes);
-    context.messenger().send(coordinator, ReplicaProtocol.READ_REPLY, reply);
+    boolean isLarge = reply.state().getValueBytes() > ReplicaProtocol.MAX_SMALL_READ_REPLY_BYTES;
+    context
+        .messenger()
+        .send(
+            coordinator,
+            isLarge ? ReplicaProtocol.LARGE_READ_REPLY : ReplicaProtocol.READ_REPLY,
+            reply);
   }
 
   private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {

@@ -137,6 +137,13 @@ public final class ReplicaProtocol {
   public static final MessageType<ReadReply> READ_REPLY =
       new MessageType<>(4, TrafficClass.FOREGROUND, Codec.of(ReadReply::encode, ReadReply::decode));
 
+  /** {@link #READ_REPLY} on a connection where it cannot fill the send buffer of the writes. */
+  static final MessageType<ReadReply> LARGE_READ_REPLY =
+      new MessageType<>(READ_REPLY.id(), TrafficClass.RANGE, READ_REPLY.codec());
+
+  /** A full window of such replies takes half of the default send buffer. */
+  static final long MAX_SMALL_READ_REPLY_BYTES = 2048;
+
   /** The response says whether the state was stored. */
   public static final RpcMethod<KeyEntry, Boolean> READ_REPAIR =
       new RpcMethod<>(

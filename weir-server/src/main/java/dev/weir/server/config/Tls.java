@@ -55,6 +55,17 @@ public final class Tls {
     }
   }
 
+  private Tls(Tls source, Executor handshakeExecutor) {
+    serverContext = source.serverContext;
+    clientContext = source.clientContext;
+    this.handshakeExecutor = handshakeExecutor;
+  }
+
+  /** Returns the same certificates, for a port whose handshakes must not delay those of others. */
+  public Tls withHandshakeExecutor(Executor executor) {
+    return new Tls(this, executor);
+  }
+
   public static boolean isEnabled(Settings settings) {
     return !settings.get(CERTIFICATE_FILE).isEmpty();
   }

@@ -3,9 +3,9 @@ package dev.weir.server.http;
 import dev.weir.protocol.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the request and reply bodies that all HTTP connections hold. Thread-safe. */
+/** Bounds the bodies of one kind that all HTTP connections hold. Thread-safe. */
 final class BodyBudget {
-  /** Small bodies always pass, so that large ones cannot lock out health checks and operators. */
+  /** Small bodies always pass, so that large ones cannot lock them out. */
   private static final long GUARANTEED_BYTES = 8192;
 
   private final long maxBytes;
@@ -27,6 +27,11 @@ final class BodyBudget {
       }
       heldBytes.addAndGet(byteCount);
       usedBytes.addAndGet(byteCount);
+    }
+
+    /** Returns whether this body should make room for others, given that it arrives slowly. */
+    boolean isEvictionDue() {
+      return heldBytes.get() > GUARANTEED_BYTES && usedBytes.get() > maxBytes / 2;
     }
 
     void release() {

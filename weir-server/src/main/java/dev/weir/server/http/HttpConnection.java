@@ -6,8 +6,8 @@ import dev.weir.server.data.RequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -26,6 +26,8 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,39 +54,42 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** More requests than fit in one 64 KiB read. Past it, the codec drops the connection. */
   private static final int MAX_PIPELINE_DEPTH = 8192;
 
-  private final Router router;
-  private final RequestGuard guard;
+  /** While memory is short, a large body must arrive within this time. */
+  private static final long BODY_TIMEOUT_MS = 2_000;
+
+  private final HttpResources resources;
   private final EventLoop nodeLoop;
-  private final BodyBudget.Reservation reservation;
+
+  /** Replaced for each request, before that request is passed to the node's event loop. */
+  private BodyBudget.Reservation reservation;
+
+  private @Nullable Future<?> bodyTimer;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
   private @Nullable HttpError refusal;
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
-  private HttpConnection(Router router, RequestGuard guard, EventLoop nodeLoop, BodyBudget budget) {
-    this.router = router;
-    this.guard = guard;
-    this.nodeLoop = nodeLoop;
-    reservation = budget.new Reservation();
+  private HttpConnection(HttpResources resources) {
+    this.resources = resources;
+    nodeLoop = resources.nodeLoop();
+    reservation = resources.readBudget().new Reservation();
   }
 
-  static void addHandlers(
-      ChannelPipeline pipeline,
-      Router router,
-      RequestGuard guard,
-      EventLoop nodeLoop,
-      BodyBudget budget) {
-    pipeline.addLast(
-        new HttpServerCodec(
-            new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_CHUNK_BYTES),
-            MAX_PIPELINE_DEPTH),
-        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-        new FlowControlHandler(),
-        new HttpConnection(router, guard, nodeLoop, budget));
+  static void addHandlers(Channel channel, HttpResources resources) {
+    resources.slots().addChannel(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(
+                new HttpDecoderConfig()
+                    .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                    .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setMaxChunkSize(MAX_CHUNK_BYTES),
+                MAX_PIPELINE_DEPTH),
+            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+            new FlowControlHandler(),
+            new HttpConnection(resources));
   }
 
   @Override
@@ -100,6 +105,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (content instanceof LastHttpContent) {
         finishRequest(context);
+      } else if (bodyTimer == null) {
+        bodyTimer =
+            context
+                .executor()
+                .scheduleWithFixedDelay(
+                    this::evictSlowBody, BODY_TIMEOUT_MS, BODY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
       }
     }
   }
@@ -110,7 +121,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       reservation.addBytes(content.readableBytes());
       body.writeBytes(ByteBufUtil.getBytes(content));
     } catch (HttpError e) {
-      refusal = e;
+      discardBody(e);
+    }
+  }
+
+  private void evictSlowBody() {
+    if (reservation.isEvictionDue()) {
+      discardBody(
+          HttpError.of(
+              ErrorCode.OVERLOADED,
+              "memory is short, and the body took over " + BODY_TIMEOUT_MS + " ms"));
+    }
+  }
+
+  private void discardBody(HttpError reason) {
+    refusal = reason;
+    body = new ByteArrayOutputStream();
+    reservation.release();
+  }
+
+  private void cancelBodyTimer() {
+    if (bodyTimer != null) {
+      bodyTimer.cancel(false);
+      bodyTimer = null;
     }
   }
 
@@ -118,8 +151,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     isKeepAlive = HttpUtil.isKeepAlive(request);
     refusal = null;
     try {
-      match = router.findRoute(request.method().name(), request.uri());
-      guard.checkAccess(match.access(), request.headers());
+      match = resources.router().findRoute(request.method().name(), request.uri());
+      resources.guard().checkAccess(match.access(), request.headers());
+      if (!resources.slots().tryClassify(context.channel(), match.access())) {
+        isKeepAlive = false;
+        throw HttpError.of(
+            ErrorCode.OVERLOADED,
+            HttpServer.MAX_CONNECTIONS.name()
+                + "="
+                + resources.slots().getMaxClientCount()
+                + " is reached");
+      }
+      reservation.release();
+      reservation = resources.getBudget(match.access(), request.method().name()).new Reservation();
       checkBodySize(HttpUtil.getContentLength(request, 0L));
     } catch (HttpError e) {
       refusal = e;
@@ -137,6 +181,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void finishRequest(ChannelHandlerContext context) {
+    cancelBodyTimer();
     context.channel().config().setAutoRead(false);
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream();
@@ -185,7 +230,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void checkBodySize(long bodyBytes) {
-    int maxBytes = match == null ? 0 : match.maxBodyBytes();
+    int maxBytes = match == null || match.access() == Access.PUBLIC ? 0 : match.maxBodyBytes();
     if (bodyBytes > maxBytes) {
       throw HttpError.of(
           ErrorCode.TOOLARGE,
@@ -234,6 +279,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    cancelBodyTimer();
     reservation.release();
   }
 

@@ -3,6 +3,7 @@ package dev.weir.server.http;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.server.loop.DescriptorLimits;
 import io.netty.channel.Channel;
 import java.util.List;
 
@@ -12,28 +13,28 @@ public final class HttpServer {
       Setting.ofInt("http.max_connections", 512, 1, 100_000);
   public static final List<Setting<?>> SETTINGS = List.of(MAX_CONNECTIONS);
 
-  private final Router router;
-  private final RequestGuard guard;
-  private final EventLoop nodeLoop;
-  private final int maxConnectionCount;
-  private final BodyBudget budget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8);
-  private int connectionCount;
+  private final HttpResources resources;
 
   public HttpServer(Settings settings, Router router, RequestGuard guard, EventLoop nodeLoop) {
-    this.router = router;
-    this.guard = guard;
-    this.nodeLoop = nodeLoop;
-    maxConnectionCount = settings.get(MAX_CONNECTIONS);
+    var descriptors = DescriptorLimits.ofProcess();
+    var slots =
+        new ConnectionSlots(
+            descriptors.getHttpConnectionCount(settings, MAX_CONNECTIONS),
+            descriptors.getReserveCount());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    resources =
+        new HttpResources(
+            router,
+            guard,
+            nodeLoop,
+            slots,
+            new BodyBudget(heapBytes / 16),
+            new BodyBudget(heapBytes / 8),
+            new BodyBudget(heapBytes / 8));
   }
 
   /** Takes over a socket accepted on the HTTP port. */
   public void acceptChannel(Channel channel) {
-    if (connectionCount >= maxConnectionCount) {
-      channel.close();
-      return;
-    }
-    connectionCount++;
-    channel.closeFuture().addListener(closed -> connectionCount--);
-    HttpConnection.addHandlers(channel.pipeline(), router, guard, nodeLoop, budget);
+    HttpConnection.addHandlers(channel, resources);
   }
 }

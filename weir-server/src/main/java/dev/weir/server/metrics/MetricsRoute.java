@@ -94,6 +94,10 @@ public record MetricsRoute(
     metrics
         .addGauge("weir_client_connections", "Open RESP connections.", clients.connectionCount())
         .addGauge(
+            "weir_client_request_buffer_bytes",
+            "Memory of incomplete and unanswered RESP requests.",
+            clients.bufferedRequestBytes())
+        .addGauge(
             "weir_client_reply_buffer_bytes", "Unsent reply bytes.", clients.bufferedReplyBytes())
         .addCounter(
             "weir_client_refused_connections",

@@ -12,7 +12,9 @@ import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
 import dev.weir.server.logging.DeduplicatingLog;
+import dev.weir.server.loop.DescriptorLimits;
 import dev.weir.server.loop.DirectMemoryLimits;
+import dev.weir.server.loop.EvictingChannelSet;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -44,7 +46,6 @@ public final class PeerNetwork implements Network {
   public static final List<Setting<?>> SETTINGS = List.of(TIMEOUT_MS, SEND_BUFFER_BYTES);
 
   private static final int NONCE_BYTES = 16;
-  private static final int MAX_INBOUND_HANDSHAKE_COUNT = 1024;
   private static final long SEED_RETRY_MS = 250;
 
   /** Totals since the process started, except {@code connectionCount} and {@code pendingBytes}. */
@@ -85,7 +86,8 @@ public final class PeerNetwork implements Network {
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private @Nullable Messenger messenger;
-  private int inboundHandshakeCount;
+  private final EvictingChannelSet unauthenticatedChannels =
+      new EvictingChannelSet(DescriptorLimits.ofProcess().getReserveCount());
 
   public PeerNetwork(
       NodeDescriptor self,
@@ -157,19 +159,12 @@ public final class PeerNetwork implements Network {
 
   /** Takes over a socket accepted on the peer port. */
   public void acceptChannel(Channel channel) {
-    if (inboundHandshakeCount >= MAX_INBOUND_HANDSHAKE_COUNT) {
-      channel.close();
-      return;
-    }
-    inboundHandshakeCount++;
+    unauthenticatedChannels.addChannel(channel);
     String remoteHost = ((InetSocketAddress) channel.remoteAddress()).getHostString();
     handleOutcome(
         connector.accept(channel, this::validateHello),
-        unused -> inboundHandshakeCount--,
-        reason -> {
-          inboundHandshakeCount--;
-          log.warn("refused a peer connection from " + remoteHost + ": " + reason);
-        });
+        unauthenticatedChannels::removeChannel,
+        reason -> log.warn("refused a peer connection from " + remoteHost + ": " + reason));
   }
 
   private void dialPeer(NodeId id, HostPort address, TrafficClass trafficClass, Link link) {

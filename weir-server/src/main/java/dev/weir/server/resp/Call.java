@@ -8,7 +8,7 @@ final class Call {
   final long unorderedIndex;
 
   final DeadlinePolicy.Receipt receipt;
-  final int requestBytes;
+  int requestBytes;
 
   /** The size of the read results that {@link #reply} refers to. */
   long reservedBytes;

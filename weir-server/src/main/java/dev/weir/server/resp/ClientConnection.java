@@ -3,9 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
-import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespProtocolException;
-import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.resp.DeadlinePolicy.InputWait;
 import dev.weir.server.resp.DeadlinePolicy.Receipt;
 import dev.weir.server.resp.InputQueue.Chunk;
@@ -15,7 +13,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +36,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final long MAX_REQUEST_BYTES = 8 << 20;
 
   /** Behind a blocked command, later ones are read so that their deadlines run concurrently. */
-  private static final int BLOCKED_LIMIT_FACTOR = 16;
+  private static final int MAX_BLOCKED_CALL_COUNT = 16 * MAX_CALL_COUNT;
 
-  /**
-   * Past these, a connection without any quorum has its data commands refused. At twice these,
-   * reading stops.
-   */
-  private static final int MAX_STALLED_CALL_COUNT = BLOCKED_LIMIT_FACTOR * MAX_CALL_COUNT;
+  /** Replaces both limits while the node's requests hold too much memory. */
+  private static final int GUARANTEED_CALL_COUNT = 128;
 
   private static final long MAX_STALLED_REQUEST_BYTES = 64 << 20;
 
@@ -58,22 +52,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Brief, because a flood gets a million copies per second. */
   private static final ReplyWriter SHED = new Refusal("short of CPU");
 
-  private static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 4096;
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final NettyEventLoop loop;
+  private final ConnectionResources resources;
   private final Channel channel;
   private final InputScheduler scheduler;
   private final Session session;
   private final CommandDispatcher dispatcher;
-  private final IntSupplier admissionLimit;
   private final ReplyQueue replies;
-  private final RequestDecoder decoder = new RequestDecoder();
+  private final RequestReader reader;
   private final InputQueue input;
   private final ReadBufferSizer readSizer = new ReadBufferSizer(this::isReadSizeLimited);
   private final long connectedNanos;
   private Request.@Nullable Command waitingBarrier;
-  private long partialBytes;
   private int turnArgumentCount;
   private boolean isTurnRequested;
   private long turnRequestNanos;
@@ -86,27 +77,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long lastSentBytes;
   private long lastOutputProgressNanos;
 
-  ClientConnection(
-      NettyEventLoop loop,
-      Channel channel,
-      long id,
-      InputScheduler scheduler,
-      ReplyBudget budget,
-      CommandDispatcher dispatcher,
-      DeadlinePolicy deadlines,
-      IntSupplier admissionLimit) {
-    this.loop = loop;
+  ClientConnection(ConnectionResources resources, Channel channel, long id) {
+    this.resources = resources;
     this.channel = channel;
-    this.scheduler = scheduler;
-    this.dispatcher = dispatcher;
-    this.admissionLimit = admissionLimit;
+    scheduler = resources.scheduler();
+    dispatcher = resources.dispatcher();
+    reader = new RequestReader(resources.requestBudget());
     input = new InputQueue(scheduler);
-    replies = new ReplyQueue(loop, channel, budget, this::resumeIfWaiting);
+    replies = new ReplyQueue(resources, channel, this::resumeIfWaiting);
     connectedNanos = scheduler.getNanos();
-    var sequencer = new KeySequencer(replies::isOutputFull, loop::executeAfterNextRead);
+    var sequencer = new KeySequencer(replies::isOutputFull, resources.loop()::executeAfterNextRead);
     session =
         new Session(
-            id, replies, sequencer, deadlines, dispatcher.isPasswordRequired(), connectedNanos);
+            id,
+            replies,
+            sequencer,
+            resources.deadlines(),
+            dispatcher.isPasswordRequired(),
+            connectedNanos);
     lastOutputProgressNanos = connectedNanos;
   }
 
@@ -188,6 +176,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       }
       byte[][] arguments = waitingBarrier.arguments();
       waitingBarrier = null;
+      reader.setCountedBytes(0);
       dispatcher.dispatchCommand(
           session, Command.findByName(arguments[0]), arguments, Receipt.createFixed(nowNanos));
       return true;
@@ -199,10 +188,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long ageNanos = input.getAgeNanos(nowNanos);
     boolean isExpired = isExpired(nowNanos);
     int skippedCount =
-        isExpired && session.isAuthenticated && !decoder.isWithinRequest()
+        isExpired && session.isAuthenticated && !reader.isWithinRequest()
             ? scheduler.skipDataCommands(chunk.bytes())
             : 0;
-    Request request = skippedCount == 0 ? decodeRequest(chunk.bytes()) : null;
+    Request request = skippedCount == 0 ? decodeRequest(chunk.bytes(), nowNanos) : null;
     if (!chunk.bytes().isReadable()) {
       finishChunk(isExpired);
     }
@@ -230,26 +219,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       // Such a client limits what it leaves in the socket, so it has no backlog.
       input.releaseFirstChunk();
     } else {
-      input.finishChunk(decoder.isWithinRequest(), isExpired);
+      input.finishChunk(reader.isWithinRequest(), isExpired);
     }
   }
 
   /** A malformed frame is refused, and closes the connection. */
-  private @Nullable Request decodeRequest(ByteBuf bytes) {
-    decoder.setMaxRequestBytes(
-        session.isAuthenticated
-            ? RequestDecoder.MAX_REQUEST_BYTES
-            : MAX_UNAUTHENTICATED_REQUEST_BYTES);
-    decoder.setAvailableBytes(scheduler.getAvailableBytes(partialBytes));
+  private @Nullable Request decodeRequest(ByteBuf bytes, long nowNanos) {
     try {
-      Request request = decoder.decode(bytes);
-      setPartialBytes(decoder.getBufferedBytes());
-      return request;
+      return reader.readRequest(bytes, session.isAuthenticated, nowNanos);
     } catch (RespProtocolException e) {
       session.isClosing = true;
       return new Request.Refused(ErrorCode.ERR, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
-      loop.reportRequestFailure("RESP decoding", e);
+      resources.loop().reportRequestFailure("RESP decoding", e);
       session.isClosing = true;
       return new Request.Refused(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
     }
@@ -267,6 +249,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     turnArgumentCount += 1 + arguments.length;
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
+      reader.setCountedBytes(CommandDispatcher.estimateRequestBytes(command, arguments));
     } else if (accessesData && !isWithinStalledLimits(1) && session.isWithoutQuorum(nowNanos)) {
       replies.refuseCommands(DataCommands.QUEUE_FULL, 1, nowNanos);
     } else {
@@ -308,8 +291,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return session.deadlines.createOrderedReceipt(wait, nowNanos);
   }
 
+  private int getMaxCallCount(boolean isBlocked) {
+    if (resources.requestBudget().isExhausted()) {
+      return GUARANTEED_CALL_COUNT;
+    }
+    return isBlocked ? MAX_BLOCKED_CALL_COUNT : MAX_CALL_COUNT;
+  }
+
+  /**
+   * Past these limits, a connection without any quorum is refused. At twice them, reading stops.
+   */
   private boolean isWithinStalledLimits(int factor) {
-    return replies.getCallCount() < factor * MAX_STALLED_CALL_COUNT
+    return replies.getCallCount() < factor * getMaxCallCount(/* isBlocked= */ true)
         && replies.getRequestBytes() < factor * MAX_STALLED_REQUEST_BYTES;
   }
 
@@ -328,9 +321,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     Call head = replies.getHead();
     boolean isBlocked =
         head != null && session.deadlines.isBlocked(nowNanos - head.receipt.deadlineStartNanos());
-    return replies.getCallCount() < (isBlocked ? BLOCKED_LIMIT_FACTOR : 1) * MAX_CALL_COUNT
+    return replies.getCallCount() < getMaxCallCount(isBlocked)
         && session.sequencer.getOperationCount()
-            < Math.min(MAX_CALL_COUNT, (admissionLimit.getAsInt() + 1) / 2)
+            < Math.min(MAX_CALL_COUNT, (resources.admissionLimit().getAsInt() + 1) / 2)
         && replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
 
@@ -374,8 +367,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         && nowNanos - connectedNanos > AUTHENTICATION_TIMEOUT_NANOS) {
       closeConnection();
     } else {
+      evictSlowRequest(nowNanos);
       resumeIfWaiting();
       requestSheddingIfExpired(nowNanos);
+    }
+  }
+
+  private void evictSlowRequest(long nowNanos) {
+    try {
+      Request.Refused refusal = reader.evictSlowRequest(session.deadlines.timeoutNanos(), nowNanos);
+      if (refusal != null) {
+        replies.refuseCommands(ReplyWriter.ofError(refusal.code(), refusal.message()), 1, nowNanos);
+      }
+    } catch (RespProtocolException e) {
+      LOG.warn("closing client {}: {}", channel.remoteAddress(), e.getMessage());
+      closeConnection();
     }
   }
 
@@ -408,15 +414,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
-  private void setPartialBytes(long byteCount) {
-    scheduler.addPartialBytes(byteCount - partialBytes);
-    partialBytes = byteCount;
-  }
-
   /** The only way to discard input. The stream then has a gap, so nothing later is parsed. */
   private void endInput() {
     session.isClosing = true;
-    setPartialBytes(0);
+    reader.releaseMemory();
     waitingBarrier = null;
     input.releaseAllChunks();
   }

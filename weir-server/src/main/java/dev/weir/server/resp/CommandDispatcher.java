@@ -1,6 +1,8 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RequestDecoder;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +16,11 @@ record CommandDispatcher(
 
   private static final ReplyWriter PONG = ReplyWriter.ofStatus("PONG");
 
-  /** Approximates an array's header and reference, so that empty arguments count too. */
-  private static final int ARGUMENT_OVERHEAD_BYTES = 16;
+  private static final ReplyWriter MEMORY_FULL =
+      new Refusal("too many request bytes are in flight on this node");
+
+  /** Approximates the waiting operation of one key of a {@code KV.MGET}. */
+  private static final int KEY_OPERATION_BYTES = 200;
 
   boolean isPasswordRequired() {
     return sessions.password().isSet();
@@ -27,9 +32,11 @@ record CommandDispatcher(
       @Nullable Command command,
       byte[][] arguments,
       DeadlinePolicy.Receipt receipt) {
-    int requestBytes = 0;
-    for (byte[] argument : arguments) {
-      requestBytes += ARGUMENT_OVERHEAD_BYTES + argument.length;
+    int requestBytes = estimateRequestBytes(command, arguments);
+    if (!session.replies.hasMemoryForCall(requestBytes)
+        && !isImmediateWrite(session, command, arguments)) {
+      session.replies.refuseCommands(MEMORY_FULL, 1, receipt.receivedNanos());
+      return;
     }
     Call call = session.replies.startCall(receipt, requestBytes);
     ReplyWriter reply;
@@ -50,6 +57,22 @@ record CommandDispatcher(
     if (reply != null) {
       session.replies.finishCall(call, reply);
     }
+  }
+
+  static int estimateRequestBytes(@Nullable Command command, byte[][] arguments) {
+    int requestBytes = command == Command.KV_MGET ? arguments.length * KEY_OPERATION_BYTES : 0;
+    for (byte[] argument : arguments) {
+      requestBytes += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
+    }
+    return requestBytes;
+  }
+
+  /** The coordinator's admission bounds such writes, so other commands cannot displace them. */
+  private static boolean isImmediateWrite(
+      Session session, @Nullable Command command, byte[][] arguments) {
+    return (command == Command.KV_PUT || command == Command.KV_DEL)
+        && arguments.length > 1
+        && session.sequencer.canStartWrite(new Key(arguments[1]).getHash());
   }
 
   /** Returns null if the command finishes {@code call} itself. */

@@ -198,6 +198,7 @@ final class DataCommands {
     }
 
     private void finishWrite(ReplyWriter reply) {
+      session.replies.releaseRequestBytes(call);
       session.replies.finishCall(call, reply);
       session.sequencer.finishOperation(this);
     }

@@ -31,11 +31,6 @@ final class InputScheduler {
 
   private static final long CONTENDED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Bounds the heap that incomplete requests take, apart from small ones. */
-  private static final long MAX_PARTIAL_BYTES = Runtime.getRuntime().maxMemory() / 8;
-
-  private static final long GUARANTEED_PARTIAL_BYTES = 8192;
-
   private final LongSupplier clock;
   private final Executor passExecutor;
 
@@ -49,7 +44,6 @@ final class InputScheduler {
   private boolean isScheduled;
   private long lastRunEndNanos;
   private long inputBytes;
-  private long partialBytes;
   private long shedRequestCount;
 
   /** {@code passExecutor} runs a task once the sockets have been read again. */
@@ -134,15 +128,6 @@ final class InputScheduler {
   boolean isContended(long nowNanos) {
     return readyConnections.size() >= CONTENDED_CONNECTION_COUNT
         && nowNanos - readyConnections.element().getTurnRequestNanos() > CONTENDED_WAIT_NANOS;
-  }
-
-  void addPartialBytes(long delta) {
-    partialBytes += delta;
-  }
-
-  /** Returns the size that a request may reach, of which {@code ownBytes} are already counted. */
-  long getAvailableBytes(long ownBytes) {
-    return Math.max(GUARANTEED_PARTIAL_BYTES, MAX_PARTIAL_BYTES - partialBytes + ownBytes);
   }
 
   void recordShedRequests(int count) {

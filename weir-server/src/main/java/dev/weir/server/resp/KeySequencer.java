@@ -124,6 +124,12 @@ final class KeySequencer {
     }
   }
 
+  /** Returns whether a write to this key would start at once. */
+  boolean canStartWrite(long keyHash) {
+    KeyLock lock = locks.get(keyHash);
+    return lock == null || (lock.isWrite && (lock.waiters == null || lock.waiters.isEmpty()));
+  }
+
   void submitOperation(Operation operation) {
     operationCount++;
     // On a shared connection, the earlier writes are those of other callers.

@@ -30,6 +30,9 @@ final class ReplyQueue {
   /** A connection with little output must not hold a buffer sized for its earlier replies. */
   private static final int MAX_INITIAL_BUFFER_BYTES = 8192;
 
+  /** Approximates a call with its operation or its error message. */
+  private static final long CALL_OVERHEAD_BYTES = 256;
+
   static final ReplyWriter REPLIES_FULL =
       ReplyWriter.ofError(
           ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
@@ -40,6 +43,7 @@ final class ReplyQueue {
   private final NettyEventLoop loop;
   private final Channel channel;
   private final ReplyBudget budget;
+  private final RequestBudget requestBudget;
   private final Runnable progressListener;
   private final OutputBuffer output;
 
@@ -56,10 +60,11 @@ final class ReplyQueue {
   /**
    * @param progressListener runs when a limit may have been left, and must not reenter this object
    */
-  ReplyQueue(NettyEventLoop loop, Channel channel, ReplyBudget budget, Runnable progressListener) {
-    this.loop = loop;
+  ReplyQueue(ConnectionResources resources, Channel channel, Runnable progressListener) {
+    loop = resources.loop();
     this.channel = channel;
-    this.budget = budget;
+    budget = resources.replyBudget();
+    requestBudget = resources.requestBudget();
     this.progressListener = progressListener;
     output = new OutputBuffer(loop, channel, MAX_INITIAL_BUFFER_BYTES, this::releaseOutput);
   }
@@ -68,10 +73,24 @@ final class ReplyQueue {
     var call = new Call(isUnordered() ? nextUnorderedIndex++ : -1, receipt, callBytes);
     callCount++;
     requestBytes += callBytes;
+    requestBudget.addUnansweredBytes(CALL_OVERHEAD_BYTES + callBytes);
     if (!isUnordered()) {
       queue.add(call);
     }
     return call;
+  }
+
+  /** Returns whether the node has the memory for a further call of {@code callBytes}. */
+  boolean hasMemoryForCall(int callBytes) {
+    return !requestBudget.isExhausted()
+        || requestBytes + callBytes <= RequestBudget.GUARANTEED_BYTES;
+  }
+
+  /** Stops counting the arguments of {@code call}, to which nothing refers any more. */
+  void releaseRequestBytes(Call call) {
+    requestBytes -= call.requestBytes;
+    requestBudget.addUnansweredBytes(-call.requestBytes);
+    call.requestBytes = 0;
   }
 
   /** Returns false, and reserves nothing, if a read result of this size must be refused. */
@@ -133,7 +152,8 @@ final class ReplyQueue {
       }
       queue.remove();
       callCount--;
-      requestBytes -= call.requestBytes;
+      releaseRequestBytes(call);
+      requestBudget.addUnansweredBytes(-CALL_OVERHEAD_BYTES);
       reservedBytes -= call.reservedBytes;
       budget.addBytes(-call.reservedBytes);
       progressListener.run();

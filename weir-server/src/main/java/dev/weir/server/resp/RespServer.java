@@ -10,7 +10,9 @@ import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataService;
+import dev.weir.server.loop.DescriptorLimits;
 import dev.weir.server.loop.DirectMemoryLimits;
+import dev.weir.server.loop.EvictingChannelSet;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** The connections of the client port. Thread ownership: the event loop only. */
@@ -39,14 +40,14 @@ public final class RespServer {
 
   public record Status(
       int connectionCount,
+      long bufferedRequestBytes,
       long bufferedReplyBytes,
       long refusedConnectionCount,
       long shedRequestCount) {}
 
   private final NettyEventLoop loop;
-  private final CommandDispatcher dispatcher;
-  private final DeadlinePolicy deadlines;
-  private final IntSupplier admissionLimit;
+  private final ConnectionResources resources;
+  private final EvictingChannelSet refusedChannels;
   private final InputScheduler scheduler;
   private final ReplyBudget budget;
   private final int maxConnectionCount;
@@ -71,22 +72,34 @@ public final class RespServer {
     var limits = DirectMemoryLimits.of(configuration.settings());
     scheduler =
         new InputScheduler(loop::getNanos, loop::executeAfterNextRead, limits.getInputBytes());
-    maxConnectionCount = configuration.settings().get(MAX_CONNECTIONS);
+    var descriptors = DescriptorLimits.ofProcess();
+    maxConnectionCount =
+        descriptors.getClientConnectionCount(configuration.settings(), MAX_CONNECTIONS);
+    refusedChannels = new EvictingChannelSet(descriptors.getReserveCount());
     budget =
         new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES), maxConnectionCount, limits);
     outputTimeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
-    deadlines =
+    var deadlines =
         new DeadlinePolicy(
             TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(Coordinator.TIMEOUT_MS)));
-    admissionLimit = service::getAdmissionLimit;
-    dispatcher =
+    var dispatcher =
         new CommandDispatcher(
             new DataCommands(loop, service),
             new SessionCommands(configuration.credentials().clientPassword()),
             new ClusterCommands(
                 self.id(), topology, isUsable, Tls.isEnabled(configuration.settings())),
             new InfoCommand(self, loop, topology, worker, connections::size));
+    var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8);
+    resources =
+        new ConnectionResources(
+            loop,
+            scheduler,
+            requestBudget,
+            budget,
+            dispatcher,
+            deadlines,
+            service::getAdmissionLimit);
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }
 
@@ -96,16 +109,7 @@ public final class RespServer {
       refuseChannel(channel);
       return;
     }
-    var connection =
-        new ClientConnection(
-            loop,
-            channel,
-            ++lastConnectionId,
-            scheduler,
-            budget,
-            dispatcher,
-            deadlines,
-            admissionLimit);
+    var connection = new ClientConnection(resources, channel, ++lastConnectionId);
     connections.add(connection);
     channel.closeFuture().addListener(closed -> connections.remove(connection));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -115,6 +119,8 @@ public final class RespServer {
 
   private void refuseChannel(Channel channel) {
     refusedConnectionCount++;
+    // With TLS, the reply waits for a handshake that the client may never finish.
+    refusedChannels.addChannel(channel);
     ByteBuf reply = channel.alloc().buffer();
     RespWriter.writeError(
         reply,
@@ -136,6 +142,7 @@ public final class RespServer {
   public Status getStatus() {
     return new Status(
         connections.size(),
+        resources.requestBudget().getUsedBytes(),
         budget.getUsedBytes(),
         refusedConnectionCount,
         scheduler.getShedRequestCount());

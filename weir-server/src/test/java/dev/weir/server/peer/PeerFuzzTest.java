@@ -12,7 +12,9 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.Settings;
+import dev.weir.server.TestSupport;
 import dev.weir.server.config.Secret;
+import dev.weir.server.loop.DeferredCloseHandler;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,6 +125,56 @@ class PeerFuzzTest {
         channel.writeInbound(stream.copy().setInt(0, stream.getInt(0) ^ (1 << bitIndex)));
         assertThat(channel.isOpen()).as("open, bitIndex=%d", bitIndex).isFalse();
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void deliversNothingAfterADamagedLengthWhileTheCloseIsDeferred() {
+    try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
+      ByteBuf stream = Unpooled.buffer();
+      var messenger = new Messenger(new NodeId("self"), loop, new StreamNetwork(stream));
+      messenger.send(new NodeId("peer"), TEXT, "first");
+      List<String> receivedTexts = new ArrayList<>();
+      messenger.register(TEXT, (sender, text) -> receivedTexts.add(text));
+      for (int bitIndex = 0; bitIndex < Long.SIZE; bitIndex++) {
+        var tls = new DeferredCloseHandler();
+        EmbeddedChannel channel = createPeerChannel(loop, messenger);
+        channel.pipeline().addFirst(tls);
+        channel.writeInbound(stream.copy().setLong(0, stream.getLong(0) ^ (1L << bitIndex)));
+        channel.writeInbound(stream.copy());
+        assertThat(tls.isCloseRequested()).as("closed, bitIndex=%d", bitIndex).isTrue();
+      }
+      assertThat(receivedTexts).isEmpty();
+    }
+  }
+
+  @Test
+  void trafficInOneDirectionIsAcknowledgedWithinTheLowestTimeout() {
+    try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
+      var messenger = new Messenger(new NodeId("self"), loop, new StreamNetwork(Unpooled.buffer()));
+      EmbeddedChannel senderChannel = createPeerChannel(loop, messenger);
+      EmbeddedChannel receiverChannel = createPeerChannel(loop, messenger);
+      PeerConnection sender = senderChannel.pipeline().get(PeerConnection.class);
+      PeerConnection receiver = receiverChannel.pipeline().get(PeerConnection.class);
+      List<Boolean> liveness = new ArrayList<>();
+      for (int tickIndex = 0; tickIndex < 25; tickIndex++) {
+        boolean isLinkUp = tickIndex < 20;
+        TestSupport.runOnLoop(
+            loop,
+            () -> {
+              while (isLinkUp && !senderChannel.outboundMessages().isEmpty()) {
+                receiverChannel.writeInbound(senderChannel.<ByteBuf>readOutbound());
+              }
+              while (isLinkUp && !receiverChannel.outboundMessages().isEmpty()) {
+                senderChannel.writeInbound(receiverChannel.<ByteBuf>readOutbound());
+              }
+              sender.sendFrame(frame -> frame.writeByte(0));
+              liveness.add(receiver.runTick(1_000) && sender.runTick(1_000));
+            });
+      }
+      assertThat(liveness.subList(0, 20)).containsOnly(true);
+      assertThat(liveness).endsWith(false);
     }
   }
 

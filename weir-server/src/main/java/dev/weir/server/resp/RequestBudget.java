@@ -1,0 +1,45 @@
+package dev.weir.server.resp;
+
+/**
+ * Counts the heap that the requests of all connections hold: incomplete ones and unanswered ones,
+ * each up to {@code maxBytes}. Thread ownership: the event loop only.
+ */
+final class RequestBudget {
+  /** Each connection may always hold this much of each kind. */
+  static final long GUARANTEED_BYTES = 8192;
+
+  private final long maxBytes;
+  private long incompleteBytes;
+  private long unansweredBytes;
+
+  RequestBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  void addIncompleteBytes(long delta) {
+    incompleteBytes += delta;
+  }
+
+  /** Returns the size that a request may reach, of which {@code ownBytes} are already counted. */
+  long getAvailableBytes(long ownBytes) {
+    return Math.max(GUARANTEED_BYTES, maxBytes - incompleteBytes + ownBytes);
+  }
+
+  /** Returns whether slow senders must give up their memory, so that others can send. */
+  boolean isEvictionDue() {
+    return incompleteBytes > maxBytes / 2;
+  }
+
+  void addUnansweredBytes(long delta) {
+    unansweredBytes += delta;
+  }
+
+  /** Returns whether the unanswered requests have reached their limit. */
+  boolean isExhausted() {
+    return unansweredBytes >= maxBytes;
+  }
+
+  long getUsedBytes() {
+    return incompleteBytes + unansweredBytes;
+  }
+}

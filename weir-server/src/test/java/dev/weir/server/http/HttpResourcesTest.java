@@ -1,0 +1,165 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.config.Credentials;
+import dev.weir.server.config.Secret;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs real HTTP connections without sockets or threads. */
+class HttpResourcesTest {
+  private static final int SLOT_COUNT = 8;
+  private static final int BODY_BYTES = 40_000;
+  private static final String BODY = "v".repeat(BODY_BYTES);
+  private static final String READ = "GET /data HTTP/1.1\r\n\r\n";
+
+  private final List<Object> reportedSteps = new ArrayList<>();
+  private final List<EmbeddedChannel> channels = new ArrayList<>();
+  private final HttpResources resources = createResources();
+
+  private HttpResources createResources() {
+    HttpReply reply = HttpReply.ofJson(200, Map.of());
+    var router =
+        new Router()
+            .addRoute("PUT", "/data", Access.CLIENT, call -> completedFuture(reply))
+            .addRoute(
+                "GET",
+                "/data",
+                Access.CLIENT,
+                call -> completedFuture(reply.withValueBytes(BODY_BYTES)))
+            .addRoute("PUT", "/operator", Access.OPERATOR, call -> completedFuture(reply))
+            .addRoute(
+                "GET",
+                "/bug",
+                Access.CLIENT,
+                call -> {
+                  throw new IllegalStateException();
+                });
+    var inlineLoop =
+        (EventLoop)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {EventLoop.class},
+                (proxy, method, arguments) -> {
+                  switch (method.getName()) {
+                    case "execute" -> ((Runnable) arguments[0]).run();
+                    case "reportRequestFailure" -> reportedSteps.add(arguments[0]);
+                    default -> throw new AssertionError(method);
+                  }
+                  return null;
+                });
+    var unset = new Secret("");
+    return new HttpResources(
+        router,
+        new RequestGuard(new Credentials(unset, unset, unset), "localhost"),
+        inlineLoop,
+        new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
+        new BodyBudget(100_000),
+        new BodyBudget(100_000),
+        new BodyBudget(100_000));
+  }
+
+  private EmbeddedChannel openConnection() {
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    HttpConnection.addHandlers(channel, resources);
+    channels.add(channel);
+    return channel;
+  }
+
+  private EmbeddedChannel openConnectionThatNeverReads() {
+    EmbeddedChannel channel = openConnection();
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    return channel;
+  }
+
+  private static String formatPut(String path, int missingBytes) {
+    return "PUT %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(path, BODY_BYTES + missingBytes, BODY);
+  }
+
+  private static String sendRequest(EmbeddedChannel channel, String request) {
+    channel.writeInbound(Unpooled.copiedBuffer(request, ISO_8859_1));
+    channel.runPendingTasks();
+    var response = new StringBuilder();
+    for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
+      response.append(bytes.toString(ISO_8859_1));
+    }
+    return response.toString();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void operatorIsServedWhateverClientsHold(long seed) {
+    var random = new Random(seed);
+    EmbeddedChannel persistentOperator = openConnection();
+    for (int index = 0; index < 100; index++) {
+      assertThat(sendRequest(persistentOperator, formatPut("/operator", 0))).contains(" 200 ");
+      switch (random.nextInt(4)) {
+        case 0 -> openConnection();
+        case 1 -> sendRequest(openConnection(), READ);
+        case 2 -> sendRequest(openConnection(), formatPut("/data", 1));
+        default -> sendRequest(openConnectionThatNeverReads(), READ);
+      }
+      EmbeddedChannel operator = openConnection();
+      assertThat(sendRequest(operator, formatPut("/operator", 0))).contains(" 200 ");
+      operator.close();
+      assertThat(channels)
+          .filteredOn(EmbeddedChannel::isOpen)
+          .hasSizeLessThanOrEqualTo(2 * SLOT_COUNT + 1);
+    }
+    EmbeddedChannel excess = openConnection();
+    assertThat(sendRequest(excess, READ)).contains(" 429 ", "http.max_connections=8");
+    assertThat(excess.isOpen()).isFalse();
+  }
+
+  @Test
+  void unreadRepliesAndSlowBodiesDisplaceNoWrite() {
+    for (int index = 0; index < 2; index++) {
+      sendRequest(openConnectionThatNeverReads(), READ);
+    }
+    EmbeddedChannel writer = openConnection();
+    assertThat(sendRequest(writer, READ)).contains(" 429 ");
+    assertThat(sendRequest(writer, formatPut("/data", 0))).contains(" 200 ");
+
+    List<EmbeddedChannel> slowSenders = List.of(openConnection(), openConnection());
+    slowSenders.forEach(channel -> sendRequest(channel, formatPut("/data", 1)));
+    for (EmbeddedChannel channel : slowSenders) {
+      channel.advanceTimeBy(2, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+    assertThat(sendRequest(writer, formatPut("/data", 0))).contains(" 200 ");
+    assertThat(sendRequest(slowSenders.get(0), "v")).contains(" 429 ");
+    assertThat(sendRequest(slowSenders.get(1), "v")).contains(" 200 ");
+  }
+
+  @Test
+  void routeThatThrowsFailsAlone() {
+    EmbeddedChannel channel = openConnection();
+    assertThat(sendRequest(channel, "GET /bug HTTP/1.1\r\n\r\n" + READ))
+        .containsSubsequence(" 500 ", " 200 ");
+    assertThat(reportedSteps).containsExactly("HTTP route");
+  }
+}
