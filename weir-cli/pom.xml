@@ -173,6 +173,9 @@
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
             <configuration>
+              <!-- These scenarios check latency, so only faults.parallel runs them concurrently. -->
+              <forkCount>1</forkCount>
+              <reuseForks>true</reuseForks>
               <!-- The load generator runs in this JVM, with the heap of "weir bench". -->
               <argLine>-Xms1536m -Xmn1g -XX:+UseParallelGC -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages</argLine>
               <includes>

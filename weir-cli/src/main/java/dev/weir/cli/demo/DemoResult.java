@@ -44,7 +44,7 @@ record DemoResult(
     return List.of(
         extendVerdict(report.getVerdict(1), destroyedNode + " killed under load, its disk deleted"),
         report.getVerdict(2),
-        report.getVerdict(3),
+        evaluateConvergence(),
         evaluateTripleFault(),
         evaluateIsolatedWrites(),
         evaluateOwnership());
@@ -68,6 +68,14 @@ record DemoResult(
             hungTransferCount,
             healthCodes,
             hostLoad.describe());
+  }
+
+  /** An inconclusive check saw no copy behind after the limit, and only ended late itself. */
+  private Verdict evaluateConvergence() {
+    Verdict measured = report.getVerdict(3);
+    return measured.status() == Status.INCONCLUSIVE && hostLoad.isBusy()
+        ? new Verdict(3, Status.HOST_LIMITED, hostLoad.describe() + "; " + measured.detail())
+        : measured;
   }
 
   /** Good latency counts only if the faults were really present. */

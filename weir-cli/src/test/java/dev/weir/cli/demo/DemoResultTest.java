@@ -31,11 +31,12 @@ class DemoResultTest {
   private HostLoad hostLoad = new HostLoad(8, 0, 0.02);
   private List<PhaseReport> phases = List.of();
   private int failedPromise;
+  private Status failureStatus = Status.FAIL;
 
   private DemoResult createResult() {
     List<Verdict> verdicts =
         IntStream.rangeClosed(1, 5)
-            .mapToObj(i -> new Verdict(i, i == failedPromise ? Status.FAIL : Status.PASS, ""))
+            .mapToObj(i -> new Verdict(i, i == failedPromise ? failureStatus : Status.PASS, ""))
             .toList();
     Report report = new Report(new BenchConfig(), List.of(0), phases, verdicts);
     return new DemoResult(
@@ -89,6 +90,15 @@ class DemoResultTest {
     failedPromise = promise;
     hostLoad = new HostLoad(8, 0, 0.9);
     assertVerdict(promise, Status.FAIL);
+  }
+
+  @Test
+  void lateConvergenceCheckIsAttributedToBusyHostOnly() {
+    failedPromise = 3;
+    failureStatus = Status.INCONCLUSIVE;
+    assertVerdict(3, Status.INCONCLUSIVE);
+    hostLoad = new HostLoad(8, 0, 0.9);
+    assertThat(createResult().listVerdicts().get(2).status()).isEqualTo(Status.HOST_LIMITED);
   }
 
   private static PhaseReport createPhase(String name, long rate, double p50Ms, double p99Ms) {
