@@ -18,6 +18,8 @@ tests:
       - {series: 'weir_cluster_failed_checks{code="TRANSFER_STALLED"}', values: 0x39 1 0x20}
       - {series: weir_hints, values: 9000-100x60}
       - {series: weir_store_failing, values: 0x60}
+      - {series: 'weir_cluster_failed_checks{code="WRITES_FAILING"}', values: 0x39 1 0x20}
+      - {series: 'weir_cluster_failed_checks{code="COPIES_MISSING"}', values: 0x42 1 1 0x16}
       - {series: weir_store_corruptions_total, values: 2x60}
       - {series: weir_client_shed_requests_total, values: 7x60}
       - {series: weir_store_disk_bytes, values: 80x60}
@@ -45,6 +47,9 @@ tests:
       - {series: 'weir_cluster_node_state{node="n2",state="slow"}', values: 1x60}
       - {series: weir_hints, values: 1+100x60}
       - {series: weir_store_failing, values: 1x60}
+      - {series: weir_store_read_errors_total, values: 0x50 1x9}
+      - {series: 'weir_cluster_failed_checks{code="WRITES_FAILING"}', values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="COPIES_MISSING"}', values: 1x60}
       - {series: weir_store_corruptions_total, values: 0x50 1x9}
       - {series: weir_client_shed_requests_total, values: 0+5x60}
       - {series: weir_store_disk_bytes, values: 90x60}
@@ -58,6 +63,9 @@ tests:
           - {labels: '{alertname="WeirWriteLatencyHigh"}', value: 1}
           - {labels: '{alertname="WeirPartitionsUnavailable"}', value: 1}
           - {labels: '{alertname="WeirDataLoss"}', value: 1}
+          - {labels: '{alertname="WeirWritesFailing"}', value: 1}
+          - {labels: '{alertname="WeirCopiesMissing"}', value: 1}
+          - {labels: '{alertname="WeirDiskReadErrors"}', value: 1}
           - {labels: '{alertname="WeirNodeDown",node="n1"}', value: 1}
           - {labels: '{alertname="WeirNodeSlow",node="n2"}', value: 1}
           - {labels: '{alertname="WeirDiskFailing"}', value: 1}

@@ -41,6 +41,21 @@ groups:
         annotations:
           summary: "Some partitions have fewer than 2 reachable replicas."
           runbook: docs/runbook.md#lost-node
+      - alert: WeirWritesFailing
+        # Unlike WeirRequestsFailing, this finds the failures of one node in a large cluster.
+        expr: max(avg_over_time(weir_cluster_failed_checks{code="WRITES_FAILING"}[2m])) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A node fails over 0.1% of its writes."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirCopiesMissing
+        expr: max(weir_cluster_failed_checks{code="COPIES_MISSING"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some writes have fewer than 3 copies. Do not stop another node."
+          runbook: docs/runbook.md#missing-copies
       - alert: WeirNodeDown
         expr: max by (node) (weir_cluster_node_state{state="down"})
         for: 2m
@@ -74,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has detected corrupt data on its disk."
+          runbook: docs/runbook.md#first-steps
+      - alert: WeirDiskReadErrors
+        expr: increase(weir_store_read_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to read from its disk."
           runbook: docs/runbook.md#first-steps
       - alert: WeirMetadataQuorumLost
         expr: min(weir_cluster_failed_checks{code="METADATA_QUORUM_LOST"}) > 0

@@ -37,8 +37,38 @@ async function checkLookup(page) {
   await submitField(page, "#client-password", process.env.WEIR_PASSWORD);
   await waitForText(page, "#lookup-result", "2 siblings");
   assert.deepEqual((await page.locator("#lookup-result pre").allInnerTexts()).sort(), [MARKUP, "zweiter Wert ü"]);
+  const desktopSize = page.viewportSize();
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.ok((await page.locator("#lookup-result pre").first().boundingBox()).width > 300, "a value is too narrow");
+  await page.locator("#lookup-result").screenshot({ path: `${screenshotDirectory}/dashboard-lookup-390.png` });
+  await page.setViewportSize(desktopSize);
   await submitField(page, "#key", "absent");
   await waitForText(page, "#lookup-result", "No value");
+}
+
+async function checkFailedChecks(page, status) {
+  let health = [];
+  let isPaused = false;
+  const pausedRoutes = [];
+  const sendStatus = (route) => route.fulfill({ json: { ...status, health } });
+  await page.route("**/v1/status", (route) => (isPaused ? pausedRoutes.push(route) : sendStatus(route)));
+  await waitForText(page, "#summary.ok", "Healthy");
+  isPaused = true;
+  await waitForText(page, "#summary.warning", "No answer yet");
+
+  const createSlowCheck = (ageMs) => ({ code: "DISK_SLOW", message: `sync: ${ageMs} ms. Next: \`weir node replace n1\`` });
+  health = [createSlowCheck(100)];
+  isPaused = false;
+  await Promise.all(pausedRoutes.map(sendStatus));
+  await page.locator("#health code").selectText();
+  health = [{ code: "NODE_DOWN", message: "n2 does not answer" }, createSlowCheck(200)];
+  await waitForText(page, "#health", /NODE_DOWN.*200 ms/);
+  const clientPort = new URL(url).port - 1;
+  assert.equal(await page.evaluate(() => getSelection().toString()), `weir node replace n1 --host 127.0.0.1:${clientPort}`);
+
+  health = [{ code: "WRITES_FAILING", message: "9 of 9 writes failed" }];
+  await waitForText(page, "#summary.critical", "1 failed check");
+  assert.equal(await page.locator("#health .check").count(), 1);
 }
 
 /** Mocks the status of 120 nodes from a real row, with a hint backlog that shrinks at each poll. */
@@ -80,6 +110,7 @@ async function runChecks() {
     await page.goto(url);
     const status = await checkLogin(page);
     await checkLookup(page);
+    await checkFailedChecks(page, status);
     await checkLargeCluster(page, status);
     await checkUnreachableNode(page);
     assert.equal(await page.locator("img").count(), 0);

@@ -68,6 +68,7 @@ class EndToEndIT {
     assertThat(status.path("health")).isEmpty();
     assertThat(status.path("nodes").findValuesAsText("state"))
         .containsExactly("healthy", "healthy", "healthy");
+    assertThat(status.at("/nodes/0/version").asText()).matches("[0-9]+[.][0-9]+.*");
 
     JsonNode location = runJsonCommand("locate truck-1");
     JsonNode partitions = runJsonCommand("ring").path("partitions");
@@ -151,8 +152,12 @@ class EndToEndIT {
     assertThat(listHealthCodes()).contains("NODE_DOWN");
     assertThat(runWeir("repair verify").exitStatus()).isEqualTo(1);
 
+    Result degraded = runWeir("status --wait --timeout 6");
+    assertThat(degraded.exitStatus()).isEqualTo(1);
+    assertThat(degraded.stderr()).contains("NODE_DOWN");
+
     runClusterCommand("start-node n2");
-    waitUntil("catch-up", () -> listHealthCodes().isEmpty());
+    assertThat(runCommand("status --wait --timeout " + TIMEOUT.toSeconds())).startsWith("HEALTHY");
     runCommand("repair start --full");
     waitUntil("repair", () -> !runJsonCommand("repair status").path("running").asBoolean());
     JsonNode repair = runJsonCommand("repair status");

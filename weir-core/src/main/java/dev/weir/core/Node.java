@@ -1,9 +1,9 @@
 package dev.weir.core;
 
+import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.FanOut;
 import dev.weir.core.admin.LastCopyTracker;
-import dev.weir.core.admin.NodeActivity;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.context.NodeContext;
@@ -57,6 +57,7 @@ public final class Node {
   private final Replica replica;
   private final Coordinator coordinator;
   private final ClusterAdmin admin;
+  private final ActivityMonitor activity;
   private final LastCopyTracker lastCopies;
   private final BackupReplica backupReplica;
   private final BackupCoordinator backup;
@@ -69,7 +70,7 @@ public final class Node {
     health = new PeerHealth(context, topology);
     repair = new Repair(context, topology, scheduler, health::isUsable);
     var fanOut = new FanOut(context, topology);
-    lastCopies = new LastCopyTracker(context, topology, repair, fanOut);
+    lastCopies = new LastCopyTracker(context, topology, health, repair, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
     transfers = new TransferExecutor(context, topology, repair, scheduler, operations);
     hintReceiver =
@@ -95,16 +96,10 @@ public final class Node {
         new BackupReplica(
             context, topology, scheduler, replica, handoff, repair.getPartitionStates());
     backup = new BackupCoordinator(context, topology, health::isUsable);
+    activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(
-            context,
-            topology,
-            operations,
-            health,
-            repair,
-            handoff,
-            fanOut,
-            () -> NodeActivity.of(coordinator.getStatus(), scheduler.getStatus()));
+            context, topology, operations, health, repair, handoff, fanOut, lastCopies, activity);
   }
 
   public void start() {
@@ -120,6 +115,7 @@ public final class Node {
     replica.start();
     coordinator.start();
     admin.start();
+    activity.start();
     lastCopies.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
@@ -171,6 +167,14 @@ public final class Node {
 
   public RangeCoordinator getRanges() {
     return ranges;
+  }
+
+  public ActivityMonitor getActivityMonitor() {
+    return activity;
+  }
+
+  public LastCopyTracker getLastCopyTracker() {
+    return lastCopies;
   }
 
   public ClusterAdmin getAdmin() {

@@ -4,6 +4,7 @@ import dev.weir.core.Node;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberState;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.Configuration;
@@ -55,7 +56,9 @@ final class NodeServices {
             service,
             node.getTopology(),
             this::isUsable,
+            this::hasDeparted,
             worker);
+    node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
     DataRoutes.register(router, service);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
     DashboardRoutes.registerRoutes(router);
@@ -75,12 +78,23 @@ final class NodeServices {
     return node.getHealth().isUsable(id) && !(service.isDraining() && id.equals(context.selfId()));
   }
 
+  /** A leaving node counts once it is empty, so that no request is in flight at its ban. */
+  private boolean hasDeparted() {
+    ClusterView view = node.getTopology().getView();
+    NodeId selfId = context.selfId();
+    return view != null
+        && (view.isBanned(selfId)
+            || (view.getRoster().hasState(selfId, MemberState.LEAVING)
+                && view.getOwnedPartitions(selfId).isEmpty()
+                && context.store().getPartitionsWithData().isEmpty()));
+  }
+
   private CompletableFuture<HttpReply> checkReadiness() {
     ClusterView view = node.getTopology().getView();
     if (service.isDraining()) {
       throw new HttpError(503, "UNAVAILABLE", "this node is shutting down");
     }
-    if (view == null || view.isBanned(context.selfId())) {
+    if (view == null || hasDeparted()) {
       throw new HttpError(503, "UNAVAILABLE", "this node is not a member of a cluster");
     }
     return replyStatus("ready");

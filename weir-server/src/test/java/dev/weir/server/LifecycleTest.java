@@ -4,6 +4,7 @@ import static dev.weir.server.RespTestClient.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.server.config.ConfigurationException;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -76,6 +77,43 @@ class LifecycleTest {
         cluster.restartNode(2);
         TestSupport.waitUntil(
             "n2 is a primary", () -> listPrimaryPorts(client).contains(stoppedPort));
+      }
+    }
+  }
+
+  @Test
+  void removedNodeRedirectsClusterClientsWithoutFailingAWrite() throws Exception {
+    try (var cluster = new TestCluster(directory, Map.of())) {
+      cluster.formRing();
+      ServerOptions options =
+          TestCluster.createOptions(directory, "n3", port, List.of())
+              .seeds(List.of("127.0.0.1:" + cluster.getPort(0)))
+              .build();
+      WeirServer replacement = WeirServer.start(options);
+      try (replacement;
+          RespTestClient client = cluster.connect(2)) {
+        var removedId = new NodeId("n2");
+        cluster
+            .getServer(0)
+            .queryNode(node -> node.getOperations().replaceNode(removedId, new NodeId("n3"), false))
+            .join();
+        TestSupport.waitUntil(
+            "n2 is banned",
+            () -> {
+              assertThat(
+                      client.callForText("KV.PUT", "key", "value", "WRITER", "writer", "SEQ", "1"))
+                  .matches("[+]OK|[+]HINTED|-MOVED .*");
+              return cluster
+                  .getServer(2)
+                  .queryNode(node -> node.getTopology().getView().isBanned(removedId));
+            });
+
+        String redirect = client.callForText("KV.GET", "key");
+        assertThat(redirect).startsWith("-MOVED 12539 127.0.0.1:");
+        try (var redirected =
+            new RespTestClient(Integer.parseInt(redirect.substring(redirect.indexOf(':') + 1)))) {
+          assertThat(redirected.call("GET", "key")).isEqualTo("value");
+        }
       }
     }
   }

@@ -6,6 +6,8 @@ import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,9 +61,17 @@ final class HostOptions extends CommonOptions {
     return createClient(CHANGE_TIMEOUT);
   }
 
+  /** For repeated queries, whose {@code --timeout} is their {@code totalTimeout}. */
+  AdminClient createPollingClient(Duration totalTimeout) {
+    return createClientWithTimeout(Collections.min(List.of(QUERY_TIMEOUT, totalTimeout)));
+  }
+
   AdminClient createClient(Duration defaultTimeout) {
-    var client =
-        new AdminClient(host, getTimeout(defaultTimeout), readPassword(OPERATOR_PASSWORD_VARIABLE));
+    return createClientWithTimeout(getTimeout(defaultTimeout));
+  }
+
+  private AdminClient createClientWithTimeout(Duration timeout) {
+    var client = new AdminClient(host, timeout, readPassword(OPERATOR_PASSWORD_VARIABLE));
     return trustFile == null ? client : client.withTrustFile(trustFile);
   }
 }

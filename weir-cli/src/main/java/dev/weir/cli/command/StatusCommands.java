@@ -2,12 +2,19 @@ package dev.weir.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.CommandException;
+import dev.weir.cli.api.Polling;
+import dev.weir.cli.api.RequestRefusedException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code weir status}, {@code ring} and {@code locate}. */
@@ -17,11 +24,50 @@ public final class StatusCommands {
   /** {@code weir status}. */
   @Command(name = "status", description = "Show the cluster's health and one row per node.")
   public static final class Status implements Runnable {
+    private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    @Option(
+        names = "--wait",
+        description =
+            "Wait until no check fails, so that the next node can be restarted. Exit with 1 after"
+                + " --timeout (default: 600).")
+    boolean waitsUntilHealthy;
+
     @Mixin HostOptions host;
 
     @Override
     public void run() {
-      host.printReply(host.createQueryClient().get("/v1/status"), Status::printStatus);
+      JsonNode status =
+          waitsUntilHealthy ? pollStatus() : host.createQueryClient().get("/v1/status");
+      host.printReply(status, Status::printStatus);
+      if (waitsUntilHealthy && !status.path("health").isEmpty()) {
+        throw new CommandException(
+            "the cluster is not healthy at the end of --timeout: "
+                + new LinkedHashSet<>(status.path("health").findValuesAsText("code")));
+      }
+    }
+
+    /** Returns the first healthy status, or the last one. The node at --host may be restarting. */
+    private JsonNode pollStatus() {
+      Duration timeout = host.getTimeout(WAIT_TIMEOUT);
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      AdminClient client = host.createPollingClient(timeout);
+      while (true) {
+        try {
+          JsonNode status = client.get("/v1/status");
+          if (status.path("health").isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+            return status;
+          }
+        } catch (CommandException e) {
+          boolean isPermanent =
+              e instanceof RequestRefusedException refusal && refusal.getHttpStatus() < 500;
+          if (isPermanent || System.nanoTime() - deadlineNanos >= 0) {
+            throw e;
+          }
+        }
+        Polling.sleep(POLL_INTERVAL);
+      }
     }
 
     private static void printStatus(PrintWriter out, JsonNode status) {
@@ -40,7 +86,17 @@ public final class StatusCommands {
       List<JsonNode> rows = new ArrayList<>();
       status.path("nodes").forEach(node -> rows.add(flattenRow((ObjectNode) node)));
       Table.printRows(
-          out, rows, "name", "state", "address", "zone", "partitions", "keys", "hints", "disk_mib");
+          out,
+          rows,
+          "name",
+          "state",
+          "address",
+          "zone",
+          "version",
+          "partitions",
+          "keys",
+          "hints",
+          "disk_mib");
       if (!status.path("unjoined_nodes").isEmpty()) {
         out.println();
         out.println("Started but not joined: " + Table.formatCell(status.path("unjoined_nodes")));

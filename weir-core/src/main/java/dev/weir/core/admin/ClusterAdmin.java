@@ -19,7 +19,6 @@ import dev.weir.core.ring.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,13 +81,15 @@ public final class ClusterAdmin {
       Repair repair,
       Handoff handoff,
       FanOut fanOut,
-      Supplier<NodeActivity> activity) {
+      LastCopyTracker lastCopies,
+      ActivityMonitor activity) {
     this.context = context;
     this.topology = membership;
     this.operations = operations;
     this.repair = repair;
     this.fanOut = fanOut;
-    this.inspector = new NodeInspector(context, membership, health, repair, handoff, activity);
+    this.inspector =
+        new NodeInspector(context, membership, health, repair, handoff, lastCopies, activity);
   }
 
   public void start() {
@@ -191,7 +192,8 @@ public final class ClusterAdmin {
             allDone ->
                 // None of these blocks: allOf has completed.
                 new HealthRules(view, reports.join().responses(), reports.join().failedNodes())
-                    .evaluateStatus(transfers.join(), quorum.join(), unjoined.join()));
+                    .evaluateStatus(
+                        context.self(), transfers.join(), quorum.join(), unjoined.join()));
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reply of {@code weir status}.
  *
+ * @param address the client address of the node that answers
  * @param health empty for a healthy cluster
  * @param unjoinedNodes started nodes that are not members
  * @param dataLosses one per partition, until an operator acknowledges them
  */
 public record ClusterStatus(
+    String address,
     long epoch,
     int partitionCount,
     List<HealthCheck> health,
@@ -27,12 +29,13 @@ public record ClusterStatus(
   /** A failed check. {@code message} names the cause and the next command. */
   public record HealthCheck(HealthCode code, String message) {}
 
-  /** One member. {@code report} is null if it did not answer. */
+  /** One member. {@code version} and {@code report} are null if it did not answer. */
   public record NodeRow(
       String name,
       NodeState state,
       String address,
       String zone,
+      @Nullable String version,
       int partitionCount,
       @Nullable NodeReport report) {}
 

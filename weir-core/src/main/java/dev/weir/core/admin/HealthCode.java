@@ -4,6 +4,8 @@ package dev.weir.core.admin;
 public enum HealthCode {
   NOT_JOINED,
   DATA_LOSS,
+  WRITES_FAILING,
+  READS_FAILING,
   PARTITIONS_UNAVAILABLE,
   NODE_DOWN,
   NODE_UNKNOWN,
@@ -15,5 +17,6 @@ public enum HealthCode {
   TRANSFER_STALLED,
   HANDOFF_FAILING,
   CLOCK_SKEW,
-  CATCHING_UP
+  CATCHING_UP,
+  COPIES_MISSING
 }

@@ -14,6 +14,7 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.transfer.TransferStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,11 @@ final class HealthRules {
   static final long STALLED_TRANSFER_IDLE_MS = 5_000;
   static final long FAILING_HANDOFF_AGE_MS = 3_000;
   static final long MIN_FREE_DISK_BYTES = 1L << 30;
+
+  /** Each of these states comes with a failed check. */
+  private static final Set<NodeState> IMPAIRED_STATES =
+      EnumSet.complementOf(
+          EnumSet.of(NodeState.HEALTHY, NodeState.JOINING, NodeState.LEAVING, NodeState.LOST));
 
   private final ClusterView view;
   private final Map<NodeId, NodeReport> reports;
@@ -77,15 +83,22 @@ final class HealthRules {
                     + " one, start the node with --seeds and run `weir node add %s`")
                 .formatted(self.id(), cause, self.id()));
     NodeRow row = createRow(self, NodeState.UNJOINED, 0, report);
-    return new ClusterStatus(0, 0, List.of(check), List.of(row), unjoinedNodes, List.of(), 0, null);
+    return new ClusterStatus(
+        formatAddress(self), 0, 0, List.of(check), List.of(row), unjoinedNodes, List.of(), 0, null);
   }
 
   ClusterStatus evaluateStatus(
-      List<TransferStatus> transfers, QuorumStatus quorum, List<String> unjoinedNodes) {
+      NodeDescriptor self,
+      List<TransferStatus> transfers,
+      QuorumStatus quorum,
+      List<String> unjoinedNodes) {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
     checkPartitions();
     checkTransfers(transfers);
     rows.forEach(this::checkHandoff);
+    checks.addAll(RequestChecks.listFailedChecks(reports.values()));
+    boolean hasImpairedNode = rows.stream().anyMatch(row -> IMPAIRED_STATES.contains(row.state()));
+    checks.addAll(new CopyChecks(reports.values()).listFailedChecks(view, hasImpairedNode));
     var dataLoss =
         DataLossSummary.mergeRecords(
             reports.values().stream().flatMap(it -> it.dataLosses().stream()));
@@ -105,9 +118,12 @@ final class HealthRules {
           "the metadata log has no quorum, so the ring cannot change; reads and writes continue."
               + " Voters: %s. Next: start the unreachable voters",
           quorum.voters().stream().map(voter -> voter.name() + " " + voter.role()).toList());
+    } else {
+      checkVoters(quorum);
     }
     checks.sort(Comparator.comparing(HealthCheck::code));
     return new ClusterStatus(
+        formatAddress(self),
         view.getEpoch(),
         view.getPartitionCount(),
         List.copyOf(checks),
@@ -259,6 +275,24 @@ final class HealthRules {
     return false;
   }
 
+  /** Stopping another voter while one recovers can cost the quorum. */
+  private void checkVoters(QuorumStatus quorum) {
+    for (QuorumStatus.VoterStatus voter : quorum.voters()) {
+      var node = new NodeId(voter.name());
+      NodeReport report = reports.get(node);
+      if (voter.role().equals("recovering")
+          && view.getRoster().hasState(node, MemberState.ACTIVE)
+          && report != null
+          && report.repair().notCaughtUpPartitionCount() == 0) {
+        addCheck(
+            HealthCode.CATCHING_UP,
+            "%s votes in the metadata log only after it has copied that from the other voters."
+                + " Next: start any voter that is down",
+            node);
+      }
+    }
+  }
+
   private void checkPartitions() {
     long count =
         view.getPlacements().stream()
@@ -323,7 +357,13 @@ final class HealthRules {
   private static NodeRow createRow(
       NodeDescriptor node, NodeState state, int partitionCount, @Nullable NodeReport report) {
     return new NodeRow(
-        node.id().name(), state, formatAddress(node), node.zone(), partitionCount, report);
+        node.id().name(),
+        state,
+        formatAddress(node),
+        node.zone(),
+        report == null ? null : report.version(),
+        partitionCount,
+        report);
   }
 
   private static String formatAddress(NodeDescriptor node) {

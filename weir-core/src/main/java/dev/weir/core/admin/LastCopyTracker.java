@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.weir.core.admin.FanOut.Command;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.health.PeerHealth;
 import dev.weir.core.metadata.DataLossCheck;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeId;
@@ -77,16 +78,19 @@ public final class LastCopyTracker implements DataLossCheck {
   private final Repair repair;
   private final FanOut fanOut;
   private final HintAge hintAge;
+  private final SyncAge syncAge;
   private final BlobWriter<Saved> blob;
   private @Nullable Loss loss;
   private @Nullable ClusterView lastView;
 
-  public LastCopyTracker(NodeContext context, Membership membership, Repair repair, FanOut fanOut) {
+  public LastCopyTracker(
+      NodeContext context, Membership membership, PeerHealth health, Repair repair, FanOut fanOut) {
     this.context = context;
     this.membership = membership;
     this.repair = repair;
     this.fanOut = fanOut;
     this.hintAge = new HintAge(context, membership);
+    this.syncAge = new SyncAge(context, membership, health, repair);
     this.blob =
         new BlobWriter<>(
             context,
@@ -97,6 +101,7 @@ public final class LastCopyTracker implements DataLossCheck {
 
   public void start() {
     hintAge.start();
+    syncAge.start();
     fanOut.registerCommand(LIST_HOLDERS, ageMs -> completedFuture(listHolders(ageMs)));
     fanOut.registerCommand(GET_RISKS, node -> completedFuture(getRisks(node)));
     context.store().addDataLossListener(partitionIndex -> recordLoss());
@@ -105,14 +110,20 @@ public final class LastCopyTracker implements DataLossCheck {
     pollMembers();
   }
 
-  long getHintAgeMs() {
-    return hintAge.getAgeMs();
+  public CopyStatus getStatus() {
+    syncAge.takeSample();
+    long hintAgeMs = hintAge.getAgeMs();
+    return new CopyStatus(
+        hintAgeMs == Long.MAX_VALUE ? null : hintAgeMs,
+        syncAge.getLagMs(),
+        syncAge.hasUnsyncedOutage(),
+        listUnconfirmedNodes().size());
   }
 
   /**
    * Returns the members that may hold the last copy of a write, after a loss that this node tracks.
    */
-  List<NodeId> listUnconfirmedNodes() {
+  private List<NodeId> listUnconfirmedNodes() {
     ClusterView view = membership.getView();
     Loss current = loss;
     if (view == null || current == null) {
@@ -195,8 +206,8 @@ public final class LastCopyTracker implements DataLossCheck {
 
   private ClusterView requireView() {
     ClusterView view = membership.getView();
-    if (view == null) {
-      throw new OperationException("node " + context.selfId() + " has no ring");
+    if (view == null || view.hasAddressConflict(context.self())) {
+      throw new OperationException("this process cannot answer for the member " + context.selfId());
     }
     return view;
   }
@@ -209,10 +220,15 @@ public final class LastCopyTracker implements DataLossCheck {
       return;
     }
     if (previous != null) {
-      if (view.getControl().voters().stream()
-              .anyMatch(voter -> voter.node().equals(context.selfId()))
-          && view.getRoster().getMembers(MemberState.LOST).stream()
-              .anyMatch(member -> !previous.isBanned(member.id()))) {
+      boolean hasMoved =
+          previous.hasAddressConflict(context.self()) && !view.hasAddressConflict(context.self());
+      boolean isVoter =
+          view.getControl().voters().stream()
+              .anyMatch(voter -> voter.node().equals(context.selfId()));
+      boolean hasNewBan =
+          view.getRoster().getMembers(MemberState.LOST).stream()
+              .anyMatch(member -> !previous.isBanned(member.id()));
+      if (hasMoved || (isVoter && hasNewBan)) {
         recordLoss();
       }
     } else if (membership.isNewMember()) {

@@ -1,17 +1,13 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.coordinator.Coordinator;
-import dev.weir.core.coordinator.RequestMetrics;
-import dev.weir.core.scheduler.SchedulerStatus;
-import dev.weir.protocol.ErrorCode;
-
 /**
  * One node's recent load. Request rates and percentiles cover the successful requests that it
- * coordinated in the last second.
+ * coordinated in the last second. A failed request is one answered {@code UNAVAILABLE} or {@code
+ * OVERLOADED}.
  *
- * @param failedRequestCount {@code UNAVAILABLE} and {@code OVERLOADED} results of the coordinator
- *     since the process started
- * @param localWriteLatencyMs the latency by which the scheduler adapts the background limit
+ * @param failedRequestCount since the process started
+ * @param localWriteLatencyMs the time until a write or a probe is durable on this node
+ * @param recentRequests the counts of the last {@value ActivityMonitor#WINDOW_SECONDS} seconds
  */
 public record NodeActivity(
     double writesPerSecond,
@@ -20,21 +16,24 @@ public record NodeActivity(
     long failedRequestCount,
     long backgroundLimitBytesPerSecond,
     long backgroundUsedBytesPerSecond,
-    double localWriteLatencyMs) {
+    double localWriteLatencyMs,
+    RequestCounts recentRequests) {
+  /** {@code shedCount} commands were refused before they were known to be writes or reads. */
+  public record RequestCounts(
+      long writeCount,
+      long failedWriteCount,
+      long readCount,
+      long failedReadCount,
+      long shedCount) {
+    static final RequestCounts NONE = new RequestCounts(0, 0, 0, 0, 0);
 
-  public static NodeActivity of(Coordinator.Status requests, SchedulerStatus scheduler) {
-    return new NodeActivity(
-        requests.writes().perSecond(),
-        requests.writes().p99Ms(),
-        requests.reads().perSecond(),
-        countFailures(requests.writes()) + countFailures(requests.reads()),
-        scheduler.limitBytesPerSecond(),
-        scheduler.usedBytesPerSecond(),
-        scheduler.writeLatencyMs());
-  }
-
-  private static long countFailures(RequestMetrics.Status requests) {
-    return requests.outcomeCounts().getOrDefault(ErrorCode.UNAVAILABLE.name(), 0L)
-        + requests.outcomeCounts().getOrDefault(ErrorCode.OVERLOADED.name(), 0L);
+    RequestCounts subtractCounts(RequestCounts earlier) {
+      return new RequestCounts(
+          writeCount - earlier.writeCount,
+          failedWriteCount - earlier.failedWriteCount,
+          readCount - earlier.readCount,
+          failedReadCount - earlier.failedReadCount,
+          shedCount - earlier.shedCount);
+    }
   }
 }

@@ -11,8 +11,8 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +24,18 @@ final class NodeInspector {
   private static final long HINT_POLL_INTERVAL_MS = 500;
   private static final int SCAN_LIMIT = 256;
 
+  /** Classes outside a jar have no manifest. */
+  private static final String RELEASE_VERSION =
+      Objects.requireNonNullElse(
+          NodeInspector.class.getPackage().getImplementationVersion(), "unpackaged");
+
   private final NodeContext context;
   private final Membership membership;
   private final PeerHealth health;
   private final Repair repair;
   private final Handoff handoff;
-  private final Supplier<NodeActivity> activity;
+  private final LastCopyTracker lastCopies;
+  private final ActivityMonitor activity;
 
   NodeInspector(
       NodeContext context,
@@ -37,7 +43,9 @@ final class NodeInspector {
       PeerHealth health,
       Repair repair,
       Handoff handoff,
-      Supplier<NodeActivity> activity) {
+      LastCopyTracker lastCopies,
+      ActivityMonitor activity) {
+    this.lastCopies = lastCopies;
     this.activity = activity;
     this.handoff = handoff;
     this.context = context;
@@ -69,7 +77,9 @@ final class NodeInspector {
             : 0,
         context.store().getStatus(),
         repair.getStatus(),
-        activity.get());
+        activity.getActivity(),
+        lastCopies.getStatus(),
+        RELEASE_VERSION);
   }
 
   /** Returns whether this node counts for every quorum, and uses all of its peers. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cooledPeers the peers that the node's writes currently avoid
  * @param unreachablePeers those of {@code cooledPeers} from which it hears nothing
  * @param clockOffsetMs the host's wall clock minus the cluster's time, or 0 if they are close
+ * @param version the release that the node runs
  */
 public record NodeReport(
     String name,
@@ -31,4 +32,6 @@ public record NodeReport(
     long clockOffsetMs,
     StoreStatus store,
     RepairStatus repair,
-    NodeActivity activity) {}
+    NodeActivity activity,
+    CopyStatus copies,
+    String version) {}

@@ -14,6 +14,7 @@ final class LeaderTracker {
 
   private final EventLoop loop;
   private @Nullable NodeId leader;
+  private boolean hasSeenLeader;
   private long leaderChangeNanos;
   private long electionDeadlineNanos;
 
@@ -25,6 +26,11 @@ final class LeaderTracker {
   /** Takes a periodic sample of the leader that this voter knows. */
   void recordLeader(@Nullable NodeId current) {
     long nowNanos = loop.getNanos();
+    if (current != null && !hasSeenLeader) {
+      // A voter that succeeds a departing leader sees that leader only briefly.
+      hasSeenLeader = true;
+      electionDeadlineNanos = nowNanos + ELECTION_TIMEOUT_NANOS;
+    }
     if (current == null || !current.equals(leader)) {
       leader = current;
       leaderChangeNanos = nowNanos;
@@ -33,7 +39,10 @@ final class LeaderTracker {
     }
   }
 
-  /** Returns whether this voter had a stable leader within {@link #ELECTION_TIMEOUT_NANOS}. */
+  /**
+   * Returns whether this voter had a stable leader, or its first one, within {@link
+   * #ELECTION_TIMEOUT_NANOS}.
+   */
   boolean hasRecentLeader() {
     return loop.getNanos() - electionDeadlineNanos < 0;
   }

@@ -32,7 +32,7 @@ final class LocalVoter {
   private final RecoveryFences fences;
   private final RecoveryNumbers numbers;
   private final VoterRecovery recovery;
-  private final LeaderTracker leaders;
+  private LeaderTracker leaders;
   private @Nullable MetadataLog log;
   private boolean recovering;
 
@@ -95,6 +95,7 @@ final class LocalVoter {
   private void finishRecovery(Voter self, boolean recovered) {
     if (recovered && self.equals(findSelf())) {
       LOGGER.info("joined the metadata log");
+      leaders = new LeaderTracker(context.loop());
       log = new MetadataLog(context, views, storage, fences, numbers, self);
       recovering = false;
     } else {

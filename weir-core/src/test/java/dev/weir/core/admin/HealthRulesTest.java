@@ -59,7 +59,9 @@ class HealthRulesTest {
             0,
             store,
             repair,
-            new NodeActivity(0, 0, 0, 0, 0, 0, 0)));
+            new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
+            new CopyStatus(0L, 0L, false, 0),
+            "1.0"));
   }
 
   private ClusterStatus evaluateStatus() {
@@ -74,7 +76,10 @@ class HealthRulesTest {
             1, 1, members, List.of(), List.of(new Placement(0, 1, NODES, List.of(), null)));
     return new HealthRules(view, reports, Set.copyOf(NODES))
         .evaluateStatus(
-            transfers, new QuorumStatus(hasQuorum, false, null, List.of(), 0), List.of());
+            members.get(0).descriptor(),
+            transfers,
+            new QuorumStatus(hasQuorum, false, null, List.of(), 0),
+            List.of());
   }
 
   private void assertOnlyCheck(

@@ -1,6 +1,7 @@
 package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
+import dev.weir.core.admin.CopyStatus;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.RequestMetrics;
 import dev.weir.core.health.PeerHealth;
@@ -25,6 +26,7 @@ record CoreMetrics(
     SchedulerStatus scheduler,
     StoreStatus store,
     long peakUnacknowledgedBytes,
+    CopyStatus copies,
     @Nullable ClusterView view) {
 
   static CoreMetrics captureSnapshot(Node node) {
@@ -36,6 +38,7 @@ record CoreMetrics(
         node.getScheduler().getStatus(),
         node.getContext().store().getStatus(),
         node.getRepair().getPeakUnacknowledgedBytes(),
+        node.getLastCopyTracker().getStatus(),
         node.getTopology().getView());
   }
 
@@ -56,6 +59,7 @@ record CoreMetrics(
             "Most repair bytes requested from one peer and not yet durable, since the start.",
             peakUnacknowledgedBytes);
     addHealthMetrics(metrics);
+    addCopyMetrics(metrics);
     addSchedulerMetrics(metrics);
     addStoreMetrics(metrics);
     if (view != null) {
@@ -97,6 +101,26 @@ record CoreMetrics(
               peer.latencyMs() / 1e3,
               labels);
     }
+  }
+
+  private void addCopyMetrics(MetricSet metrics) {
+    metrics
+        .addGauge(
+            "weir_hint_age_seconds",
+            "All older hints are delivered.",
+            convertAge(copies.hintAgeMs()))
+        .addGauge(
+            "weir_sync_lag_seconds",
+            "The node has all older writes of its peers.",
+            convertAge(copies.syncLagMs()))
+        .addGauge(
+            "weir_unconfirmed_members",
+            "Members that may hold the last copy of a write.",
+            copies.unconfirmedNodeCount());
+  }
+
+  private static double convertAge(@Nullable Long ageMs) {
+    return ageMs == null ? Double.POSITIVE_INFINITY : ageMs / 1e3;
   }
 
   private void addSchedulerMetrics(MetricSet metrics) {

@@ -2,15 +2,18 @@ package dev.weir.server.resp;
 
 import static dev.weir.server.resp.SessionCommands.matchesSubcommand;
 
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.Slots;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +23,20 @@ final class ClusterCommands {
   private final NodeId selfId;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final BooleanSupplier hasDeparted;
   private final boolean usesTls;
   private @Nullable SlotMap cachedSlotMap;
 
-  ClusterCommands(NodeId selfId, Topology topology, Predicate<NodeId> isUsable, boolean usesTls) {
+  ClusterCommands(
+      NodeId selfId,
+      Topology topology,
+      Predicate<NodeId> isUsable,
+      BooleanSupplier hasDeparted,
+      boolean usesTls) {
     this.selfId = selfId;
     this.topology = topology;
     this.isUsable = isUsable;
+    this.hasDeparted = hasDeparted;
     this.usesTls = usesTls;
   }
 
@@ -54,6 +64,20 @@ final class ClusterCommands {
     }
     throw SessionCommands.createSubcommandError(
         arguments, "CLUSTER SLOTS|SLOTTABLE|SHARDS|NODES|INFO|MYID|KEYSLOT key");
+  }
+
+  /**
+   * Returns a {@code MOVED} error once this node has left the cluster, and null before. A stock
+   * cluster client keeps its slot table after any other reply.
+   */
+  @Nullable ReplyWriter findRedirect(byte[] key) {
+    if (!hasDeparted.getAsBoolean()) {
+      return null;
+    }
+    int slot = Slots.getSlot(key);
+    NodeDescriptor primary = getSlotMap().getRedirectTarget(requireView().getPartitionIndex(slot));
+    String error = "MOVED " + slot + " " + primary.host() + ":" + primary.clientPort();
+    return (output, version) -> RespWriter.writeError(output, error);
   }
 
   ReplyWriter listReplicas(byte[] key) {

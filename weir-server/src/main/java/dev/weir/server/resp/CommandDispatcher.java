@@ -78,6 +78,14 @@ record CommandDispatcher(
   /** Returns null if the command finishes {@code call} itself. */
   private @Nullable ReplyWriter runCommand(
       Session session, Call call, Command command, byte[][] arguments) {
+    // The Java client, which alone is unordered, refreshes its slot table by itself.
+    ReplyWriter redirect =
+        command.accessesData() && !session.replies.isUnordered()
+            ? cluster.findRedirect(arguments[1])
+            : null;
+    if (redirect != null) {
+      return redirect;
+    }
     return switch (command) {
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** The connections of the client port. Thread ownership: the event loop only. */
@@ -58,6 +59,7 @@ public final class RespServer {
 
   /**
    * @param isUsable whether cluster clients should be steered to a node
+   * @param hasDeparted whether this node has left the cluster
    * @param worker runs what must stay off the event loop
    */
   public RespServer(
@@ -67,6 +69,7 @@ public final class RespServer {
       DataService service,
       Topology topology,
       Predicate<NodeId> isUsable,
+      BooleanSupplier hasDeparted,
       Executor worker) {
     this.loop = loop;
     var limits = DirectMemoryLimits.of(configuration.settings());
@@ -88,7 +91,11 @@ public final class RespServer {
             new DataCommands(loop, service),
             new SessionCommands(configuration.credentials().clientPassword()),
             new ClusterCommands(
-                self.id(), topology, isUsable, Tls.isEnabled(configuration.settings())),
+                self.id(),
+                topology,
+                isUsable,
+                hasDeparted,
+                Tls.isEnabled(configuration.settings())),
             new InfoCommand(self, loop, topology, worker, connections::size));
     var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8);
     resources =

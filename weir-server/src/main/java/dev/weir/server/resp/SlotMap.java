@@ -102,6 +102,15 @@ final class SlotMap {
     return epoch == view.getEpoch() && unusableIds.equals(currentUnusableIds);
   }
 
+  /** Returns the first replica of the partition other than this node. */
+  NodeDescriptor getRedirectTarget(int partitionIndex) {
+    return ranges.get(partitionIndex).replicas().stream()
+        .map(Endpoint::node)
+        .filter(node -> !node.id().equals(selfId))
+        .findFirst()
+        .orElseThrow();
+  }
+
   ReplyWriter getSlotsReply() {
     if (slotsReply == null) {
       ReplyWriter reply = ReplyWriter.ofArray(ranges.stream().map(SlotMap::describeRange).toList());

@@ -18,13 +18,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When {@code weir status} reports {@link HealthCode#METADATA_QUORUM_LOST}. */
 class QuorumHealthTest {
-  private final ClusterDriver driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(5));
-  private final SimulatedCluster cluster = driver.cluster;
+  private ClusterDriver driver;
+  private SimulatedCluster cluster;
   private SimulatedHost leader;
   private List<SimulatedHost> followers;
 
   @BeforeEach
-  void findLeader() {
+  void startDefaultCluster() {
+    startCluster(5);
+  }
+
+  private void startCluster(int nodeCount) {
+    driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
+    cluster = driver.cluster;
     cluster.runFor(Duration.ofSeconds(10));
     leader = driver.waitForLeader();
     followers = driver.getVoters().stream().filter(voter -> voter != leader).toList();
@@ -43,6 +49,18 @@ class QuorumHealthTest {
 
     assertThat(statuses.get(0).metadata().available()).isFalse();
     assertThat(statuses.get(statuses.size() - 1).metadata().available()).isTrue();
+    assertThat(statuses.stream().filter(QuorumHealthTest::isQuorumLost).count()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void removalOfTheLeaderIsNotReported(int nodeCount) {
+    startCluster(nodeCount);
+    driver.runOperation(it -> it.removeNode(leader.getId(), false, false));
+
+    List<ClusterStatus> statuses = sampleStatuses(Duration.ofSeconds(15));
+
+    assertThat(statuses).anyMatch(status -> status.metadata().electing());
     assertThat(statuses.stream().filter(QuorumHealthTest::isQuorumLost).count()).isZero();
   }
 

@@ -13,7 +13,7 @@ const CHARTS = [
   { title: "Write p99", formatValue: formatMillis, series: { maxP99: "worst node", medianP99: "median node" } },
   { title: "Failed requests per second", formatValue: formatNumber, series: { failureRate: "unavailable or overloaded" } },
   { title: "Background work per second", formatValue: formatBytes, series: { backgroundUsed: "used", backgroundLimit: "limit" } },
-  { title: "Local write latency, which sets the limit", formatValue: formatMillis, series: { maxLatency: "worst node", medianLatency: "median node" } },
+  { title: "Local write latency", formatValue: formatMillis, series: { maxLatency: "worst node", medianLatency: "median node" } },
   { title: "Hint backlog", formatValue: formatNumber, series: { hintCount: "keys" }, getNote: estimateHintFinish },
 ];
 
@@ -29,7 +29,7 @@ export function recordSample(nodes) {
   const reports = nodes.map((node) => node.report).filter(Boolean);
   const listValues = (field) => reports.map((report) => report.activity[field]);
   const p99s = reports.filter(({ activity }) => activity.writes_per_second > 0).map(({ activity }) => activity.write_p99_ms);
-  // A node without recent writes reports a latency of 0.
+  // A node without a sample reports a latency of 0.
   const latencies = listValues("local_write_latency_ms").filter((latency) => latency > 0);
   // Differences are per node, so a node that restarts or stops answering adds no spike.
   const failureCounts = new Map(reports.map((report) => [report.name, report.activity.failed_request_count]));

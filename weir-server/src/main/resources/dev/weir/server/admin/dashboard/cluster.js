@@ -4,12 +4,13 @@ const MAX_DETAILED_NODE_COUNT = 24;
 const MAX_TRANSFER_ROW_COUNT = 8;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
-const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL"]);
+const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "WRITES_FAILING", "READS_FAILING", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL"]);
 const STATE_SEVERITIES = { healthy: "ok", slow: "warning", unknown: "warning", down: "critical", failing: "critical", unjoined: "critical", lost: "critical" };
 const SEVERITY_ORDER = ["critical", "warning", "info", "ok"];
 const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 
-const expandedCodes = new Set();
+/** The elements of the failed checks, by code. */
+const checkGroups = new Map();
 let selectedNodeName = null;
 
 function groupBy(items, getKey) {
@@ -25,34 +26,48 @@ export function renderSummary(text, severity) {
 }
 
 /** Health messages enclose commands in backticks. */
-const formatMessage = (message) =>
-  message.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
-
-function createCheckGroup([code, [firstCheck, ...otherChecks]]) {
-  const severity = CRITICAL_CODES.has(code) ? "critical" : "warning";
-  const group = createElement("div", `check ${severity}`, createElement("strong", "", code), ...formatMessage(firstCheck.message));
-  if (otherChecks.length > 0) {
-    const messages = otherChecks.map((check) => createElement("p", "", ...formatMessage(check.message)));
-    const details = createElement("details", "", createElement("summary", "", `${otherChecks.length} more`), ...messages);
-    details.open = expandedCodes.has(code);
-    details.addEventListener("toggle", () => (details.open ? expandedCodes.add(code) : expandedCodes.delete(code)));
-    group.append(details);
-  }
-  return group;
+function formatMessage(message, address) {
+  const addHost = (command) => (command.includes("--host") ? command : `${command} --host ${address}`);
+  return message.split("`").map((part, index) => (index % 2 ? createElement("code", "", addHost(part)) : new Text(part)));
 }
 
-function renderHealth(checks) {
+/** Keeps each child that equals its successor, and with it the selection of a command that is being copied. */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.nodeName === child.nodeName && child.hasChildNodes()) updateChildren(current, [...child.childNodes]);
+    else if (!current.isEqualNode(child)) current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+function describeChecks(code, [firstCheck, ...otherChecks], address) {
+  const messages = otherChecks.map((check) => createElement("p", "", ...formatMessage(check.message, address)));
+  const details = createElement("details", "", createElement("summary", "", `${otherChecks.length} more`), ...messages);
+  return [createElement("strong", "", code), ...formatMessage(firstCheck.message, address), ...(messages.length > 0 ? [details] : [])];
+}
+
+function renderHealth(checks, address) {
   const groups = groupBy(checks, (check) => check.code);
   if (checks.length === 0) renderSummary("Healthy", "ok");
   else {
     const isCritical = checks.some((check) => CRITICAL_CODES.has(check.code));
     renderSummary(`${checks.length} failed check${checks.length > 1 ? "s" : ""}`, isCritical ? "critical" : "warning");
   }
-  // Replacing the elements would clear the selection of a command that is being copied.
-  const selection = getSelection();
-  if (selection.isCollapsed || !getElement("health").contains(selection.anchorNode)) {
-    getElement("health").replaceChildren(...[...groups].map(createCheckGroup));
+  for (const [code, group] of checkGroups) {
+    if (groups.has(code)) continue;
+    group.remove();
+    checkGroups.delete(code);
   }
+  // The codes always arrive in the same order, so no existing group has to move.
+  [...groups].forEach(([code, codeChecks], index) => {
+    if (!checkGroups.has(code)) {
+      checkGroups.set(code, createElement("div", `check ${CRITICAL_CODES.has(code) ? "critical" : "warning"}`));
+      getElement("health").insertBefore(checkGroups.get(code), getElement("health").children[index] ?? null);
+    }
+    updateChildren(checkGroups.get(code), describeChecks(code, codeChecks, address));
+  });
 }
 
 function describeNode({ name, state, address, zone, partition_count, report, coolingPeers }) {
@@ -126,7 +141,7 @@ export function renderCluster(status) {
     status.unjoined_nodes.length > 0 && `not joined: ${status.unjoined_nodes.join(", ")}`,
     `updated ${new Date().toLocaleTimeString("en-GB")}`,
   ].filter(Boolean).join(" · ");
-  renderHealth(status.health);
+  renderHealth(status.health, status.address);
   renderNodes(status.nodes);
 }
 

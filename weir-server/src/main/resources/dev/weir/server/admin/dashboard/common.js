@@ -24,8 +24,12 @@ export function createElement(tagName, className, ...children) {
 }
 
 export function createTable(headings, rows) {
-  const createRow = (tagName, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tagName, "", cell)));
+  const createCell = (tagName, cell, index) => {
+    const element = createElement(tagName, "", cell);
+    element.dataset.heading = headings[index];
+    return element;
+  };
+  const createRow = (tagName, cells) => createElement("tr", "", ...cells.map((cell, index) => createCell(tagName, cell, index)));
   return createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
 

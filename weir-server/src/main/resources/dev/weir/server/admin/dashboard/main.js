@@ -4,6 +4,8 @@ import { fetchJson, getElement } from "./common.js";
 import { lookUpKey } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 2_000;
+/** A healthy cluster answers well within this time. One that waits for a silent member does not. */
+const LATE_REPLY_MS = 1_000;
 const main = document.querySelector("main");
 /** Held in memory only. */
 let operatorPassword = "";
@@ -24,6 +26,9 @@ function showLogin() {
 
 /** Repeats until the node refuses the password. Polls never overlap. */
 async function pollCluster() {
+  const lateTimer = setTimeout(() => {
+    if (getElement("summary").classList.contains("ok")) renderSummary("No answer yet", "warning");
+  }, LATE_REPLY_MS);
   try {
     const [status, transfers] = await Promise.all(
       ["v1/status", "v1/transfers"].map((path) => fetchJson(path, operatorPassword)),
@@ -39,6 +44,8 @@ async function pollCluster() {
   } catch (error) {
     renderSummary("No data", "critical");
     showError(`Cannot get the status from ${location.host}: ${error.message}. Next: open another node's dashboard.`);
+  } finally {
+    clearTimeout(lateTimer);
   }
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }

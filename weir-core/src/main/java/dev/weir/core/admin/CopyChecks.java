@@ -1,0 +1,75 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.ring.ClusterView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The health checks that fail until every write has its 3 copies, so that a node can be stopped.
+ */
+final class CopyChecks {
+  /**
+   * Under load, the exchange needs up to 3 rounds of 1 s to compare a write, and a sample as many
+   * again.
+   */
+  private static final long MAX_LAG_MS = 10_000;
+
+  private final Collection<NodeReport> reports;
+  private final List<HealthCheck> checks = new ArrayList<>();
+
+  CopyChecks(Collection<NodeReport> reports) {
+    this.reports = reports;
+  }
+
+  /**
+   * While {@code hasImpairedNode}, copies lag as a consequence, and that node's check names the
+   * cause.
+   */
+  List<HealthCheck> listFailedChecks(ClusterView view, boolean hasImpairedNode) {
+    long bannedCount =
+        view.getPlacements().stream()
+            .filter(it -> it.replicas().stream().anyMatch(view::isBanned))
+            .count();
+    if (bannedCount > 0) {
+      addCheck(
+          "%d of %d partitions lack a copy, because its node was removed by force"
+              .formatted(bannedCount, view.getPartitionCount()),
+          "transfer list");
+    }
+    if (!hasImpairedNode) {
+      checkNodes(
+          it -> it.copies().unsyncedOutage() || isLagging(it.copies().syncLagMs()),
+          "%s may lack writes that other replicas have");
+      checkNodes(
+          it -> isLagging(it.copies().hintAgeMs()),
+          "the hints on %s have not reached all replicas");
+      checkNodes(
+          it -> it.copies().unconfirmedNodeCount() > 0,
+          "%s recorded a possible loss of copies, and not every member has replicated its writes since then");
+    }
+    return checks;
+  }
+
+  private static boolean isLagging(@Nullable Long ageMs) {
+    return ageMs == null || ageMs > MAX_LAG_MS;
+  }
+
+  private void checkNodes(Predicate<NodeReport> fails, String causeFormat) {
+    List<String> names = reports.stream().filter(fails).map(NodeReport::name).toList();
+    if (!names.isEmpty()) {
+      addCheck(causeFormat.formatted(DataLossSummary.formatList(names)), "repair status");
+    }
+  }
+
+  private void addCheck(String cause, String progressCommand) {
+    checks.add(
+        new HealthCheck(
+            HealthCode.COPIES_MISSING,
+            "%s. Next: stop no node until this check passes; `weir %s` shows the progress"
+                .formatted(cause, progressCommand)));
+  }
+}

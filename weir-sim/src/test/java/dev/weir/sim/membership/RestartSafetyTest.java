@@ -1,0 +1,117 @@
+package dev.weir.sim.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.admin.ClusterStatus;
+import dev.weir.core.admin.HealthCode;
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A status without failed checks means that every write has its 3 copies and requests succeed. */
+class RestartSafetyTest {
+  private static final int KEY_COUNT = 50;
+
+  private ClusterDriver driver;
+  private SimulatedCluster cluster;
+
+  private void startCluster(int nodeCount) {
+    driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
+    cluster = driver.cluster;
+    driver.writeKeys(KEY_COUNT, "first");
+    assertThat(listCodes()).isEmpty();
+  }
+
+  private List<HealthCode> listCodes() {
+    return cluster
+        .callNode(cluster.getHost(0), node -> node.getAdmin().getClusterStatus())
+        .health()
+        .stream()
+        .map(ClusterStatus.HealthCheck::code)
+        .toList();
+  }
+
+  private void assertThreeCopiesAtFirstHealthyStatus(String expectedValue) {
+    for (int pollCount = 0; !listCodes().isEmpty(); pollCount++) {
+      assertThat(pollCount).isLessThan(3_000);
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    for (int index = 0; index < KEY_COUNT; index++) {
+      for (SimulatedHost replica : cluster.getReplicas("key" + index)) {
+        assertThat(replica.isRunning()).isTrue();
+        assertThat(cluster.getDurableValues(replica, "key" + index)).containsExactly(expectedValue);
+      }
+    }
+  }
+
+  @Test
+  void replacementOfADestroyedNodeIsNotHealthyUntilItHasItsCopies() {
+    startCluster(3);
+    cluster.getHost(2).cutPower();
+    NodeId replacement = cluster.addHost().getId();
+    driver.runOperation(it -> it.hangTransfers(null, 1));
+    driver.runOperation(it -> it.replaceNode(cluster.getHost(2).getId(), replacement, false));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(listCodes()).containsExactly(HealthCode.COPIES_MISSING);
+    driver.runOperation(ClusterOperations::healTransfers);
+    assertThreeCopiesAtFirstHealthyStatus("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, true, 0",
+    "5, true, 0",
+    "3, false, 20",
+    "5, false, 20",
+    "3, false, 3",
+    "5, false, 3"
+  })
+  void nodeThatMissedWritesIsNotHealthyUntilItHasThem(
+      int nodeCount, boolean isRestart, int outageSeconds) {
+    startCluster(nodeCount);
+    SimulatedHost absent = cluster.getHost(2);
+    if (isRestart) {
+      absent.crash();
+    } else {
+      cluster.isolateHost(absent);
+    }
+    cluster.runFor(Duration.ofSeconds(outageSeconds));
+    driver.writeKeys(KEY_COUNT, "second");
+    cluster.getNetwork().heal();
+    absent.start();
+
+    assertThreeCopiesAtFirstHealthyStatus("second");
+  }
+
+  @Test
+  void failingRequestsAreReportedWhateverTheirCause() {
+    startCluster(3);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != ReplicaProtocol.WRITE.id() && id != ReplicaProtocol.READ.id());
+    Response<ReadResult> read = cluster.submitRead(cluster.getHost(1), "key0", false);
+    cluster.waitForResponse(cluster.submitWrite(cluster.getHost(1), "key0", "second"));
+    cluster.waitForResponse(read);
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(listCodes()).containsExactly(HealthCode.WRITES_FAILING, HealthCode.READS_FAILING);
+
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(listCodes()).isEmpty();
+
+    cluster.getHost(2).getNode().getActivityMonitor().setShedCounter(() -> 1);
+    assertThat(listCodes()).containsExactly(HealthCode.WRITES_FAILING);
+  }
+}
