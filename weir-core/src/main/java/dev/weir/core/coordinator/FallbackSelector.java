@@ -58,7 +58,7 @@ final class FallbackSelector {
 
   /** Returns how long a durable reply shows that its sender is responsive. */
   long getResponseTimeoutNanos() {
-    return Math.max(Dispatcher.MAX_HEDGE_DELAY_NANOS, 3 * health.getMedianLatencyNanos());
+    return Math.max(PROBE_INTERVAL_NANOS, 3 * health.getMedianLatencyNanos());
   }
 
   /** Prefers usable nodes. A cooled one is still tried when it is the only way to two copies. */
@@ -152,7 +152,7 @@ final class FallbackSelector {
     nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
     List<Peer> tracked = health.listTrackedPeers();
     tracked.stream().filter(Peer::isUsable).forEach(health::requestProbe);
-    if (nowNanos - searchStartNanos >= getResponseTimeoutNanos()
+    if (nowNanos - searchStartNanos >= 2 * getResponseTimeoutNanos()
         && nowNanos - nextUntrackedBatchNanos >= 0) {
       nextUntrackedBatchNanos = nowNanos + UNTRACKED_BATCH_INTERVAL_NANOS;
       Set<NodeId> trackedIds = tracked.stream().map(Peer::getId).collect(Collectors.toSet());
