@@ -39,27 +39,34 @@ class FormatCompatibilityTest {
   /** Where a key's last write is: in the index, or only in the log after the checkpoint. */
   private static final List<String> PHASES = List.of("checkpoint", "tail");
 
+  /** Whether half of the keys have a hash tag, as in every archive but the first. */
+  private boolean hasTags = true;
+
+  private String formatIndex(int index) {
+    return hasTags && index % 2 == 1 ? "{" + index + "}" : Integer.toString(index);
+  }
+
   /** Values by key. A deleted or expired key has none, but is still stored. */
-  private static Map<String, List<String>> listExpectedValues() {
+  private Map<String, List<String>> listExpectedValues() {
     var values = new LinkedHashMap<String, List<String>>();
     for (int i = 0; i < KEYS_PER_KIND; i++) {
       for (String phase : PHASES) {
-        String suffix = ":" + phase + i;
+        String suffix = ":" + phase + formatIndex(i);
         values.put("value" + suffix, List.of(suffix.repeat(200 * i)));
         values.put("ttl" + suffix, List.of("ttl" + suffix));
         values.put("siblings" + suffix, List.of("with writer", "without writer"));
         values.put("deleted" + suffix, List.of());
         values.put("expired" + suffix, List.of());
       }
-      values.put("overwritten" + i, List.of("tail"));
+      values.put("overwritten" + formatIndex(i), List.of("tail"));
     }
     return values;
   }
 
-  private static void writePhase(RespTestClient client, String phase) throws IOException {
+  private void writePhase(RespTestClient client, String phase) throws IOException {
     String sequence = Integer.toString(10 + PHASES.indexOf(phase));
     for (int i = 0; i < KEYS_PER_KIND; i++) {
-      String suffix = ":" + phase + i;
+      String suffix = ":" + phase + formatIndex(i);
       for (String[] command :
           new String[][] {
             {"KV.PUT", "value" + suffix, suffix.repeat(200 * i)},
@@ -69,14 +76,14 @@ class FormatCompatibilityTest {
             {"KV.PUT", "deleted" + suffix, "deleted", "WRITER", "w", "SEQ", "1"},
             {"KV.DEL", "deleted" + suffix, "WRITER", "w", "SEQ", "2"},
             {"KV.PUT", "expired" + suffix, "expired", "TTL", "1"},
-            {"KV.PUT", "overwritten" + i, phase, "WRITER", "w", "SEQ", sequence}
+            {"KV.PUT", "overwritten" + formatIndex(i), phase, "WRITER", "w", "SEQ", sequence}
           }) {
         assertThat(client.call(command)).as(Arrays.toString(command)).isIn("+OK", "+HINTED");
       }
     }
   }
 
-  private static void verifyNode(WeirServer server, int port) throws IOException {
+  private void verifyNode(WeirServer server, int port) throws IOException {
     Map<String, List<String>> expected = listExpectedValues();
     try (var client = new RespTestClient(port)) {
       for (String key : expected.keySet()) {
@@ -94,8 +101,9 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "format-1.zip")
+  @ValueSource(strings = {"format-1.zip", "format-1-tagged.zip"})
   void readsArchivedDataDirectories(String archiveName, @TempDir Path directory) throws Exception {
+    hasTags = !archiveName.equals("format-1.zip");
     extractArchive(archiveName, directory);
     TestSupport.waitUntil(
         "the archive's ports are free",
