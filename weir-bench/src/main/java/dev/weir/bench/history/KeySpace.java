@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
  */
 public final class KeySpace {
   public static final int MIN_VALUE_SIZE = 16;
+  private static final int INDEX_DIGIT_COUNT = 10;
 
   private final String keyPrefix;
   private final int valueSize;
@@ -56,10 +57,16 @@ public final class KeySpace {
     String key =
         switch (kind) {
           case LATEST -> keyPrefix + id + "}:latest";
-          case HISTORY -> keyPrefix + id + "}:" + writeIndex;
+          case HISTORY -> keyPrefix + id + "}:" + formatIndex(writeIndex);
           case SHARED -> keyPrefix + id + "}:shared";
         };
     return key.getBytes(US_ASCII);
+  }
+
+  /** A fixed width makes byte order the write order, as a range read needs. */
+  private static String formatIndex(long writeIndex) {
+    String digits = Long.toString(writeIndex);
+    return "0".repeat(Math.max(0, INDEX_DIGIT_COUNT - digits.length())) + digits;
   }
 
   public String getWriter(int vehicleIndex) {
