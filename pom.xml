@@ -217,6 +217,24 @@
             <reuseForks>false</reuseForks>
           </configuration>
         </plugin>
+        <plugin>
+          <!-- Gives a library a POM without this parent, so that it works outside the checkout. -->
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>flatten-maven-plugin</artifactId>
+          <version>1.7.3</version>
+          <executions>
+            <execution>
+              <phase>prepare-package</phase>
+              <goals>
+                <goal>flatten</goal>
+              </goals>
+              <configuration>
+                <outputDirectory>${project.build.directory}</outputDirectory>
+                <flattenedPomFilename>${project.build.finalName}.pom</flattenedPomFilename>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
       </plugins>
     </pluginManagement>
     <plugins>

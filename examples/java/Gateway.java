@@ -3,6 +3,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirException;
 import dev.weir.client.WriteOptions;
+import dev.weir.protocol.ErrorCode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -11,74 +13,112 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Stores simulated vehicle reports: the latest state, and a day of history. */
+/** Stores one simulated report for each vehicle, or a change of one vehicle's status. */
 public final class Gateway {
-  private static final Duration HISTORY_TTL = Duration.ofDays(1);
+  /** What the disks of the sizing guide in docs/deployment.md hold. */
+  private static final Duration REPORT_TTL = Duration.ofHours(6);
+
   private static final int MAX_ATTEMPT_COUNT = 8;
   private static final int MAX_PENDING_REPORT_COUNT = 500;
 
   public static void main(String[] arguments) throws InterruptedException {
-    if (arguments.length != 2) {
-      System.err.println("usage: Gateway HOST:PORT VEHICLE_COUNT");
+    boolean storesReports = arguments.length == 3 && arguments[1].equals("reports");
+    if (!storesReports && !(arguments.length == 6 && arguments[1].equals("status"))) {
+      System.err.println("usage: Gateway HOST:PORT reports VEHICLE_COUNT");
+      System.err.println("       Gateway HOST:PORT status VEHICLE_ID EPOCH SEQUENCE TEXT");
       System.exit(2);
     }
-    int vehicleCount = Integer.parseInt(arguments[1]);
-    var permits = new Semaphore(MAX_PENDING_REPORT_COUNT);
-    var failureCount = new AtomicInteger();
+    String trustFile = System.getenv().getOrDefault("WEIR_TRUST_FILE", "");
+    boolean isStored = false;
     try (WeirClient client =
-        WeirClient.builder().seeds(arguments[0]).password(System.getenv("WEIR_PASSWORD")).build()) {
-      for (int vehicleId = 0; vehicleId < vehicleCount; vehicleId++) {
-        permits.acquire();
-        String report = "speed=" + ThreadLocalRandom.current().nextInt(90);
-        storeReport(client, vehicleId, System.currentTimeMillis(), report.getBytes(UTF_8))
-            .whenComplete(
-                (unused, failure) -> {
-                  if (failure != null) {
-                    failureCount.incrementAndGet();
-                    System.err.println(failure.getMessage());
-                  }
-                  permits.release();
-                });
+        WeirClient.builder()
+            .seeds(arguments[0])
+            .password(System.getenv("WEIR_PASSWORD"))
+            .trustFile(trustFile.isEmpty() ? null : Path.of(trustFile))
+            .build()) {
+      if (storesReports) {
+        isStored = storeReports(client, Integer.parseInt(arguments[2]));
+      } else {
+        long epoch = Long.parseLong(arguments[3]);
+        long sequence = Long.parseLong(arguments[4]);
+        isStored = storeStatus(client, Integer.parseInt(arguments[2]), epoch, sequence, arguments[5]);
       }
-      permits.acquire(MAX_PENDING_REPORT_COUNT);
+    } catch (WeirException | IllegalArgumentException failure) {
+      System.err.println("Gateway: " + failure.getMessage());
     }
-    System.out.println("stored the reports of " + (vehicleCount - failureCount.get()) + " vehicles");
-    System.exit(failureCount.get() == 0 ? 0 : 1);
+    System.exit(isStored ? 0 : 1);
+  }
+
+  static boolean storeReports(WeirClient client, int vehicleCount) throws InterruptedException {
+    var permits = new Semaphore(MAX_PENDING_REPORT_COUNT);
+    var storedCount = new AtomicInteger();
+    for (int vehicleId = 0; vehicleId < vehicleCount; vehicleId++) {
+      permits.acquire();
+      String report = "speed=" + ThreadLocalRandom.current().nextInt(90);
+      storeReport(client, vehicleId, System.currentTimeMillis(), report)
+          .whenComplete(
+              (unused, failure) -> {
+                if (failure == null) {
+                  storedCount.incrementAndGet();
+                } else {
+                  System.err.println("Gateway: " + failure.getCause().getMessage());
+                }
+                permits.release();
+              });
+    }
+    permits.acquire(MAX_PENDING_REPORT_COUNT);
+    System.out.println("stored the reports of " + storedCount + " vehicles");
+    return storedCount.get() == vehicleCount;
   }
 
   static CompletableFuture<Void> storeReport(
-      WeirClient client, int vehicleId, long reportTimeMs, byte[] report) {
-    // The vehicle is the writer and the report time its sequence. A newer report replaces an
-    // older one in any order of arrival, with no read, and a retry changes nothing.
-    WriteOptions identity = WriteOptions.ofWriter("vehicle-" + vehicleId, reportTimeMs);
-    // The hash tag keeps a vehicle's keys on the same nodes.
-    String prefix = "vehicle:{" + vehicleId + "}";
-    String historyKey = prefix + ":history:" + reportTimeMs;
-    return CompletableFuture.allOf(
-        putWithRetries(client, prefix + ":status", report, identity, 1),
-        putWithRetries(client, historyKey, report, identity.withTtl(HISTORY_TTL), 1));
+      WeirClient client, int vehicleId, long reportTimeMs, String report) {
+    // One key per report. The hash tag keeps a vehicle's keys together, and the fixed width sorts
+    // them by time, so a range read finds both the history and the latest report.
+    String key = "vehicle:{%d}:report:%013d".formatted(vehicleId, reportTimeMs);
+    // With a writer and a sequence, a retry changes nothing.
+    WriteOptions options = WriteOptions.ofWriter("vehicle-" + vehicleId, reportTimeMs);
+    return putWithRetries(client, key, report, options.withTtl(REPORT_TTL), 1);
+  }
+
+  /** The tracker counts its status changes in {@code sequence}, and its resets in {@code epoch}. */
+  static boolean storeStatus(
+      WeirClient client, int vehicleId, long epoch, long sequence, String status) {
+    // A newer status replaces an older one in any order of arrival, with no read.
+    WriteOptions options = WriteOptions.ofWriter("vehicle-" + vehicleId, sequence).withEpoch(epoch);
+    try {
+      putWithRetries(client, "vehicle:{" + vehicleId + "}:status", status, options, 1).join();
+    } catch (CompletionException failure) {
+      System.err.println("Gateway: " + failure.getCause().getMessage());
+      // Only the tracker knows whether it was reset. If the gateway raised the epoch by itself, a
+      // late message would replace a newer status.
+      if (failure.getCause() instanceof WeirException error
+          && error.getCode() == ErrorCode.SUPERSEDED) {
+        System.err.println("If the tracker's counter was reset, send again with a higher EPOCH.");
+      }
+      return false;
+    }
+    System.out.println("stored the status of vehicle " + vehicleId);
+    return true;
   }
 
   static CompletableFuture<Void> putWithRetries(
-      WeirClient client, String key, byte[] value, WriteOptions options, int attempt) {
+      WeirClient client, String key, String value, WriteOptions options, int attempt) {
     return client
-        .put(key.getBytes(UTF_8), value, options)
+        .put(key.getBytes(UTF_8), value.getBytes(UTF_8), options)
         .thenAccept(outcome -> {})
         .exceptionallyCompose(
-            failure -> {
-              Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-              if (!(cause instanceof WeirException error) || attempt == MAX_ATTEMPT_COUNT) {
-                return CompletableFuture.failedFuture(cause);
-              }
-              return switch (error.getCode()) {
-                case SUPERSEDED -> CompletableFuture.completedFuture(null); // A newer one is stored.
-                case OVERLOADED, UNAVAILABLE ->
-                    startBackoff(attempt)
+            failure ->
+                attempt < MAX_ATTEMPT_COUNT && isTransient(failure.getCause())
+                    ? startBackoff(attempt)
                         .thenCompose(
-                            unused -> putWithRetries(client, key, value, options, attempt + 1));
-                default -> CompletableFuture.failedFuture(cause);
-              };
-            });
+                            unused -> putWithRetries(client, key, value, options, attempt + 1))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  static boolean isTransient(Throwable cause) {
+    return cause instanceof WeirException error
+        && (error.getCode() == ErrorCode.OVERLOADED || error.getCode() == ErrorCode.UNAVAILABLE);
   }
 
   static CompletableFuture<Void> startBackoff(int attempt) {

@@ -1,10 +1,14 @@
 #!/usr/bin/env python3
-"""Shows the status of the first vehicles, and adds a job to vehicle 0, through redis-py."""
+"""Shows the status of the first vehicles and the history of vehicle 0, and adds a job to it."""
 
 import argparse
-import os
+import time
 
 import redis
+
+from connection import open_client
+
+HISTORY_LENGTH_MS = 20 * 60_000
 
 
 def print_statuses(client, vehicle_count):
@@ -16,8 +20,24 @@ def print_statuses(client, vehicle_count):
             status = f"unknown ({reply})"
         else:
             _, siblings, _ = reply
-            status = siblings[0][0] if siblings else "no report"
+            status = siblings[0][0] if siblings else "no status"
         print(f"vehicle {vehicle_id}: {status}")
+
+
+def print_history(client, vehicle_id):
+    """Prints the vehicle's recent reports, newest first."""
+    prefix = f"vehicle:{{{vehicle_id}}}:report:"
+    start_ms = time.time_ns() // 1_000_000 - HISTORY_LENGTH_MS
+    query = (vehicle_id, "PREFIX", prefix, "FROM", f"{prefix}{start_ms:013}", "ORDER", "DESC")
+    position = ()
+    while True:
+        cursor, entries = client.execute_command("KV.RANGE", *query, *position)
+        for key, (_, siblings, _) in entries:
+            for report, *_ in siblings:
+                print(key, report)
+        if cursor is None:  # Only this ends the range. A page before it can be empty.
+            return
+        position = ("CURSOR", cursor)
 
 
 def add_job(client, vehicle_id, job):
@@ -37,14 +57,10 @@ def main():
     parser.add_argument("vehicle_count", type=int)
     parser.add_argument("job")
     options = parser.parse_args()
-    client = redis.RedisCluster.from_url(
-        f"redis://{options.address}",
-        password=os.environ.get("WEIR_PASSWORD"),
-        socket_timeout=2,
-        decode_responses=True,
-    )
-    print_statuses(client, options.vehicle_count)
-    print("jobs of vehicle 0:", ", ".join(add_job(client, 0, options.job)))
+    with open_client(options.address) as client:
+        print_statuses(client, options.vehicle_count)
+        print_history(client, 0)
+        print("jobs of vehicle 0:", ", ".join(add_job(client, 0, options.job)))
 
 
 if __name__ == "__main__":

@@ -1,25 +1,40 @@
 #!/usr/bin/env python3
-"""Stores simulated vehicle reports through redis-py: the latest state, and a day of history."""
+"""Stores one simulated report for each vehicle, or a change of one vehicle's status."""
 
 import argparse
-import os
 import random
+import sys
 import time
 
 import redis
 
-HISTORY_TTL_SECONDS = 86_400
+from connection import open_client
+
+REPORT_TTL_SECONDS = 6 * 3600  # What the disks of the sizing guide in docs/deployment.md hold.
 MAX_ATTEMPT_COUNT = 8
 
 
 def store_report(client, vehicle_id, report_time_ms, report):
-    # The vehicle is the writer and the report time its sequence. A newer report replaces an
-    # older one in any order of arrival, with no read, and a retry changes nothing.
+    # One key per report. The hash tag keeps a vehicle's keys together, and the fixed width sorts
+    # them by time, so a range read finds both the history and the latest report.
+    key = f"vehicle:{{{vehicle_id}}}:report:{report_time_ms:013}"
+    # With a writer and a sequence, a retry changes nothing.
     identity = ("WRITER", f"vehicle-{vehicle_id}", "SEQ", report_time_ms)
-    prefix = f"vehicle:{{{vehicle_id}}}"  # The hash tag keeps a vehicle's keys on the same nodes.
-    put_with_retries(client, f"{prefix}:status", report, *identity)
-    history_key = f"{prefix}:history:{report_time_ms}"
-    put_with_retries(client, history_key, report, *identity, "TTL", HISTORY_TTL_SECONDS)
+    put_with_retries(client, key, report, *identity, "TTL", REPORT_TTL_SECONDS)
+
+
+def store_status(client, vehicle_id, epoch, sequence, status):
+    """The tracker counts its status changes in `sequence`, and its resets in `epoch`."""
+    # A newer status replaces an older one in any order of arrival, with no read.
+    identity = ("WRITER", f"vehicle-{vehicle_id}", "EPOCH", epoch, "SEQ", sequence)
+    try:
+        put_with_retries(client, f"vehicle:{{{vehicle_id}}}:status", status, *identity)
+    except redis.ResponseError as error:
+        if not str(error).startswith("SUPERSEDED"):
+            raise
+        # Only the tracker knows whether it was reset. If the gateway raised the epoch by itself, a
+        # late message would replace a newer status.
+        sys.exit(f"{error}\nIf the tracker's counter was reset, send again with a higher EPOCH.")
 
 
 def put_with_retries(client, *arguments):
@@ -28,8 +43,6 @@ def put_with_retries(client, *arguments):
             client.execute_command("KV.PUT", *arguments)
             return
         except redis.RedisError as error:
-            if str(error).startswith("SUPERSEDED"):
-                return  # A newer report is already stored.
             if attempt == MAX_ATTEMPT_COUNT or not is_transient(error):
                 raise
         time.sleep(random.uniform(0, 0.05 * 2**attempt))
@@ -44,15 +57,22 @@ def is_transient(error):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("address", help="HOST:PORT of any node")
-    parser.add_argument("vehicle_count", type=int)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("reports").add_argument("vehicle_count", type=int)
+    status_parser = commands.add_parser("status")
+    for name in ("vehicle_id", "epoch", "sequence"):
+        status_parser.add_argument(name, type=int)
+    status_parser.add_argument("text")
     options = parser.parse_args()
-    client = redis.RedisCluster.from_url(
-        f"redis://{options.address}", password=os.environ.get("WEIR_PASSWORD"), socket_timeout=2
-    )
-    for vehicle_id in range(options.vehicle_count):
-        report = f"speed={random.randrange(90)}"
-        store_report(client, vehicle_id, time.time_ns() // 1_000_000, report)
-    print(f"stored the reports of {options.vehicle_count} vehicles")
+    with open_client(options.address) as client:
+        if options.command == "reports":
+            for vehicle_id in range(options.vehicle_count):
+                report = f"speed={random.randrange(90)}"
+                store_report(client, vehicle_id, time.time_ns() // 1_000_000, report)
+            print(f"stored the reports of {options.vehicle_count} vehicles")
+        else:
+            store_status(client, options.vehicle_id, options.epoch, options.sequence, options.text)
+            print(f"stored the status of vehicle {options.vehicle_id}")
 
 
 if __name__ == "__main__":

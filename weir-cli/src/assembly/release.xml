@@ -41,6 +41,23 @@
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>
+    <!-- A Maven repository with the client. -->
+    <fileSet>
+      <directory>../weir-client/target</directory>
+      <outputDirectory>maven/dev/weir/weir-client/${project.version}</outputDirectory>
+      <includes>
+        <include>weir-client-${project.version}*</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
+    <fileSet>
+      <directory>../weir-protocol/target</directory>
+      <outputDirectory>maven/dev/weir/weir-protocol/${project.version}</outputDirectory>
+      <includes>
+        <include>weir-protocol-${project.version}*</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

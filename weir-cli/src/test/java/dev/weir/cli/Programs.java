@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
@@ -49,6 +50,15 @@ final class Programs {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Writes a self-signed certificate for 127.0.0.1 to {@code basePath} plus .pem and .key. */
+  static void generateCertificate(Path basePath) {
+    String script =
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node"
+            + " -addext subjectAltName=IP:127.0.0.1 -keyout \"$0.key\" -out \"$0.pem\"";
+    assertThat(runProgram(Map.of(), List.of("sh", "-c", script, basePath.toString())).exitStatus())
+        .isZero();
   }
 
   static boolean isInstalled(String program) {

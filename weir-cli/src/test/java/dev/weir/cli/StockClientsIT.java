@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -29,11 +28,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Stock clients and the examples on three processes. Each client connects through n0 and stays open
- * while n2, to which the cluster clients send a third of their keys, is killed.
+ * Stock clients on three processes. Each client connects through n0 and stays open while n2, to
+ * which the cluster clients send a third of their keys, is killed.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -84,21 +82,6 @@ class StockClientsIT {
           .isEqualTo("OK");
       assertThat(caller.callCommand("GET", key)).isEqualTo("first");
     }
-  }
-
-  @Order(2)
-  @ParameterizedTest
-  @ValueSource(strings = {"java", "python"})
-  void examplesStoreReportsAndMergeSiblings(String language) {
-    String address = "127.0.0.1:" + port;
-    assertThat(runExample(language, "Gateway", address + " 20")).contains("reports of 20 vehicles");
-    List<String> jobs = List.of(language + "-1", language + "-2", language + "-3");
-    runWeir("put vehicle:{0}:jobs " + jobs.get(0));
-    runWeir("put vehicle:{0}:jobs " + jobs.get(1));
-
-    assertThat(runExample(language, "Dispatcher", address + " 21 " + jobs.get(2)))
-        .contains("vehicle 19: speed=", "vehicle 20: no report", String.join(", ", jobs));
-    assertThat(runWeir("get vehicle:{0}:jobs --json")).containsOnlyOnce("timestamp_ms");
   }
 
   @Order(3)
@@ -161,16 +144,6 @@ class StockClientsIT {
     assertThat(runProgram("redis-benchmark", "--cluster " + options + write))
         .contains("requests per second");
     assertThat(runWeir("get " + value + ":{tag}:000000000004")).isEqualTo(value);
-  }
-
-  private static String runExample(String language, String name, String arguments) {
-    if (language.equals("python")) {
-      String file = "../examples/python/" + name.toLowerCase(Locale.ROOT) + ".py";
-      return runProgram(StockClient.findPython(), file + " " + arguments);
-    }
-    return runProgram(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "-XX:TieredStopAtLevel=1 -cp target/lib/* ../examples/java/" + name + ".java " + arguments);
   }
 
   private String runWeir(String words) {

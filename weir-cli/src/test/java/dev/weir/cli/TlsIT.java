@@ -20,8 +20,8 @@ class TlsIT {
   @Test
   void commandsReachANodeOnlyWithItsCertificate() {
     assumeTrue(Programs.isInstalled("openssl"));
-    generateCertificate("node");
-    generateCertificate("other");
+    Programs.generateCertificate(directory.resolve("node"));
+    Programs.generateCertificate(directory.resolve("other"));
     List<String> overrides =
         List.of(
             "tls.certificate_file=" + directory.resolve("node.pem"),
@@ -40,14 +40,6 @@ class TlsIT {
       assertThat(untrusted.stderr()).contains("SSLHandshakeException");
       assertThat(runWeir("absent.pem", "status").stderr()).contains("--trust-file");
     }
-  }
-
-  private void generateCertificate(String name) {
-    String script =
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=node"
-            + " -addext subjectAltName=IP:127.0.0.1 -keyout \"$0.key\" -out \"$0.pem\"";
-    List<String> command = List.of("sh", "-c", script, directory.resolve(name).toString());
-    assertThat(Programs.runProgram(Map.of(), command).exitStatus()).isZero();
   }
 
   private Result runWeir(String trustFileName, String words) {

@@ -251,7 +251,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    close("connection closed by the peer");
+    boolean mayLackTls = !isReady() && dispatcher.config.sslContext() == null;
+    close(
+        "connection closed by the peer" + (mayLackTls ? "; if it uses TLS, set a trust file" : ""));
   }
 
   @Override

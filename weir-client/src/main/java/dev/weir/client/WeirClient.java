@@ -80,7 +80,7 @@ public final class WeirClient implements AutoCloseable {
       return client;
     } catch (RuntimeException failure) {
       client.close();
-      throw failure;
+      throw failure instanceof WeirException cause ? cause.captureStackTrace() : failure;
     }
   }
 

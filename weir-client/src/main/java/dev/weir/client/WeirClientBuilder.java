@@ -46,9 +46,10 @@ public final class WeirClientBuilder {
   }
 
   /**
-   * Enables TLS with host name verification, trusting the PEM certificates in {@code trustFile}.
+   * Enables TLS with host name verification, trusting the PEM certificates in {@code trustFile}. By
+   * default, and for null, TLS is off.
    */
-  public WeirClientBuilder trustFile(Path trustFile) {
+  public WeirClientBuilder trustFile(@Nullable Path trustFile) {
     this.trustFile = trustFile;
     return this;
   }

@@ -10,10 +10,21 @@ public abstract sealed class WeirException extends RuntimeException
 
   private final ErrorCode code;
 
-  // No stack trace: it would show only the event loop, and overload creates many of these.
   WeirException(ErrorCode code, String message) {
-    super(code + " " + message, null, true, false);
+    super(code + " " + message);
     this.code = code;
+  }
+
+  /** Records nothing: the trace would show only the event loop, and overload creates many. */
+  @Override
+  public synchronized Throwable fillInStackTrace() {
+    return this;
+  }
+
+  /** For a failure that is thrown to the caller. The source launcher needs a trace to print it. */
+  WeirException captureStackTrace() {
+    super.fillInStackTrace();
+    return this;
   }
 
   /** Returns the server's error code, or the equivalent for a failure inside the client. */

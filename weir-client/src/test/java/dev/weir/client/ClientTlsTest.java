@@ -25,6 +25,9 @@ class ClientTlsTest extends ClientTestBase {
     Path trustFile = installCertificate("node", "ip:127.0.0.1");
     assertThatThrownBy(() -> connectClient(builder -> builder.trustFile(otherHostFile)))
         .hasMessageContaining("PKIX");
+    assertThatThrownBy(() -> connectClient(builder -> builder.trustFile(null)))
+        .hasMessageContaining("set a trust file")
+        .hasStackTraceContaining("WeirClientBuilder.build");
     connectClient(builder -> builder.trustFile(trustFile));
     assertAcknowledged(putMany(100, WRITER));
   }

@@ -1,0 +1,143 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weir.cli.Programs.Result;
+import dev.weir.cli.local.Ports;
+import dev.weir.server.ServerOptions;
+import dev.weir.server.WeirServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the examples from the unpacked release, against three nodes with TLS and a password. */
+@DisabledIfSystemProperty(named = "quick", matches = ".*", disabledReason = "no tarball is built")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ExamplesIT {
+  private static final String PASSWORD = "client-password";
+
+  private final int basePort = Ports.findBasePort(4);
+  private final String address = getAddress(0);
+  private final List<WeirServer> servers = new ArrayList<>();
+  private Path directory;
+
+  private String getAddress(int nodeIndex) {
+    return "127.0.0.1:" + (basePort + 10 * nodeIndex);
+  }
+
+  @BeforeAll
+  void startCluster(@TempDir Path releaseDirectory) {
+    assumeTrue(Programs.isInstalled("openssl"));
+    directory = releaseDirectory;
+    runScript(0, "tar -xzf \"$OLDPWD\"/target/weir-*.tar.gz --strip-components=1");
+    Programs.generateCertificate(directory.resolve("node"));
+    List<String> overrides =
+        List.of(
+            "tls.certificate_file=" + directory.resolve("node.pem"),
+            "tls.key_file=" + directory.resolve("node.key"));
+    for (int index = 0; index < 3; index++) {
+      servers.add(
+          WeirServer.start(
+              ServerOptions.builder(directory.resolve("n" + index), "n" + index, getAddress(index))
+                  .seeds(List.of(address))
+                  .overrides(overrides)
+                  .environment(Map.of("WEIR_PASSWORD", PASSWORD))
+                  .build()));
+    }
+    runScript(0, "bin/weir cluster init --expect-nodes 3 --partitions 8 --host " + address);
+  }
+
+  @AfterAll
+  void stopCluster() {
+    servers.forEach(WeirServer::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"java, 1", "python, 2"})
+  void storeAndReadHistoryStatusAndSiblings(String language, int vehicleId) {
+    String gateway = getCommand(language, "Gateway") + address;
+    assertThat(runScript(0, gateway + " reports 20")).contains("reports of 20 vehicles");
+    runWeir("put vehicle:{%d}:status parked --writer vehicle-%<d --seq 500".formatted(vehicleId));
+    String status = gateway + " status " + vehicleId;
+    assertThat(runScript(1, status + " 0 1 driving")).contains("SUPERSEDED", "higher EPOCH");
+    runScript(0, status + " 1 1 driving");
+    List<String> jobs = List.of(language + "-1", language + "-2", language + "-3");
+    runWeir("put vehicle:{0}:jobs " + jobs.get(0));
+    runWeir("put vehicle:{0}:jobs " + jobs.get(1));
+    String history = runWeir("range 0 --prefix vehicle:{0}:report: --order desc");
+
+    assertThat(history).matches("(vehicle:\\{0}:report:\\d{13}\tspeed=\\d+\n)+");
+    assertThat(runScript(0, getCommand(language, "Dispatcher") + address + " 4 " + jobs.get(2)))
+        .contains("vehicle " + vehicleId + ": driving", "vehicle 3: no status")
+        .contains(history.replace('\t', ' '), String.join(", ", jobs));
+    assertThat(runWeir("range 0 --limit 1 --json")).as("the jobs").containsOnlyOnce("timestamp_ms");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "python"})
+  void reportARefusedConnectionWithoutAStackTrace(String language) {
+    assertThat(runScript(1, getCommand(language, "Gateway") + getAddress(3) + " reports 1"))
+        .contains(getAddress(3), "Connection refused")
+        .doesNotContain("Traceback", "\tat ");
+  }
+
+  /** An empty local repository keeps an installed client out; this build's serves the rest. */
+  @Test
+  void compileInMavenWithTheClientOfTheRelease() throws IOException {
+    assumeTrue(Programs.isInstalled("mvn"));
+    Files.writeString(
+        directory.resolve("settings.xml"),
+        """
+        <settings>
+          <localRepository>%s</localRepository>
+          <mirrors><mirror><id>build</id><mirrorOf>central</mirrorOf><url>%s</url></mirror></mirrors>
+        </settings>
+        """
+            .formatted(
+                directory.resolve("repository"),
+                Path.of(System.getProperty("localRepository")).toUri()));
+
+    assertThat(
+            runScript(
+                0, "mvn -B -s settings.xml -gs settings.xml -f examples/java compiler:compile"))
+        .containsPattern("Downloaded from weir: \\S+/weir-protocol-\\S+\\.jar")
+        .doesNotContain("weir-parent");
+    assertThat(directory.resolve("examples/java/target/classes/Gateway.class")).exists();
+  }
+
+  private static String getCommand(String language, String name) {
+    return language.equals("python")
+        ? "%s examples/python/%s.py "
+            .formatted(StockClient.findPython(), name.toLowerCase(Locale.ROOT))
+        : "'%s/bin/java' -XX:TieredStopAtLevel=1 -cp 'lib/*' examples/java/%s.java "
+            .formatted(System.getProperty("java.home"), name);
+  }
+
+  private String runWeir(String arguments) {
+    return runScript(0, "bin/weir " + arguments + " --host " + address);
+  }
+
+  /** Returns the standard output of a success, or the standard error of a failure. */
+  private String runScript(int expectedStatus, String script) {
+    Result result =
+        Programs.runProgram(
+            Map.of("WEIR_PASSWORD", PASSWORD, "WEIR_TRUST_FILE", "node.pem"),
+            List.of("sh", "-c", "cd \"$0\" && " + script, directory.toString()));
+    assertThat(result.exitStatus()).as("%s: %s", script, result).isEqualTo(expectedStatus);
+    return expectedStatus == 0 ? result.stdout() : result.stderr();
+  }
+}
