@@ -22,6 +22,7 @@ import dev.weir.core.replica.Replica;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.transfer.TransferExecutor;
 import dev.weir.core.version.Version;
 import java.util.List;
@@ -68,7 +69,8 @@ public final class Node {
     topology = new Membership(context);
     scheduler = new Scheduler(context);
     health = new PeerHealth(context, topology);
-    repair = new Repair(context, topology, scheduler, health::isUsable);
+    handoff = new Handoff(context, topology, scheduler, health::isUsable);
+    repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
     lastCopies = new LastCopyTracker(context, topology, health, repair, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
@@ -81,20 +83,10 @@ public final class Node {
                 repair
                     .getPartitionSync()
                     .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF));
-    handoff = new Handoff(context, topology, scheduler, health::isUsable);
-    replica =
-        new Replica(
-            context,
-            topology,
-            scheduler,
-            handoff,
-            repair.getPartitionStates(),
-            repair.getCatchUp()::isCaughtUp);
+    replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
-    backupReplica =
-        new BackupReplica(
-            context, topology, scheduler, replica, handoff, repair.getPartitionStates());
+    backupReplica = new BackupReplica(context, topology, scheduler, replica, handoff);
     backup = new BackupCoordinator(context, topology, health::isUsable);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
@@ -119,13 +111,18 @@ public final class Node {
     lastCopies.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
-    context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::advanceExpiryTime);
+    context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::updateExpiryTime);
   }
 
-  /** Freeing a value cannot be undone, so it needs a clock that the peers agree with. */
-  private void advanceExpiryTime() {
+  /** Freeing a value cannot be undone, so it needs a wall clock that the peers agree with. */
+  private void updateExpiryTime() {
     if (context.clock().isVerified() && !context.clock().isSkewed()) {
-      context.store().advanceExpiryTime(context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS);
+      context
+          .store()
+          .setExpiryTime(
+              new ExpiryTime(
+                  context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS,
+                  context.stamps().getMillis()));
     }
   }
 

@@ -47,7 +47,7 @@ class ClockSkewTest {
   }
 
   @Test
-  void refusesTimeDependentAnswersWhenOnlyPeerDisagrees() {
+  void acceptsWriteButRefusesTimeDependentReadWhenOnlyPeerDisagrees() {
     SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
     SimulatedHost skewed = cluster.getHost(0);
     writeExpiringValue(cluster, skewed);
@@ -56,10 +56,13 @@ class ClockSkewTest {
     cluster.runFor(Duration.ofSeconds(5));
     assertThat(cluster.waitForResponse(cluster.submitRead(skewed, KEY, false)).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(writeExpiringValue(cluster, skewed).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(
             cluster.waitForResponse(cluster.submitRead(skewed, KEY, true)).getResult().siblings())
         .hasSize(1);
+
+    restartWithSkew(skewed, -HOUR_MS);
+    assertThat(writeExpiringValue(cluster, skewed).isSuccess()).isTrue();
+    assertThat(cluster.readValues(cluster.getHost(1), KEY)).containsExactly("a", "a");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.CheckpointWriter;
 import dev.weir.storage.index.CheckpointWriter.Checkpoint;
@@ -59,7 +60,7 @@ final class Checkpointer {
   private long snapshotLogBytes;
 
   private long snapshotNanos = System.nanoTime();
-  private long expiryTimeMs;
+  private ExpiryTime expiryTime = ExpiryTime.NONE;
   private @Nullable CompletableFuture<Void> running;
   private @Nullable String error;
   private boolean isRebuildingFilters;
@@ -91,12 +92,12 @@ final class Checkpointer {
             resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS));
   }
 
-  void setExpiryTimeMs(long nowMs) {
-    expiryTimeMs = nowMs;
+  void setExpiryTime(ExpiryTime time) {
+    expiryTime = time;
   }
 
-  long getExpiryTimeMs() {
-    return expiryTimeMs;
+  ExpiryTime getExpiryTime() {
+    return expiryTime;
   }
 
   /** Returns the work since the last snapshot, where 1 makes a checkpoint due. */
@@ -125,10 +126,10 @@ final class Checkpointer {
 
   /** Needs no checkpoint, so it also frees a disk that is too full to write one. */
   void removeExpiredSegments() {
-    index.valueLog.closeExpiringSegments(expiryTimeMs);
+    index.valueLog.closeExpiringSegments(expiryTime.wallMs());
     List<Segment> expired =
         resources.segments.listReclaimable(durableManifest.replayStart()).stream()
-            .filter(segment -> segment.lastExpiryMs() <= expiryTimeMs)
+            .filter(segment -> segment.hasExpired(expiryTime))
             .filter(segment -> !resources.valueWriter.hasPendingCommit(segment.id()))
             .toList();
     if (!expired.isEmpty()) {
@@ -144,7 +145,7 @@ final class Checkpointer {
   }
 
   boolean isFree(Segment segment) {
-    return segment.liveBytes() == 0 || segment.lastExpiryMs() <= expiryTimeMs;
+    return segment.liveBytes() == 0 || segment.hasExpired(expiryTime);
   }
 
   private List<Segment> listFreeSegments(ReplayPosition replayStart) {
@@ -160,7 +161,7 @@ final class Checkpointer {
     var completion = new CompletableFuture<Void>();
     running = completion;
     log.flush();
-    index.valueLog.closeExpiringSegments(expiryTimeMs);
+    index.valueLog.closeExpiringSegments(expiryTime.wallMs());
     index.valueLog.flush();
     snapshotLogBytes = log.getAppendedBytes();
     snapshotNanos = System.nanoTime();
@@ -170,7 +171,7 @@ final class Checkpointer {
     for (int partitionIndex : index.listPartitionIndexes()) {
       PartitionSummary summary = index.summaries.get(partitionIndex);
       if (summary.isDirty()) {
-        partitions.add(summary.takeSnapshot(partitionIndex, expiryTimeMs));
+        partitions.add(summary.takeSnapshot(partitionIndex, expiryTime.stampMs()));
       }
     }
     ReplayPosition replayStart = clientWrites.getReplayStart();

@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -231,7 +232,8 @@ final class KeyIndex {
         resources.segments.addValue(
             version.location(),
             RecordFormat.getValueFrameBytes(key, version),
-            version.expiresAtMs());
+            version.expiresAtMs(),
+            version.getExpiryStampMs());
       }
     }
     for (int i = 0; i < oldState.versions().size(); i++) {
@@ -282,9 +284,8 @@ final class KeyIndex {
   }
 
   /** Takes {@code loaded}, a version of the current {@code state}, out of its segment. */
-  void relocateValue(PartitionKey owner, KeyState state, Version loaded, long expiryTimeMs) {
-    Version moved =
-        loaded.expiresAtMs() <= expiryTimeMs ? loaded.toExpired() : moveValue(owner, loaded);
+  void relocateValue(PartitionKey owner, KeyState state, Version loaded, ExpiryTime expiryTime) {
+    Version moved = expiryTime.hasExpired(loaded) ? loaded.toExpired() : moveValue(owner, loaded);
     replaceState(
         owner,
         state,

@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
@@ -342,8 +343,8 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void advanceExpiryTime(long nowMs) {
-    checkpointer.setExpiryTimeMs(nowMs);
+  public void setExpiryTime(ExpiryTime time) {
+    checkpointer.setExpiryTime(time);
   }
 
   @Override

@@ -140,7 +140,7 @@ final class Recovery {
       if (manifest.replayStart().isReplayed(segmentId)) {
         replayIds.add(segmentId);
         if (!isKnown) {
-          resources.segments.addSegment(new Segment(segmentId, 0, 0, 0));
+          resources.segments.addSegment(new Segment(segmentId, 0, 0, 0, 0));
         }
 
       } else if (!isKnown) {

@@ -127,7 +127,7 @@ final class Scrubber {
       Version live = KeyIndex.findVersionAt(current, version.location());
       if (isSwept(version) && live != null && version.value() != null) {
         index.relocateValue(
-            key, current, live.withValue(version.value()), checkpointer.getExpiryTimeMs());
+            key, current, live.withValue(version.value()), checkpointer.getExpiryTime());
       }
     }
   }

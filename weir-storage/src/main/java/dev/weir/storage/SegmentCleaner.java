@@ -141,7 +141,7 @@ final class SegmentCleaner {
     Version live = KeyIndex.findVersionAt(state, stored.address());
     if (live != null) {
       index.relocateValue(
-          stored.owner(), state, live.withValue(stored.value()), checkpointer.getExpiryTimeMs());
+          stored.owner(), state, live.withValue(stored.value()), checkpointer.getExpiryTime());
     }
   }
 }

@@ -202,7 +202,7 @@ final class TombstoneCollector {
   /** Logs the collection, because a later write may be logged as the first one of its key. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = clientWrites.mergeLoggedWrites(key, index.getCurrentState(key, scannedState));
-    long wallTimeMs = checkpointer.getExpiryTimeMs();
+    long wallTimeMs = checkpointer.getExpiryTime().wallMs();
     KeyState collected = state.collect(watermarkMs, wallTimeMs);
     if (!collected.equals(state)) {
       boolean isStoredState = index.getCachedState(key) == null;

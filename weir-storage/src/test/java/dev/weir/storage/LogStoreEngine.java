@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
@@ -39,7 +40,7 @@ record LogStoreEngine(LogStore store) implements BenchmarkEngine {
 
   @Override
   public CompletableFuture<Void> advanceTime(long nowMs, long watermarkMs) {
-    store.advanceExpiryTime(nowMs);
+    store.setExpiryTime(new ExpiryTime(nowMs, nowMs));
     for (int i = 0; i < PARTITION_COUNT; i++) {
       store.setWatermarkMs(i, watermarkMs);
     }

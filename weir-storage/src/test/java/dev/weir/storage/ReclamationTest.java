@@ -8,6 +8,7 @@ import static dev.weir.storage.Writes.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
@@ -158,6 +159,21 @@ class ReclamationTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
 
     assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
+  }
+
+  @Test
+  void freesSegmentsOnlyWhileBothClocksArePastTheirExpiry() throws IOException {
+    long expiresAtMs = START_MS + 10 * MINUTE_MS;
+    fixture.writeKeys(
+        0, 600, number -> createPutAt(0, number % 2 == 0 ? expiresAtMs : Version.NEVER_EXPIRES));
+    fixture.writeCheckpoint();
+    fixture.restartAfterPowerLoss();
+    for (ExpiryTime time :
+        List.of(new ExpiryTime(expiresAtMs, START_MS), new ExpiryTime(START_MS, expiresAtMs))) {
+      fixture.loop.execute(() -> fixture.store.setExpiryTime(time));
+      fixture.writeCheckpoint();
+      assertThat(fixture.listSegments(".values")).hasSize(3);
+    }
   }
 
   @Test

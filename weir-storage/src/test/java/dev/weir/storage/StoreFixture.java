@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.ScanPage;
@@ -237,7 +238,7 @@ final class StoreFixture implements AutoCloseable {
   }
 
   void advanceExpiryTime(long nowMs) {
-    loop.execute(() -> store.advanceExpiryTime(nowMs));
+    loop.execute(() -> store.setExpiryTime(new ExpiryTime(nowMs, nowMs)));
   }
 
   StoreStatus getStatus() {

@@ -95,7 +95,7 @@ final class NodeInspector {
    */
   CompletableFuture<List<Integer>> waitForHintDelivery(long timeoutMs) {
     long deadlineNanos = context.loop().getNanos() + timeoutMs * 1_000_000;
-    return pollHints(listHintPartitions(), context.clock().getMillis() + 1, deadlineNanos);
+    return pollHints(listHintPartitions(), context.stamps().getMillis() + 1, deadlineNanos);
   }
 
   private CompletableFuture<List<Integer>> pollHints(

@@ -57,8 +57,7 @@ public final class BackupCoordinator {
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, List<KeyEntry> entries) {
     Placement placement = view.getPlacement(partitionIndex);
-    // A version stamped in the future would outlive the tombstone that deletes it.
-    if (!context.clock().isConfirmed()) {
+    if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       return CompletableFuture.failedFuture(
           new OperationException(context.describeUnconfirmedClock()));
     }
@@ -72,7 +71,7 @@ public final class BackupCoordinator {
                         entry.key(), RestoredState.restampState(entry.state(), time, graceMs)))
             .filter(entry -> !entry.state().isEmpty())
             .toList();
-    var request = new WriteRequest(partitionIndex, time.stampMs(), new BackupPage(stamped, null));
+    var request = new WriteRequest(partitionIndex, time.horizonMs(), new BackupPage(stamped, null));
     var quorum = new Quorum(placement);
     // A sick replica is written only if the quorum needs it. Otherwise it pulls the keys later.
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());

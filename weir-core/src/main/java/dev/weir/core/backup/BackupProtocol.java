@@ -35,8 +35,8 @@ final class BackupProtocol {
     }
   }
 
-  /** No version in {@code page} is stamped below {@code timestampMs}. */
-  record WriteRequest(int partitionIndex, long timestampMs, BackupPage page) {}
+  /** No version in {@code page} has a horizon below {@code horizonMs}. */
+  record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
   private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
 
@@ -71,7 +71,7 @@ final class BackupProtocol {
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
-                BackupPage.CODEC.encode(request.page(), output.writeLong(request.timestampMs()));
+                BackupPage.CODEC.encode(request.page(), output.writeLong(request.horizonMs()));
               },
               input ->
                   new WriteRequest(

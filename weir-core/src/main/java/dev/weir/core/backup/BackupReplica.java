@@ -6,7 +6,6 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.ring.Topology;
@@ -47,9 +46,8 @@ public final class BackupReplica {
   private final Scheduler scheduler;
   private final Replica replica;
   private final Handoff handoff;
-  private final PartitionStates partitions;
 
-  /** A write that queues for longer may be refused by the seal, after using up budget. */
+  /** A write that queues for longer may be refused for its horizon, after using up budget. */
   private final long writeTimeoutMs;
 
   private int pendingStepCount;
@@ -59,15 +57,13 @@ public final class BackupReplica {
       Topology topology,
       Scheduler scheduler,
       Replica replica,
-      Handoff handoff,
-      PartitionStates partitions) {
+      Handoff handoff) {
     this.context = context;
     this.store = context.store();
     this.guard = new CopyGuard(context.selfId(), topology, replica);
     this.scheduler = scheduler;
     this.replica = replica;
     this.handoff = handoff;
-    this.partitions = partitions;
     this.writeTimeoutMs =
         Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(StampClock.GRACE) / 2);
   }
@@ -173,12 +169,12 @@ public final class BackupReplica {
             writeTimeoutMs,
             () -> {
               guard.checkOwnership(sender, partitionIndex);
-              // As for a client's write. Below the seal it would be dropped, or never repaired.
-              long sealMs = partitions.getCompleteTimeMs(partitionIndex);
-              if (request.timestampMs() < sealMs) {
+              // As for a client's write. The watermark would not wait for it.
+              long floorMs = context.stamps().getState().horizonFloorMs();
+              if (request.horizonMs() < floorMs) {
                 throw new OperationException(
-                    "node %s refused timestampMs=%d below sealTimeMs=%d"
-                        .formatted(context.selfId(), request.timestampMs(), sealMs));
+                    "node %s refused horizonMs=%d below horizonFloorMs=%d"
+                        .formatted(context.selfId(), request.horizonMs(), floorMs));
               }
               return Futures.awaitAll(
                   request.page().entries().stream()

@@ -3,82 +3,152 @@ package dev.weir.core.context;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Version;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
- * Wall time for timestamps and expiry: the host's clock, or the median of this node and its peers
- * when the host's clock is far from that median.
+ * Wall time for display and expiry: the host's clock, or the median of this host and its peers'
+ * hosts when the host's clock is far from that median.
+ *
+ * <p>Samples are relative to the monotonic clock, which stops while the host is suspended. A
+ * suspension looks like a forward step of the wall clock, so after either no sample counts until a
+ * new one tells them apart.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class ClusterClock {
+  /** The longest round trip that yields a sample. */
+  public static final long MAX_ROUND_TRIP_MS = 1_000;
+
+  private static final long MIN_STEP_MS = 500;
+
   private final EventLoop loop;
 
-  /** Peer wall time minus local monotonic time, so a step of the local clock changes no sample. */
-  private final Map<NodeId, Long> peerOffsetsMs = new HashMap<>();
+  /** Peer wall time minus local monotonic time, oldest sample first. */
+  private final Map<NodeId, Long> peerOffsetsMs = new LinkedHashMap<>();
 
+  private Map<NodeId, String> hostsByPeer = Map.of();
+
+  /** The newest sample of each host; empty while {@link #mayHaveBeenSuspended}. */
   private long[] sortedOffsetsMs = new long[0];
+
+  private boolean mayHaveBeenSuspended;
+  private long localOffsetMs;
+  private long firstSampleMonotonicMs;
 
   public ClusterClock(EventLoop loop) {
     this.loop = loop;
+    this.localOffsetMs = loop.getWallClockMillis() - getMonotonicMillis();
   }
 
   public long getMillis() {
-    long localMs = loop.getWallClockMillis();
-    return localMs + computeCorrectionMs(localMs);
+    return readHostClock() + computeCorrectionMs();
   }
 
   /**
-   * Returns the time up to which a read hides expired values, or 0 with an unconfirmed clock. The
-   * read's context covers a hidden value, so hiding a live one would let a write replace it unseen.
+   * Returns the time from which a write's TTL counts. An unconfirmed clock takes the latest of the
+   * known times, so that the write does not expire early.
    */
+  long getWriteMillis(long estimateMs) {
+    long localMs = readHostClock();
+    if (hasConfirmingSamples()) {
+      return localMs + computeCorrectionMs();
+    }
+    long peerLeadMs = sortedOffsetsMs.length == 0 ? 0 : sortedOffsetsMs[0] - localOffsetMs;
+    return Math.max(estimateMs, localMs + Math.max(0, peerLeadMs));
+  }
+
+  /** Returns the time up to which a read hides expired values, or 0 with an unconfirmed clock. */
   public long getExpiryCutoffMillis() {
-    return isConfirmed() ? getMillis() : 0;
+    long nowMs = getMillis();
+    return hasConfirmingSamples() ? nowMs : 0;
   }
 
   /** Returns whether the host's clock is being overruled. A skewed node frees no expired data. */
   public boolean isSkewed() {
-    return computeCorrectionMs(loop.getWallClockMillis()) != 0;
+    readHostClock();
+    return computeCorrectionMs() != 0;
   }
 
-  /** Returns whether enough peers have reported their time to overrule a wrong host clock. */
+  /** Returns whether enough hosts have reported their time to overrule a wrong host clock. */
   public boolean isVerified() {
+    readHostClock();
     return sortedOffsetsMs.length >= 2;
   }
 
   /** Returns whether {@link #getMillis} is right unless two hosts' clocks are wrong. */
   public boolean isConfirmed() {
-    return isVerified()
-        || (sortedOffsetsMs.length == 1
-            && Math.abs(sortedOffsetsMs[0] + getMonotonicMillis() - loop.getWallClockMillis())
-                <= Version.MAX_CLOCK_SKEW_MS);
+    readHostClock();
+    return hasConfirmingSamples();
+  }
+
+  /** Returns whether the clock is unconfirmed, and its first samples may still be in flight. */
+  public boolean isAwaitingSamples() {
+    return !isConfirmed()
+        && (sortedOffsetsMs.length == 0
+            || getMonotonicMillis() - firstSampleMonotonicMs < MAX_ROUND_TRIP_MS);
   }
 
   public void recordPeerTime(NodeId peer, long peerWallClockMs) {
-    peerOffsetsMs.put(peer, peerWallClockMs - getMonotonicMillis());
+    if (!hostsByPeer.containsKey(peer)) {
+      return;
+    }
+    readHostClock();
+    long offsetMs = peerWallClockMs - getMonotonicMillis();
+    Long previousMs = peerOffsetsMs.remove(peer);
+    if (mayHaveBeenSuspended && (previousMs == null || offsetMs - previousMs >= MIN_STEP_MS)) {
+      peerOffsetsMs.clear();
+    }
+    mayHaveBeenSuspended = false;
+    if (sortedOffsetsMs.length == 0) {
+      firstSampleMonotonicMs = getMonotonicMillis();
+    }
+    peerOffsetsMs.put(peer, offsetMs);
     sortOffsets();
   }
 
-  /** Drops the samples of nodes outside {@code peers}. */
-  public void retainPeers(Set<NodeId> peers) {
-    peerOffsetsMs.keySet().retainAll(peers);
+  /** Selects the peers whose samples count. Those with the same host count as one. */
+  public void setPeerHosts(Map<NodeId, String> newHostsByPeer) {
+    hostsByPeer = newHostsByPeer;
+    peerOffsetsMs.keySet().retainAll(hostsByPeer.keySet());
     sortOffsets();
+  }
+
+  void suspectSuspension() {
+    mayHaveBeenSuspended = true;
+    sortOffsets();
+  }
+
+  private long readHostClock() {
+    long localMs = loop.getWallClockMillis();
+    long previousOffsetMs = localOffsetMs;
+    localOffsetMs = localMs - getMonotonicMillis();
+    if (localOffsetMs - previousOffsetMs >= MIN_STEP_MS) {
+      suspectSuspension();
+    }
+    return localMs;
+  }
+
+  private boolean hasConfirmingSamples() {
+    return sortedOffsetsMs.length >= 2
+        || (sortedOffsetsMs.length == 1
+            && Math.abs(sortedOffsetsMs[0] - localOffsetMs) <= Version.MAX_CLOCK_SKEW_MS);
   }
 
   private void sortOffsets() {
-    sortedOffsetsMs = peerOffsetsMs.values().stream().mapToLong(Long::longValue).toArray();
-    Arrays.sort(sortedOffsetsMs);
+    Map<String, Long> offsetsByHost = new HashMap<>();
+    if (!mayHaveBeenSuspended) {
+      peerOffsetsMs.forEach((peer, offsetMs) -> offsetsByHost.put(hostsByPeer.get(peer), offsetMs));
+    }
+    sortedOffsetsMs = offsetsByHost.values().stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
-  private long computeCorrectionMs(long localMs) {
-    if (!isVerified()) {
+  private long computeCorrectionMs() {
+    if (sortedOffsetsMs.length < 2) {
       return 0;
     }
     // The median of the peers and this node is the local offset, clamped to the middle samples.
-    long localOffsetMs = localMs - getMonotonicMillis();
     long lowerMs = sortedOffsetsMs[sortedOffsetsMs.length / 2 - 1];
     long upperMs = sortedOffsetsMs[(sortedOffsetsMs.length + 1) / 2];
     long correctionMs = Math.max(lowerMs, Math.min(upperMs, localOffsetMs)) - localOffsetMs;

@@ -42,7 +42,7 @@ public record NodeContext(
         settings,
         loop,
         clock,
-        new StampClock(clock),
+        new StampClock(loop, clock, blobs),
         network,
         messenger,
         rpc,

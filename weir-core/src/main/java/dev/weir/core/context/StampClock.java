@@ -1,26 +1,151 @@
 package dev.weir.core.context;
 
-import dev.weir.core.runtime.Setting;
-import dev.weir.core.version.WriteTime;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-/** Stamps writes. Thread ownership: the event loop. */
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Setting;
+import dev.weir.core.store.BlobStore;
+import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteTime;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stamps writes, and decides which stamps this node accepts. The clock advances with monotonic
+ * time, adopts higher values from peers and resumes from disk. It never follows wall time, so the
+ * highest clock in the cluster never runs faster than real time.
+ *
+ * <p>The <i>horizon</i> is the least of the stamp floors that all members have saved. Invariant: a
+ * write that starts after any node knows a horizon is not acknowledged with a lower stamp. An
+ * acknowledgement needs two nodes, so it holds although one disk has lost its floor.
+ *
+ * <p>Thread ownership: the event loop.
+ */
 public final class StampClock {
   /** How long a deleted or expired write still replaces its writer's lower sequences. */
   public static final Setting<Long> GRACE =
-      Setting.ofLong("tombstone.grace_ms", 600_000, 5_000, 365L * 24 * 3_600_000);
+      Setting.ofLong("tombstone.grace_ms", Bounds.DEFAULT_GRACE_MS, 5_000, 365L * 24 * 3_600_000);
 
+  /** Exceeds a write's deadline, so that a floor refuses no write that is merely in flight. */
+  public static final long FLOOR_LAG_MS = 2_500;
+
+  private static final String BLOB_NAME = "stamp-clock";
+
+  private final EventLoop loop;
   private final ClusterClock wallClock;
+  private final BlobStore blobs;
 
-  StampClock(ClusterClock wallClock) {
+  /** The clock's value at {@link #baseNanos}, or 0 until it starts. */
+  private long baseMs;
+
+  private long baseNanos;
+  private long horizonMs;
+  private long stampFloorMs;
+  private long horizonFloorMs;
+  private long wallOffsetMs;
+
+  /** The clock after this process first heard from a peer. Only all members together pass it. */
+  private long firstContactMs = Long.MAX_VALUE;
+
+  StampClock(EventLoop loop, ClusterClock wallClock, BlobStore blobs) {
+    this.loop = loop;
     this.wallClock = wallClock;
+    this.blobs = blobs;
+    byte[] bytes = blobs.get(BLOB_NAME);
+    StampState saved = bytes == null ? StampState.NOT_STARTED : StampState.CODEC.fromBytes(bytes);
+    setMillis(saved.stampMs());
+    stampFloorMs = saved.stampMs() - FLOOR_LAG_MS;
+    horizonMs = saved.horizonMs();
+    horizonFloorMs = saved.horizonFloorMs();
+    wallOffsetMs = saved.wallOffsetMs();
   }
 
+  public boolean isStarted() {
+    return baseMs != 0;
+  }
+
+  /** Returns whether this process has adopted a peer's state, which replaces an old disk's. */
+  public boolean hasHeardFromPeer() {
+    return firstContactMs != Long.MAX_VALUE;
+  }
+
+  /** Returns 0 until the clock has started. */
   public long getMillis() {
-    return wallClock.getMillis();
+    return isStarted() ? baseMs + NANOSECONDS.toMillis(loop.getNanos() - baseNanos) : 0;
   }
 
+  /** A clock that resumed without contact to the others lags by the outage; wall time does not. */
   public WriteTime getWriteTime() {
-    long nowMs = getMillis();
-    return new WriteTime(nowMs, nowMs, nowMs, nowMs);
+    long stampMs = getMillis();
+    long wallMs = wallClock.getWriteMillis(stampMs - wallOffsetMs);
+    return new WriteTime(stampMs, horizonMs, Math.max(stampMs, wallMs + wallOffsetMs), wallMs);
+  }
+
+  public StampState getState() {
+    return new StampState(getMillis(), horizonMs, horizonFloorMs, wallOffsetMs);
+  }
+
+  /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
+  public boolean tryAcceptWrite(long writeStampMs, long writeHorizonMs) {
+    if (writeStampMs < Math.max(stampFloorMs, horizonMs) || writeHorizonMs < horizonFloorMs) {
+      return false;
+    }
+    if (isStarted()) {
+      raiseClock(writeStampMs);
+      raiseHorizon(writeHorizonMs);
+    }
+    return true;
+  }
+
+  /** Starts the clock if necessary. No time falls. */
+  public void adoptState(StampState state) {
+    if (state.stampMs() == 0) {
+      return;
+    }
+    if (!isStarted()) {
+      setMillis(state.stampMs());
+      wallOffsetMs = state.wallOffsetMs();
+    }
+    raiseClock(state.stampMs());
+    firstContactMs = Math.min(firstContactMs, getMillis());
+    raiseHorizon(state.horizonMs());
+    raiseHorizonFloor(state.horizonFloorMs());
+  }
+
+  /** {@code timeMs} is at most the stamp floor that each member has saved. */
+  public void raiseHorizon(long timeMs) {
+    if (timeMs > horizonMs) {
+      horizonMs = timeMs;
+      if (timeMs > firstContactMs && wallClock.isConfirmed()) {
+        wallOffsetMs = getMillis() - wallClock.getMillis();
+      }
+    }
+  }
+
+  /** Refuses writes with a horizon below {@code timeMs}, or below this node's if that is lower. */
+  public void raiseHorizonFloor(long timeMs) {
+    horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, horizonMs));
+  }
+
+  /** Raises the stamp floor to {@link #FLOOR_LAG_MS} ago, and returns the state once durable. */
+  public CompletableFuture<StampState> saveState() {
+    StampState state = getState();
+    stampFloorMs = state.stampMs() - FLOOR_LAG_MS;
+    return blobs.put(BLOB_NAME, StampState.CODEC.toBytes(state)).thenApply(durable -> state);
+  }
+
+  private void raiseClock(long timeMs) {
+    long lagMs = timeMs - getMillis();
+    if (lagMs > 0) {
+      setMillis(timeMs);
+    }
+    if (lagMs > Version.MAX_CLOCK_SKEW_MS) {
+      wallClock.suspectSuspension();
+    }
+  }
+
+  private void setMillis(long timeMs) {
+    baseMs = timeMs;
+    baseNanos = loop.getNanos();
   }
 }

@@ -137,7 +137,8 @@ public final class Coordinator {
       Operation.Start<WriteOutcome> start =
           admitRequest(request.key(), view, writeAdmission, deadlineStartNanos, metered);
       KeyState delta = deltaFactory.createDelta(view.getClusterId(), request);
-      operation = new WriteOperation(dispatcher, start, writeAdmission, delta);
+      operation =
+          new WriteOperation(dispatcher, start, writeAdmission, deltaFactory, request, delta);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;
@@ -249,15 +250,16 @@ public final class Coordinator {
     return topology.getView() == null && context.loop().getNanos() - startNanos < MAX_JOIN_NANOS;
   }
 
-  /** A process that has just started needs one round trip to a peer to confirm its clock. */
+  /** A node without a stamp clock needs one round trip to a peer to get it. */
   private boolean isAwaitingViewOrClock() {
-    return topology.getView() == null ? isAwaitingView() : !context.clock().isConfirmed();
+    return topology.getView() == null ? isAwaitingView() : !context.stamps().isStarted();
   }
 
-  /** A wrong timestamp can expire an acknowledged value at once, or let it outlive its delete. */
   private void checkClock() {
-    if (!context.clock().isConfirmed()) {
-      throw new RefusedException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
+    if (!context.stamps().isStarted()) {
+      throw new RefusedException(
+          ErrorCode.UNAVAILABLE,
+          "node " + context.selfId() + " has reached no peer from which to start its stamp clock");
     }
   }
 

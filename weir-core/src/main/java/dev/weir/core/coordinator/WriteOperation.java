@@ -2,6 +2,7 @@ package dev.weir.core.coordinator;
 
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
+import dev.weir.core.context.StampState;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.net.NodeId;
@@ -11,10 +12,12 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,59 +26,122 @@ import org.jspecify.annotations.Nullable;
  * durable copies, once that quorum is impossible or later than the hedge delay.
  *
  * <p>Invariant: no acknowledgement without durable replies from two nodes, on distinct hosts if the
- * cluster spans three.
+ * cluster spans three. A write with a context is reported as refused only if no node can have
+ * stored it, because a stored context replaces siblings.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
+
   private final Admission admission;
   private final int sizeBytes;
+  private final DeltaFactory deltaFactory;
+  private final boolean hasContext;
+  private @Nullable WriteRequest request;
   private KeyState delta;
+  private boolean sendsSpareCopy;
+
+  /** The write waits for the first clock samples, for at most half of its timeout. */
+  private boolean isAwaitingWallClock;
+
+  /** The requests sent, with any stamp, that no node has refused. */
+  private int possibleCopyCount;
 
   /** Whether every replica was usable at the start, and got the write. */
   private boolean reachedAllReplicas;
 
-  /** The {@code SUPERSEDED} reply with the highest sequence. A quorum overrides it. */
+  /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
   WriteOperation(
-      Dispatcher dispatcher, Start<WriteOutcome> start, Admission admission, KeyState delta) {
+      Dispatcher dispatcher,
+      Start<WriteOutcome> start,
+      Admission admission,
+      DeltaFactory deltaFactory,
+      WriteRequest request,
+      KeyState delta) {
     super(dispatcher, start);
     this.admission = admission;
+    this.deltaFactory = deltaFactory;
+    this.request = request;
+    this.hasContext = request.context() != null;
     this.delta = delta;
     this.sizeBytes = (int) delta.getValueBytes() + key.getBytes().length;
   }
 
-  /** Sends the write to the usable replicas, with a fallback in place of each other one. */
   void start(boolean sendsSpareCopy) {
+    this.sendsSpareCopy = sendsSpareCopy;
     admission.acquire(sizeBytes);
+    isAwaitingWallClock = dispatcher.context.clock().isAwaitingSamples();
+    if (!isAwaitingWallClock) {
+      sendToOwners(startNanos);
+    }
+  }
+
+  /** Starts again with the current times. No reply to an earlier stamp counts. */
+  private void restampWrite(long nowNanos) {
+    attempts.clear();
+    refusal = null;
+    WriteTime time = dispatcher.context.stamps().getWriteTime();
+    // The horizon decides what replaces the write, so its copies keep the same one if they can.
+    long horizonMs = delta.versions().get(0).horizonMs();
+    if (possibleCopyCount > 0
+        && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
+      time = new WriteTime(time.stampMs(), horizonMs, time.maxStampMs(), time.wallMs());
+    }
+    try {
+      delta =
+          deltaFactory.restampDelta(
+              view.getClusterId(), Objects.requireNonNull(request), delta, time);
+    } catch (RefusedException e) {
+      failAsRefused(e.code, e.reason);
+      return;
+    }
+    sendToOwners(nowNanos);
+  }
+
+  /** Sends the write to the usable replicas, with a fallback in place of each other one. */
+  private void sendToOwners(long nowNanos) {
     List<NodeId> replicas = placement.replicas();
     for (int i = 0; i < replicas.size(); i++) {
       Peer peer = findAvailablePeer(replicas.get(i));
       if (peer != null && isSelected(peer)) {
-        sendWrite(peer, false, startNanos);
+        sendWrite(peer, false, nowNanos);
       }
     }
-    reachedAllReplicas = countExpectedCopies(startNanos) == replicas.size();
+    reachedAllReplicas = countExpectedCopies(nowNanos) == replicas.size();
     Transfer transfer = placement.transfer();
     if (transfer != null) {
-      sendToFirst(List.of(transfer.target()), Peer::isUsable, false, startNanos);
+      sendToFirst(List.of(transfer.target()), Peer::isUsable, false, nowNanos);
     }
     if (!reachedAllReplicas) {
       // A replica that is slow or returning can still turn a HINTED write into an OK one.
-      while (!expectsQuorum(startNanos)
-          && (sendToFirst(replicas, Peer::isUsable, false, startNanos)
-              || sendToFirst(replicas, Peer::isReachable, false, startNanos))) {}
-      if (sendsSpareCopy && countExpectedCopies(startNanos) == QUORUM_SIZE) {
-        sendToFirst(placement.fallbacks(), Peer::isUsable, true, startNanos);
+      while (!expectsQuorum(nowNanos)
+          && (sendToFirst(replicas, Peer::isUsable, false, nowNanos)
+              || sendToFirst(replicas, Peer::isReachable, false, nowNanos))) {}
+      if (sendsSpareCopy && countExpectedCopies(nowNanos) == QUORUM_SIZE) {
+        sendToFirst(placement.fallbacks(), Peer::isUsable, true, nowNanos);
       }
-      advance(startNanos);
+      advance(nowNanos);
     }
   }
 
   void handleReply(Attempt attempt, WriteReply reply, long nowNanos) {
-    if (!isActive()) {
+    StampState stamps = reply.stamps();
+    ApplyResult.Status status = reply.result().status();
+    if (stamps != null) {
+      dispatcher.context.stamps().adoptState(stamps);
+    }
+    if (stamps != null
+        || (status != ApplyResult.Status.DURABLE && status != ApplyResult.Status.FAILED)) {
+      possibleCopyCount--;
+    }
+    if (!isActive() || !attempts.contains(attempt)) {
       return;
     }
-    switch (reply.result().status()) {
+    if (stamps != null) {
+      restampWrite(nowNanos);
+      return;
+    }
+    switch (status) {
       case DURABLE -> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
@@ -84,7 +150,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
-          fail(ErrorCode.SIBLINGS, describeLimit(reply.result().status()));
+          recordRefusal(reply.result());
         }
       }
       case FAILED -> checkEpoch(attempt, reply.epoch());
@@ -118,8 +184,19 @@ final class WriteOperation extends Operation<WriteOutcome> {
       expire();
       return;
     }
+    if (isAwaitingWallClock) {
+      isAwaitingWallClock =
+          dispatcher.context.clock().isAwaitingSamples()
+              && !isOverdue(nowNanos + (nowNanos - startNanos));
+      if (!isAwaitingWallClock) {
+        restampWrite(nowNanos);
+      }
+      return;
+    }
     if (refusal != null && !hasQuorum()) {
-      if (!expectsQuorum(startNanos) || nowNanos - startNanos >= Dispatcher.MAX_HEDGE_DELAY_NANOS) {
+      boolean mayStillSucceed =
+          expectsQuorum(startNanos) && nowNanos - startNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
+      if (!mayStillSucceed && !(hasContext && hasPendingAttempt())) {
         expire();
       }
       return;
@@ -159,14 +236,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void expire() {
-    if (refusal != null) {
-      fail(
+    if (refusal != null && refusal.status() != ApplyResult.Status.SUPERSEDED) {
+      failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
+    } else if (refusal != null) {
+      failAsRefused(
           ErrorCode.SUPERSEDED,
           DeltaFactory.describeSuperseded(
               delta.versions().get(0).dot(), refusal.currentEpoch(), refusal.currentSequence()));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
-    } else if (attempts.isEmpty()) {
+    } else if (attempts.isEmpty() && possibleCopyCount == 0) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
     } else {
       long durableCount = attempts.stream().filter(WriteOperation::isDurable).count();
@@ -180,8 +259,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
+  private void failAsRefused(ErrorCode code, String reason) {
+    if (hasContext && possibleCopyCount > 0) {
+      fail(
+          ErrorCode.UNAVAILABLE,
+          "a node refused the write, but its context may take effect; read the key again: "
+              + reason);
+    } else {
+      fail(code, reason);
+    }
+  }
+
   @Override
   void releaseResources() {
+    request = null;
     admission.release(sizeBytes);
     delta = KeyState.EMPTY;
   }
@@ -275,6 +366,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         new ReplicaProtocol.Write(
             attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
     dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
+    possibleCopyCount += attempt.isPending() ? 1 : 0;
   }
 
   static boolean isDurable(Attempt attempt) {

@@ -1,11 +1,13 @@
 package dev.weir.core.health;
 
+import static dev.weir.core.context.ClusterClock.MAX_ROUND_TRIP_MS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.codec.Codec;
-import dev.weir.core.codec.Wire;
 import dev.weir.core.context.ClusterClock;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
+import dev.weir.core.context.StampState;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -13,9 +15,13 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,17 +29,19 @@ import java.util.concurrent.CompletableFuture;
  * Feeds {@link ClusterClock} with other nodes' wall clocks. It asks for them, because only a round
  * trip bounds a sample's age: a one-way message may have waited in a queue for any time.
  *
+ * <p>The answers also carry the peers' {@link StampClock}. That clock starts from wall time only if
+ * two replicas find that neither has one, as in a new cluster or after an upgrade from format 1.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  private static final Codec<Long> MILLIS_CODEC =
-      Codec.of((millis, output) -> Wire.writeVarLong(output, millis), Wire::readVarLong);
+  record Sample(long wallClockMs, StampState stamps) {}
 
   /** The request's value is unused. */
-  private static final RpcMethod<Long, Long> GET_TIME =
-      new RpcMethod<>(19, "get time", TrafficClass.FOREGROUND, MILLIS_CODEC, MILLIS_CODEC);
+  private static final RpcMethod<Boolean, Sample> GET_TIME =
+      new RpcMethod<>(
+          19, "get time", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.json(Sample.class));
 
-  private static final long MAX_ROUND_TRIP_MS = 1_000;
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;
 
@@ -48,6 +56,9 @@ public final class ClockSampler {
   /** The sources until there is a view, so that its download and the first samples overlap. */
   private final Set<NodeId> initialSources = new LinkedHashSet<>();
 
+  /** The sources whose latest request, sent with a view, has ended; true if it was answered. */
+  private final Map<NodeId, Boolean> answersBySource = new HashMap<>();
+
   private long tickCount;
 
   public ClockSampler(NodeContext context, Topology topology) {
@@ -60,8 +71,7 @@ public final class ClockSampler {
     context
         .rpc()
         .register(
-            GET_TIME,
-            (sender, unused) -> CompletableFuture.completedFuture(loop.getWallClockMillis()));
+            GET_TIME, (sender, unused) -> CompletableFuture.completedFuture(createSample(sender)));
     topology.addListener(this::handleViewChange);
     context.messenger().addPeerIdentifiedListener(peer -> handlePeerIdentified(peer.id()));
     loop.scheduleRepeating(
@@ -74,6 +84,14 @@ public final class ClockSampler {
           }
         });
     sampleSources();
+  }
+
+  /** A horizon from a view without {@code requester} could pass the state that it is given. */
+  private Sample createSample(NodeId requester) {
+    ClusterView view = topology.getView();
+    boolean isMember = view != null && view.getMember(requester) != null;
+    return new Sample(
+        loop.getWallClockMillis(), isMember ? context.stamps().getState() : StampState.NOT_STARTED);
   }
 
   private void handlePeerIdentified(NodeId peer) {
@@ -94,45 +112,108 @@ public final class ClockSampler {
   }
 
   private void sampleIfUnverified() {
-    if (!context.clock().isVerified()) {
+    if (!context.clock().isVerified()
+        || (topology.getView() != null && !context.stamps().isStarted())) {
       sampleSources();
     }
   }
 
   private void sampleSources() {
     ClusterView view = topology.getView();
-    Set<NodeId> sources = view == null ? initialSources : selectSources(view);
-    context.clock().retainPeers(sources);
-    sources.stream().filter(pendingSources::add).forEach(this::sampleSource);
+    Map<NodeId, String> hostsBySource = new LinkedHashMap<>();
+    if (view == null) {
+      initialSources.forEach(source -> hostsBySource.put(source, source.name()));
+    } else {
+      selectSources(view, hostsBySource);
+    }
+    context.clock().setPeerHosts(hostsBySource);
+    answersBySource.keySet().retainAll(hostsBySource.keySet());
+    hostsBySource.keySet().stream()
+        .filter(pendingSources::add)
+        .toList()
+        .forEach(this::sampleSource);
   }
 
-  /** Returns the replication peers, and this node's successors on the ring if those are few. */
-  private Set<NodeId> selectSources(ClusterView view) {
-    Set<NodeId> sources = new LinkedHashSet<>(view.getPeers(context.selfId()));
+  /** Selects the replication peers, and this node's successors on the ring if those are few. */
+  private void selectSources(ClusterView view, Map<NodeId, String> hostsBySource) {
+    view.getPeers(context.selfId()).forEach(peer -> addSource(view, peer, hostsBySource));
     List<Member> members = view.getMembers();
     int ownIndex = view.getRoster().getIndex(context.selfId());
-    for (int i = 1; i <= members.size() && sources.size() < MIN_SOURCE_COUNT; i++) {
-      NodeId node = members.get(Math.floorMod(ownIndex + i, members.size())).id();
-      if (!node.equals(context.selfId()) && !view.isBanned(node)) {
-        sources.add(node);
-      }
+    for (int i = 1; i <= members.size() && hostsBySource.size() < MIN_SOURCE_COUNT; i++) {
+      addSource(view, members.get(Math.floorMod(ownIndex + i, members.size())).id(), hostsBySource);
     }
-    return sources;
+  }
+
+  /** As for copies, each node counts as a host in a cluster of fewer than three hosts. */
+  private void addSource(ClusterView view, NodeId node, Map<NodeId, String> hostsBySource) {
+    Member member = view.getMember(node);
+    if (member == null || node.equals(context.selfId()) || view.isBanned(node)) {
+      return;
+    }
+    if (!view.spansThreeHosts()) {
+      hostsBySource.put(node, node.name());
+    } else if (!member.descriptor().host().equals(context.self().host())) {
+      hostsBySource.put(node, member.descriptor().host());
+    }
   }
 
   private void sampleSource(NodeId source) {
     long sentNanos = loop.getNanos();
-    context
-        .rpc()
-        .call(source, GET_TIME, 0L, MAX_ROUND_TRIP_MS)
-        .whenComplete(
-            (wallClockMs, failure) -> {
-              pendingSources.remove(source);
-              // After a pause of this process, a response can run before its overdue timeout.
-              long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
-              if (failure == null && roundTripMs <= MAX_ROUND_TRIP_MS) {
-                context.clock().recordPeerTime(source, wallClockMs + roundTripMs / 2);
-              }
-            });
+    long sentWallClockMs = loop.getWallClockMillis();
+    boolean hadView = topology.getView() != null;
+    Futures.detachFuture(
+        loop,
+        Futures.toOptional(loop, context.rpc().call(source, GET_TIME, false, MAX_ROUND_TRIP_MS))
+            .thenAccept(
+                sample -> {
+                  pendingSources.remove(source);
+                  sample.ifPresent(it -> recordSample(source, it, sentNanos, sentWallClockMs));
+                  if (hadView && !context.stamps().isStarted()) {
+                    answersBySource.put(source, sample.isPresent());
+                    startFirstStampClock();
+                  }
+                }));
+  }
+
+  private void recordSample(NodeId source, Sample sample, long sentNanos, long sentWallClockMs) {
+    context.stamps().adoptState(sample.stamps());
+    // After a pause, a response can run before its overdue timeout. Only wall time shows a
+    // suspension.
+    long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
+    if (Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS) {
+      context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
+    }
+  }
+
+  private void startFirstStampClock() {
+    if (!context.clock().isConfirmed()
+        || !answersBySource.keySet().containsAll(pendingSources)
+        || !isReplica(context.selfId())
+        || answersBySource.entrySet().stream()
+            .noneMatch(it -> it.getValue() && isReplica(it.getKey()))) {
+      return;
+    }
+    long wallMs = context.clock().getMillis();
+    long watermarkMs =
+        getOwnedPartitions(context.selfId()).stream()
+            .mapToLong(context.store()::getWatermarkMs)
+            .max()
+            .orElse(0);
+    // In format 1, every partition's watermark was at least the grace period behind wall time.
+    long horizonMs =
+        watermarkMs == 0
+            ? 0
+            : Math.max(watermarkMs, wallMs - context.settings().get(StampClock.GRACE));
+    long stampMs = Math.max(wallMs, horizonMs);
+    context.stamps().adoptState(new StampState(stampMs, horizonMs, horizonMs, stampMs - wallMs));
+  }
+
+  private boolean isReplica(NodeId node) {
+    return !getOwnedPartitions(node).isEmpty();
+  }
+
+  private List<Integer> getOwnedPartitions(NodeId node) {
+    ClusterView view = topology.getView();
+    return view == null ? List.of() : view.getOwnedPartitions(node);
   }
 }

@@ -13,12 +13,14 @@ import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class Handoff {
   private final Map<Integer, HintedPartition> partitions = new LinkedHashMap<>();
 
   private final Map<NodeId, Recipient> recipients = new HashMap<>();
+  private final DeliveryWaiters waiters = new DeliveryWaiters();
   private long confirmedCount;
   private long removedCount;
   private long failedOfferCount;
@@ -93,6 +96,25 @@ public final class Handoff {
     }
   }
 
+  /**
+   * Completes when the owners durably hold every hint that this node holds now, except in the
+   * partitions that it has come to own. Cancelling the future ends the wait.
+   */
+  public CompletableFuture<Void> awaitDelivery() {
+    return waiters.addWaiter(
+        loop.getNanos(),
+        store.getPartitionsWithData().stream()
+            .filter(this::holdsHints)
+            .collect(Collectors.toCollection(HashSet::new)));
+  }
+
+  private boolean holdsHints(int partitionIndex) {
+    ClusterView view = topology.getView();
+    return view != null
+        && !view.getPlacement(partitionIndex).isOwner(context.selfId())
+        && store.getKeyCount(partitionIndex) > 0;
+  }
+
   public HandoffStatus getStatus() {
     return new HandoffStatus(
         partitions.keySet().stream().mapToLong(store::getKeyCount).sum(),
@@ -109,6 +131,7 @@ public final class Handoff {
   }
 
   private void refreshPartitions() {
+    waiters.retainPartitions(this::holdsHints);
     partitions
         .values()
         .removeIf(partition -> !isCurrent(partition) || store.getKeyCount(partition.index) == 0);
@@ -196,6 +219,7 @@ public final class Handoff {
       }
       if (partition.scanOwners.isEmpty()) {
         partition.startScan(
+            loop.getNanos(),
             partition.owners.stream()
                 .filter(owner -> isResponsive(owner) || canTakeScanPage(owner))
                 .toList());
@@ -239,6 +263,9 @@ public final class Handoff {
                 }
               }
               if (partition.scanCursor == null) {
+                if (partition.scanOwners.equals(partition.owners)) {
+                  waiters.recordScan(partition.index, partition.scanStartNanos);
+                }
                 partition.scanOwners.clear();
               }
               partition.isScanDeferred = partition.scanOwners.isEmpty();

@@ -7,15 +7,15 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 
-/** The metadata of some keys that the sender holds in a partition that it does not own. */
-record HintOffer(int partitionIndex, List<KeyEntry> entries) {
+/** The metadata of some keys that the sender holds and that an owner may lack. */
+public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
   /** The answer of a node that is neither a replica nor the transfer target. */
   static final long NOT_AN_OWNER = -1;
 
   private static final Codec<List<KeyEntry>> ENTRIES_CODEC = Codec.listOf(KeyEntry.METADATA_CODEC);
 
   /** Answered with the recipient's durable placement epoch, once it durably holds every entry. */
-  static final RpcMethod<HintOffer, Long> METHOD =
+  public static final RpcMethod<HintOffer, Long> METHOD =
       new RpcMethod<>(
           80,
           "hint offer",

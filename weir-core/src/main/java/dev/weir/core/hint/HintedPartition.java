@@ -39,6 +39,7 @@ final class HintedPartition {
   final List<NodeId> scanLaggingOwners = new ArrayList<>();
 
   byte @Nullable [] scanCursor;
+  long scanStartNanos;
   boolean isOfferingScanPage;
 
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
@@ -82,7 +83,8 @@ final class HintedPartition {
    * Starts a scan for all owners if all are available, since that frees the hints. Otherwise it
    * serves the available owners that lag, and does not start if there are none.
    */
-  void startScan(List<NodeId> availableOwners) {
+  void startScan(long nowNanos, List<NodeId> availableOwners) {
+    scanStartNanos = nowNanos;
     scanCursor = null;
     scanLaggingOwners.clear();
     availableOwners.stream().filter(laggingOwners::remove).forEach(scanLaggingOwners::add);

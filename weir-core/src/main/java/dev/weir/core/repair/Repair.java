@@ -2,9 +2,11 @@ package dev.weir.core.repair;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
+import dev.weir.core.repair.sync.Backfill;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -41,7 +43,11 @@ public final class Repair {
 
   /** {@code isPeerUsable} is false for a peer that is unreachable or cooling down. */
   public Repair(
-      NodeContext node, Topology topology, Scheduler scheduler, Predicate<NodeId> isPeerUsable) {
+      NodeContext node,
+      Topology topology,
+      Scheduler scheduler,
+      Handoff handoff,
+      Predicate<NodeId> isPeerUsable) {
     context =
         new RepairContext(
             node,
@@ -52,7 +58,7 @@ public final class Repair {
             new RepairCounters());
     sync = new PartitionSync(context);
     catchUp = new CatchUp(context, sync);
-    watermarks = new Watermarks(context, sync, catchUp);
+    watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
     manualRepair = new ManualRepair(context, sync);
     verifyQueue = sync.createQueue();
@@ -65,6 +71,7 @@ public final class Repair {
     catchUp.start();
     watermarks.start();
     exchange.start();
+    new Backfill(context, sync).start();
   }
 
   public PartitionSync getPartitionSync() {
@@ -129,6 +136,11 @@ public final class Repair {
 
   public RepairStatus getStatus() {
     RepairCounters counters = context.counters();
+    long oldestWatermarkMs =
+        context.getOwnedPartitions().stream()
+            .mapToLong(context.store()::getWatermarkMs)
+            .min()
+            .orElse(0);
     return new RepairStatus(
         manualRepair.isRunning(),
         counters.treesRebuilt,
@@ -140,9 +152,7 @@ public final class Repair {
         manualRepair.getFailedPartitionCount(),
         catchUp.countPartitionsNotCaughtUp(),
         exchange.countDivergentBuckets(),
-        context.getOwnedPartitions().stream()
-            .mapToLong(context.store()::getWatermarkMs)
-            .min()
-            .orElse(0));
+        oldestWatermarkMs,
+        watermarks.getLagMs(oldestWatermarkMs));
   }
 }

@@ -13,6 +13,8 @@ package dev.weir.core.repair;
  * @param notCaughtUpPartitionCount owned partitions that do not count for reads yet
  * @param divergentBucketCount time buckets that are known to differ from a peer's
  * @param oldestWatermarkMillis the least watermark of the owned partitions; 0 if one has none
+ * @param watermarkLagMillis its age on the stamp clock; normally under a quarter of the grace
+ *     period plus 2 minutes
  */
 public record RepairStatus(
     boolean running,
@@ -25,4 +27,5 @@ public record RepairStatus(
     long failedPartitionCount,
     long notCaughtUpPartitionCount,
     long divergentBucketCount,
-    long oldestWatermarkMillis) {}
+    long oldestWatermarkMillis,
+    long watermarkLagMillis) {}

@@ -3,7 +3,6 @@ package dev.weir.core.replica;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
@@ -21,6 +20,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -43,7 +43,6 @@ public final class Replica {
   private final Topology topology;
   private final Scheduler scheduler;
   private final Handoff handoff;
-  private final PartitionStates partitions;
   private final IntPredicate isCaughtUp;
   private long writeCount;
   private long hintWriteCount;
@@ -54,13 +53,11 @@ public final class Replica {
       Topology topology,
       Scheduler scheduler,
       Handoff handoff,
-      PartitionStates partitions,
       IntPredicate isCaughtUp) {
     this.context = context;
     this.topology = topology;
     this.scheduler = scheduler;
     this.handoff = handoff;
-    this.partitions = partitions;
     this.isCaughtUp = isCaughtUp;
   }
 
@@ -101,9 +98,19 @@ public final class Replica {
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
-    long timestampMs = write.delta().versions().get(0).timestampMs();
-    if (isOwner ? timestampMs < partitions.getCompleteTimeMs(partitionIndex) : !isActiveMember()) {
+    // An old disk would otherwise both stamp a write too low and accept it.
+    boolean isUnchecked =
+        !context.stamps().hasHeardFromPeer() && coordinator.equals(context.selfId());
+    if (isUnchecked || (!isOwner && !isActiveMember())) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
+      return;
+    }
+    Version version = write.delta().versions().get(0);
+    if (!context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
+      var reply =
+          new WriteReply(
+              requestId, ReplicaProtocol.NO_EPOCH, ApplyResult.FAILED, context.stamps().getState());
+      context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
     writeCount++;
@@ -134,7 +141,7 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result);
+    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result, null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.core.replica;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.context.StampState;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
@@ -11,6 +12,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between a coordinator and a replica. */
 public final class ReplicaProtocol {
@@ -47,14 +49,20 @@ public final class ReplicaProtocol {
    * The answer to a {@link Write}.
    *
    * @param epoch the replica's durable placement epoch when the write became durable
+   * @param stamps null unless the node refused the write for its stamp or horizon
    */
-  public record WriteReply(long requestId, long epoch, ApplyResult result) {
+  public record WriteReply(
+      long requestId, long epoch, ApplyResult result, @Nullable StampState stamps) {
     private static final ApplyResult.Status[] STATUSES = ApplyResult.Status.values();
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
       Wire.writeVarLong(output, result.currentEpoch());
       Wire.writeVarLong(output, result.currentSequence());
+      output.writeBoolean(stamps != null);
+      if (stamps != null) {
+        StampState.CODEC.encode(stamps, output);
+      }
     }
 
     private static WriteReply decode(ByteBuf input) {
@@ -62,7 +70,8 @@ public final class ReplicaProtocol {
           input.readLong(),
           input.readLong(),
           new ApplyResult(
-              Wire.readEnum(input, STATUSES), Wire.readVarLong(input), Wire.readVarLong(input)));
+              Wire.readEnum(input, STATUSES), Wire.readVarLong(input), Wire.readVarLong(input)),
+          input.readBoolean() ? StampState.CODEC.decode(input) : null);
     }
   }
 

@@ -120,11 +120,8 @@ public interface Store {
    */
   CompletableFuture<Void> setWatermarkMs(int partitionIndex, long watermarkMs);
 
-  /**
-   * Gives the store the cluster's time, about once a second. It frees an expired value only when
-   * this has passed the expiry time.
-   */
-  void advanceExpiryTime(long nowMs);
+  /** Gives the store the cluster's time, about once a second. It may be lower than the last one. */
+  void setExpiryTime(ExpiryTime time);
 
   /**
    * Does about {@code maxBytes} of garbage collection and other deferrable work.

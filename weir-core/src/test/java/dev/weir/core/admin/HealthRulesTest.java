@@ -43,7 +43,7 @@ class HealthRulesTest {
 
   private void putReport(
       String name, boolean diskSlow, List<String> cooled, StoreStatus store, int notCaughtUpCount) {
-    var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0);
+    var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0, 0);
     reports.put(
         new NodeId(name),
         new NodeReport(

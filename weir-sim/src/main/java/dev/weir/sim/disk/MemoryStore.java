@@ -2,6 +2,7 @@ package dev.weir.sim.disk;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
@@ -46,7 +47,7 @@ public final class MemoryStore implements Store {
   private final LogPosition recoveredPosition;
   private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
   private final List<IntConsumer> dataLossListeners = new ArrayList<>();
-  private long expiryTimeMs;
+  private ExpiryTime expiryTime = ExpiryTime.NONE;
   private long corruptionCount;
   private boolean isMaintenancePaused;
   private boolean isCollectionPaused;
@@ -295,8 +296,8 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public void advanceExpiryTime(long nowMs) {
-    expiryTimeMs = nowMs;
+  public void setExpiryTime(ExpiryTime time) {
+    expiryTime = time;
   }
 
   @Override
@@ -330,7 +331,7 @@ public final class MemoryStore implements Store {
     long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
       if (!isCollectionPaused && partition.getState(key).getCollectionTimeMs() < watermarkMs) {
-        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs, expiryTimeMs));
+        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs, expiryTime.wallMs()));
       }
       KeyState state = partition.getState(key);
       if (state.versions().stream().anyMatch(this::isFreeable)) {
@@ -342,7 +343,7 @@ public final class MemoryStore implements Store {
   }
 
   private boolean isFreeable(Version version) {
-    return version.kind() == Version.Kind.VALUE && version.expiresAtMs() < expiryTimeMs;
+    return version.kind() == Version.Kind.VALUE && expiryTime.hasExpired(version);
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.Node;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
@@ -42,6 +43,31 @@ class BackupTest {
   private static final int MAX_ATTEMPT_COUNT = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void replicaRefusesRestoreBelowItsHorizonFloor() {
+    var target = new RepairFixture(configureThreeNodes());
+    target.runSeconds(1);
+    target
+        .cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id != SingleKeyScenario.GET_TIME_MESSAGE_ID);
+    long nowMs = target.getNowMs();
+    for (SimulatedHost host : List.of(target.second, target.third)) {
+      host.getNode().getContext().stamps().adoptState(new StampState(nowMs, nowMs, nowMs, 0));
+    }
+    var entries = List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1)));
+    int partitionIndex = target.getPartitionIndex("key");
+
+    assertThatThrownBy(
+            () ->
+                target.cluster.callNode(
+                    target.first,
+                    node ->
+                        node.getBackup()
+                            .restoreEntries(target.cluster.getView(), partitionIndex, entries)))
+        .hasMessageContaining("below horizonFloorMs");
+  }
 
   @Test
   void backupMergesWritesThatEachReplicaMissed() {

@@ -107,7 +107,7 @@ class ExchangeTest {
           cluster.getSimulator().scheduleMillis(200, () -> fixture.storeState(key, write, third));
         });
     // The watermark's first sync lists the hot buckets once. Its next is due after 150 s.
-    fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    waitForWatermarkStep();
     // That sync can skip versions in flight. Their buckets are pulled after 8 rounds, plus up to 12
     // in which overwrites explain the difference.
     fixture.runSeconds(10);
@@ -148,7 +148,7 @@ class ExchangeTest {
 
   @Test
   void doesNotListPartialBucketsOfPeerThatIsBehind() {
-    fixture.waitUntil(() -> getStatus(first).oldestWatermarkMillis() > 0, Duration.ofSeconds(60));
+    waitForWatermarkStep();
     cluster
         .getNetwork()
         .setFrameFilter((sender, receiver, id) -> id != RepairFixture.FETCH_MESSAGE_ID);
@@ -193,5 +193,12 @@ class ExchangeTest {
     fixture.storeKeys("after", 10, first);
 
     assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(6));
+  }
+
+  /** The next step of the watermark, which also lists differences, is then 150 s away. */
+  private void waitForWatermarkStep() {
+    long startMs = fixture.getNowMs();
+    fixture.waitUntil(
+        () -> getStatus(first).oldestWatermarkMillis() > startMs, Duration.ofMinutes(5));
   }
 }

@@ -96,7 +96,7 @@ class FrameFuzzTest {
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
   }
 
-  /** Causes hints, probes, catch-up and a sweep of versions below the watermark. */
+  /** Causes hints, probes, catch-up and a lookup of keys that are overwritten during it. */
   private void runOutage(RepairFixture fixture) {
     SimulatedHost coordinator = cluster.getReplicas("key").get(0);
     SimulatedHost stopped = cluster.getReplicas("key").get(1);
@@ -118,6 +118,13 @@ class FrameFuzzTest {
     }
     stopped.start();
     fixture.runSeconds(10);
+    stopped.cutPower();
+    stopped.start();
+    for (int sequence = 1; sequence <= 2_000; sequence++) {
+      fixture.storeState("key", createWrite("writer", sequence, fixture.getNowMs()), coordinator);
+      fixture.runSeconds(0.001);
+    }
+    fixture.waitUntilCaughtUp();
   }
 
   private void runReadRepairAndCorrection(RepairFixture fixture) {

@@ -6,6 +6,7 @@ import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,8 +31,8 @@ public record Manifest(
   private static final Manifest INITIAL =
       new Manifest(0, ReplayPosition.FIRST, 0, List.of(), 1, false, List.of());
 
-  private static final Codec<List<Long>> ADDRESSES_CODEC =
-      Codec.listOf(Codec.of((address, output) -> output.writeLong(address), ByteBuf::readLong));
+  private static final Codec<List<Long>> LONGS_CODEC =
+      Codec.listOf(Codec.of((value, output) -> output.writeLong(value), ByteBuf::readLong));
 
   private static final Codec<List<Segment>> SEGMENTS_CODEC =
       Codec.listOf(
@@ -44,13 +45,29 @@ public record Manifest(
                       .writeLong(segment.lastExpiryMs()),
               input ->
                   new Segment(
-                      input.readInt(), input.readLong(), input.readLong(), input.readLong())));
+                      input.readInt(), input.readLong(), input.readLong(), input.readLong(), 0)));
 
   void encode(ByteBuf output) {
     output.writeLong(generation).writeLong(replayStart.address()).writeLong(replayStart.sequence());
-    ADDRESSES_CODEC.encode(unmergedAddresses, output.writeLong(snapshotAddress));
+    LONGS_CODEC.encode(unmergedAddresses, output.writeLong(snapshotAddress));
     output.writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
     SEGMENTS_CODEC.encode(segments, output);
+    LONGS_CODEC.encode(segments.stream().map(Segment::lastExpiryStampMs).toList(), output);
+  }
+
+  /** A manifest of format 1 ends before the expiry stamps, which were equal to wall time. */
+  private static List<Segment> decodeSegments(ByteBuf input) {
+    List<Segment> segments = SEGMENTS_CODEC.decode(input);
+    Iterator<Long> stampsMs =
+        input.isReadable()
+            ? LONGS_CODEC.decode(input).iterator()
+            : segments.stream().map(Segment::lastExpiryMs).iterator();
+    return segments.stream()
+        .map(
+            it ->
+                new Segment(
+                    it.id(), it.fileBytes(), it.liveBytes(), it.lastExpiryMs(), stampsMs.next()))
+        .toList();
   }
 
   /** Returns the last checkpoint's manifest, or that of an empty store. */
@@ -64,10 +81,10 @@ public record Manifest(
         input.readLong(),
         new ReplayPosition(input.readLong(), input.readLong()),
         input.readLong(),
-        ADDRESSES_CODEC.decode(input),
+        LONGS_CODEC.decode(input),
         input.readInt(),
         input.readBoolean(),
-        SEGMENTS_CODEC.decode(input));
+        decodeSegments(input));
   }
 
   /** Returns the last checkpoint's summaries by partition index. */

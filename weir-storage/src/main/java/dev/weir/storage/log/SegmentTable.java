@@ -1,5 +1,6 @@
 package dev.weir.storage.log;
 
+import dev.weir.core.store.ExpiryTime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
@@ -18,8 +19,14 @@ public final class SegmentTable {
    *
    * @param fileBytes the length of its complete commits; a recycled file can be longer
    * @param lastExpiryMs the latest expiry time of any value that was ever live in it
+   * @param lastExpiryStampMs the same on the stamp clock
    */
-  public record Segment(int id, long fileBytes, long liveBytes, long lastExpiryMs) {}
+  public record Segment(
+      int id, long fileBytes, long liveBytes, long lastExpiryMs, long lastExpiryStampMs) {
+    public boolean hasExpired(ExpiryTime time) {
+      return time.hasPassed(lastExpiryMs, lastExpiryStampMs);
+    }
+  }
 
   /** Bounds the memory of {@link DeadFrames} to 8 MiB with the default segment size. */
   private static final int MAX_TRACKED_SEGMENT_COUNT = 128;
@@ -28,6 +35,7 @@ public final class SegmentTable {
     long fileBytes;
     long liveBytes;
     long lastExpiryMs;
+    long lastExpiryStampMs;
     boolean isOpen;
     @Nullable DeadFrames deadFrames;
   }
@@ -51,12 +59,13 @@ public final class SegmentTable {
     var usage = new Usage();
     usage.liveBytes = segment.liveBytes();
     usage.lastExpiryMs = segment.lastExpiryMs();
+    usage.lastExpiryStampMs = segment.lastExpiryStampMs();
     usages.put(segment.id(), usage);
     setFileBytes(segment.id(), segment.fileBytes());
   }
 
   void openSegment(int segmentId) {
-    addSegment(new Segment(segmentId, 0, 0, 0));
+    addSegment(new Segment(segmentId, 0, 0, 0, 0));
     Usage usage = usages.get(segmentId);
     usage.isOpen = true;
     usage.deadFrames = new DeadFrames();
@@ -85,13 +94,14 @@ public final class SegmentTable {
     return usages.containsKey(segmentId);
   }
 
-  public void addValue(long address, int frameBytes, long expiresAtMs) {
+  public void addValue(long address, int frameBytes, long expiresAtMs, long expiryStampMs) {
     Usage usage = usages.get(Addresses.getSegmentId(address));
     usage.liveBytes += frameBytes;
     if (usage.deadFrames != null) {
       usage.deadFrames.setDead(address, frameBytes, false);
     }
     usage.lastExpiryMs = Math.max(usage.lastExpiryMs, expiresAtMs);
+    usage.lastExpiryStampMs = Math.max(usage.lastExpiryStampMs, expiryStampMs);
   }
 
   public void removeValue(long address, int frameBytes) {
@@ -132,7 +142,12 @@ public final class SegmentTable {
     for (Int2ObjectMap.Entry<Usage> entry : usages.int2ObjectEntrySet()) {
       Usage usage = entry.getValue();
       segments.add(
-          new Segment(entry.getIntKey(), usage.fileBytes, usage.liveBytes, usage.lastExpiryMs));
+          new Segment(
+              entry.getIntKey(),
+              usage.fileBytes,
+              usage.liveBytes,
+              usage.lastExpiryMs,
+              usage.lastExpiryStampMs));
     }
     return segments;
   }

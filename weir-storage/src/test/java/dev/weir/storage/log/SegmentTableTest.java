@@ -13,8 +13,8 @@ class SegmentTableTest {
 
   SegmentTableTest() {
     table.openSegment(SEGMENT_ID);
-    table.addValue(SMALL_ADDRESS, 40, Long.MAX_VALUE);
-    table.addValue(LARGE_ADDRESS, 1000, Long.MAX_VALUE);
+    table.addValue(SMALL_ADDRESS, 40, Long.MAX_VALUE, Long.MAX_VALUE);
+    table.addValue(LARGE_ADDRESS, 1000, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   @Test
@@ -35,7 +35,7 @@ class SegmentTableTest {
   @Test
   void frameThatIsReferencedAgainIsLive() {
     table.removeValue(LARGE_ADDRESS, 1000);
-    table.addValue(LARGE_ADDRESS, 1000, Long.MAX_VALUE);
+    table.addValue(LARGE_ADDRESS, 1000, Long.MAX_VALUE, Long.MAX_VALUE);
 
     assertThat(table.copyDeadFrames(SEGMENT_ID).isDead(LARGE_ADDRESS, 1000)).isFalse();
   }

@@ -247,7 +247,19 @@ final class EntryFetcher {
     return context
         .scheduler()
         .submit(target.workClass(), computeCost(deltas), () -> storeDeltas(target, deltas))
-        .thenRun(() -> context.counters().keysRepaired += deltas.size());
+        .thenRun(() -> recordRepair(target.partitionIndex(), deltas));
+  }
+
+  /** The source may fail before the third replica has fetched a write from below the watermark. */
+  private void recordRepair(int partitionIndex, List<KeyEntry> deltas) {
+    context.counters().keysRepaired += deltas.size();
+    long watermarkMs = store.getWatermarkMs(partitionIndex);
+    for (KeyEntry delta : deltas) {
+      if (watermarkMs > 0
+          && delta.state().versions().stream().allMatch(it -> it.timestampMs() < watermarkMs)) {
+        context.partitions().requestBackfill(partitionIndex);
+      }
+    }
   }
 
   private static long computeCost(List<KeyEntry> entries) {

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionStates {
   /** {@code position} ties the times to the data, in case only the data is rolled back. */
-  record Saved(LogPosition position, Map<Integer, Long> completeTimesMs) {}
+  record Saved(
+      LogPosition position, Map<Integer, Long> completeTimesMs, Set<Integer> backfillPartitions) {}
 
   private record TreeIdentity(HashTree tree, long id) {}
 
@@ -40,6 +42,15 @@ public final class PartitionStates {
   private final Topology topology;
   private final BlobWriter<Saved> blob;
   private final Map<Integer, Long> completeTimesMs = new TreeMap<>();
+
+  /** By partition: the number of the latest unfinished request for a {@link Backfill}. */
+  private final Map<Integer, Long> backfillRequests = new TreeMap<>();
+
+  private long backfillRequestCount;
+
+  /** Partitions whose complete time has risen in their current generation. */
+  private final BitSet advancedPartitions = new BitSet();
+
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
   private final List<IntConsumer> resetListeners = new ArrayList<>();
@@ -58,6 +69,7 @@ public final class PartitionStates {
     Saved saved = blob.readBlob();
     if (saved != null && saved.position().compareTo(store.getRecoveredPosition()) <= 0) {
       completeTimesMs.putAll(saved.completeTimesMs());
+      saved.backfillPartitions().forEach(index -> backfillRequests.put(index, 0L));
     }
   }
 
@@ -102,6 +114,7 @@ public final class PartitionStates {
   public void raiseCompleteTime(int partitionIndex, long timeMs) {
     if (timeMs > getCompleteTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
       completeTimesMs.put(partitionIndex, timeMs);
+      advancedPartitions.set(partitionIndex);
       blob.requestWrite();
     }
   }
@@ -114,8 +127,31 @@ public final class PartitionStates {
     }
   }
 
+  /** Returns whether a peer may have reached {@code completeMs} without syncing from this data. */
+  boolean mayPredate(int partitionIndex, long completeMs) {
+    return completeMs > getCompleteTimeMs(partitionIndex)
+        && !advancedPartitions.get(partitionIndex);
+  }
+
+  void requestBackfill(int partitionIndex) {
+    if (!foreignPartitions.get(partitionIndex)
+        && backfillRequests.put(partitionIndex, ++backfillRequestCount) == null) {
+      blob.requestWrite();
+    }
+  }
+
+  List<Map.Entry<Integer, Long>> listBackfillRequests() {
+    return backfillRequests.entrySet().stream().map(Map.Entry::copyOf).toList();
+  }
+
+  /** Returns false if a later request has replaced {@code requestNumber}. */
+  boolean finishBackfill(int partitionIndex, long requestNumber) {
+    blob.requestWrite();
+    return backfillRequests.remove(partitionIndex, requestNumber);
+  }
+
   private Saved createSaved() {
-    return new Saved(store.getDurablePosition(), completeTimesMs);
+    return new Saved(store.getDurablePosition(), completeTimesMs, backfillRequests.keySet());
   }
 
   private void applyView() {
@@ -141,6 +177,8 @@ public final class PartitionStates {
   private void resetPartition(int partitionIndex) {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
+    advancedPartitions.clear(partitionIndex);
+    backfillRequests.remove(partitionIndex);
     generations.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);
     resetListeners.forEach(listener -> listener.accept(partitionIndex));

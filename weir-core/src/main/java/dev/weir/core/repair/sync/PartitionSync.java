@@ -142,6 +142,19 @@ public final class PartitionSync {
         .thenCompose(result -> run.recheckSuspects());
   }
 
+  /** Makes {@code replica} fetch what it lacks of this node's copy, whatever its age. */
+  CompletableFuture<Void> offerCopy(int partitionIndex, NodeId replica) {
+    var session =
+        new SyncSession(
+            context,
+            routinePuller.getSource(replica),
+            partitionIndex,
+            SyncOptions.of(WorkClass.EXCHANGE));
+    return session
+        .describeSource(ScanRange.Dimension.KEY_HASH)
+        .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
+  }
+
   /** Counts the partition's ended syncs and pulls, and the offers that had a missing key. */
   public long getFillCount(int partitionIndex) {
     return fillCounts.getOrDefault(partitionIndex, 0L);

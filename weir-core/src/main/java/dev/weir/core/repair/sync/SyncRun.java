@@ -7,6 +7,7 @@ import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,8 @@ final class SyncRun {
         .thenCompose(
             description -> {
               SourceState source = description.state();
-              return runPasses(description)
+              return checkForOldWrites(source)
+                  .thenCompose(result -> runPasses(description))
                   .thenCompose(result -> syncStore(description))
                   .thenApply(
                       result -> {
@@ -59,6 +61,22 @@ final class SyncRun {
   private CompletableFuture<Description> describeSource() {
     return session.describeSource(
         session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME);
+  }
+
+  /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
+  private CompletableFuture<Void> checkForOldWrites(SourceState source) {
+    if (!isBehindWatermark(source)
+        && !context.partitions().mayPredate(partitionIndex, source.completeTimeMs())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return session
+        .readLocalTree(HashTree::getOldestTimeMs)
+        .thenAccept(
+            oldestMs -> {
+              if (oldestMs < source.completeTimeMs()) {
+                context.partitions().requestBackfill(partitionIndex);
+              }
+            });
   }
 
   private CompletableFuture<Void> runPasses(Description description) {

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.hint.HintOffer;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
@@ -101,15 +102,14 @@ final class SyncSession {
 
   /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
   CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
-    long[] remoteLeaves = description.leaves();
     return readLocalTree(HashTree::copyLeaves)
-        .thenCompose(
-            localLeaves ->
-                scanSource(
-                    ScanRange.coverLeaves(
-                        leaf -> remoteLeaves[leaf] != localLeaves[leaf] && remoteLeaves[leaf] != 0,
-                        description.keyCount()),
-                    handler));
+        .thenApply(leaves -> coverDifferences(description.leaves(), leaves, description.keyCount()))
+        .thenCompose(ranges -> scanSource(ranges, handler));
+  }
+
+  private static List<ScanRange> coverDifferences(long[] scanned, long[] other, long keyCount) {
+    return ScanRange.coverLeaves(
+        leaf -> scanned[leaf] != other[leaf] && scanned[leaf] != 0, keyCount);
   }
 
   CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
@@ -122,14 +122,29 @@ final class SyncSession {
         handler);
   }
 
-  CompletableFuture<Void> scanLocalStore(List<ScanRange> ranges, PageHandler handler) {
-    return scanRanges(
-        ranges,
+  /** Lists the local keys in the leaves that differ from the source's. */
+  CompletableFuture<Void> scanLocalLeaves(Description description, PageHandler handler) {
+    PageReader reader =
         (range, cursor) ->
             submitStep(
                 ScanRange.PAGE_COST_BYTES,
-                () -> range.scanPage(context.store(), partitionIndex, cursor)),
-        handler);
+                () -> range.scanPage(context.store(), partitionIndex, cursor));
+    return readLocalTree(HashTree::copyLeaves)
+        .thenApply(leaves -> coverDifferences(leaves, description.leaves(), description.keyCount()))
+        .thenCompose(ranges -> scanRanges(ranges, reader, handler));
+  }
+
+  /** Completes when the source durably holds, or has replaced, {@code entries}. */
+  CompletableFuture<Void> offerEntries(List<KeyEntry> entries) {
+    return target
+        .source()
+        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, entries))
+        .thenAccept(
+            epoch -> {
+              if (epoch != context.getPlacement(partitionIndex).epoch()) {
+                throw createFailure("the source is at placementEpoch=" + epoch);
+              }
+            });
   }
 
   void checkSourceState(SourceState state) {

@@ -2,38 +2,42 @@ package dev.weir.core.repair.watermark;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.context.StampClock;
+import dev.weir.core.context.StampState;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.Store;
-import dev.weir.core.tree.HashTree;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the {@link HintHorizon} of the whole cluster.
+ * Computes the {@link Floors} of the whole cluster.
  *
- * <p>The sorted unbanned members form a tree. Each node reports its subtree's horizon to its
- * parent, whose answer carries the root's result, so traffic per node is constant. A node that is
- * down stops the result from advancing, as it must: it may hold hints.
+ * <p>The sorted unbanned members form a tree. Each node reports its subtree's floors to its parent,
+ * whose answer carries the root's result, so traffic per node is constant. A node that is down
+ * stops the result from advancing, as it must: it may hold hints.
  *
  * <p>Thread ownership: the event loop.
  */
 final class HorizonAggregator {
   /** {@code subtree} is null until every node of the subtree has reported. */
-  record Report(long membershipHash, @Nullable HintHorizon subtree) {}
+  record Report(long membershipHash, @Nullable Floors subtree) {}
 
-  record Answer(@Nullable HintHorizon cluster) {}
+  record Answer(@Nullable Floors cluster, StampState stamps) {}
+
+  /** The hints with a horizon below {@code timeMs} were delivered between these views. */
+  private record Delivery(long timeMs, long minViewEpoch, long maxViewEpoch) {}
 
   private static final RpcMethod<Report, Answer> REPORT =
       RpcMethod.ofJson(65, "repair.horizon", TrafficClass.BACKGROUND, Report.class, Answer.class);
@@ -43,15 +47,21 @@ final class HorizonAggregator {
 
   private final RepairContext context;
   private final Store store;
-  private final long graceMs;
+  private final StampClock stamps;
+  private final Handoff handoff;
   private final Map<NodeId, Report> childReports = new HashMap<>();
-  private @Nullable HintHorizon clusterHorizon;
-  private boolean isRoundRunning;
+  private @Nullable Floors clusterFloors;
+  private Delivery delivery = new Delivery(0, 0, 0);
+  private boolean isAwaitingDelivery;
+  private @Nullable StampState savedState;
+  private boolean isSaving;
+  private boolean isReporting;
 
-  HorizonAggregator(RepairContext context, long graceMs) {
+  HorizonAggregator(RepairContext context, Handoff handoff) {
     this.context = context;
     this.store = context.store();
-    this.graceMs = graceMs;
+    this.stamps = context.node().stamps();
+    this.handoff = handoff;
   }
 
   void start() {
@@ -62,64 +72,80 @@ final class HorizonAggregator {
             REPORT,
             (sender, report) -> {
               childReports.put(sender, report);
-              return CompletableFuture.completedFuture(new Answer(clusterHorizon));
+              return CompletableFuture.completedFuture(
+                  new Answer(clusterFloors, stamps.getState()));
             });
   }
 
-  @Nullable HintHorizon getClusterHorizon() {
-    return clusterHorizon;
+  @Nullable Floors getClusterFloors() {
+    return clusterFloors;
   }
 
-  void runRound() {
+  void reportFloors() {
     ClusterView view = context.topology().getDurableView();
-    if (view == null || isRoundRunning) {
+    if (view == null || savedState == null || isReporting) {
       return;
     }
-    isRoundRunning = true;
+    isReporting = true;
+    var local =
+        new Floors(
+            savedState.stampMs() - StampClock.FLOOR_LAG_MS,
+            savedState.horizonMs(),
+            delivery.timeMs(),
+            delivery.minViewEpoch(),
+            delivery.maxViewEpoch());
     Futures.detachFuture(
         context.loop(),
-        computeLocalHorizon(view)
-            .thenCompose(local -> reportSubtree(view, local))
-            .whenComplete((result, failure) -> isRoundRunning = false));
+        reportSubtree(view, local).whenComplete((result, failure) -> isReporting = false));
   }
 
-  /**
-   * The store sync admits the writes that a stalled disk has been holding in its queue. The grace
-   * period applies to hints too: one may be a retry, stamped after the delete that replaced it. A
-   * delivered hint counts until a crash can no longer bring it back.
-   */
-  private CompletableFuture<HintHorizon> computeLocalHorizon(ClusterView view) {
-    var oldestMs = new AtomicLong(context.node().clock().getMillis());
-    return context
-        .scheduler()
-        .submit(WorkClass.EXCHANGE, 0, store::sync)
-        .thenCompose(
-            synced ->
-                Futures.forEachItem(
-                    context.loop(),
-                    store.getPartitionsWithData().stream()
-                        .filter(index -> holdsHints(view.getPlacement(index)))
-                        .toList(),
-                    1,
-                    index ->
-                        store
-                            .readTree(index, HashTree::getOldestTimeMs)
-                            .thenAccept(timeMs -> oldestMs.accumulateAndGet(timeMs, Math::min))))
-        .thenApply(
-            result -> {
-              // After the trees, so that a hint that is removed meanwhile counts in one of the two.
-              long timeMs = Math.min(oldestMs.get(), store.getOldestRevocableRemovalMs());
-              return new HintHorizon(timeMs - graceMs, view.getEpoch(), view.getEpoch());
-            });
+  /** The store sync admits the writes that were accepted below the floors and are still queued. */
+  void saveFloors() {
+    if (isSaving || !stamps.isStarted() || context.topology().getView() == null) {
+      return;
+    }
+    isSaving = true;
+    Futures.detachFuture(
+        context.loop(),
+        stamps
+            .saveState()
+            .thenCompose(
+                saved ->
+                    context
+                        .scheduler()
+                        .submit(WorkClass.EXCHANGE, 0, store::sync)
+                        .thenApply(synced -> saved))
+            .thenAccept(
+                saved -> {
+                  savedState = saved;
+                  awaitDelivery(saved.horizonFloorMs());
+                })
+            .whenComplete((result, failure) -> isSaving = false));
   }
 
-  /** A transfer target is exempt, because no watermark advances during a transfer. */
-  private boolean holdsHints(Placement placement) {
-    NodeId self = context.node().selfId();
-    return !placement.isOwner(self);
+  /** A transfer target's data is exempt, because no watermark advances during a transfer. */
+  private void awaitDelivery(long horizonFloorMs) {
+    if (isAwaitingDelivery) {
+      return;
+    }
+    isAwaitingDelivery = true;
+    long startEpoch = getViewEpoch();
+    Futures.detachFuture(
+        context.loop(),
+        handoff
+            .awaitDelivery()
+            .thenRun(
+                () -> {
+                  isAwaitingDelivery = false;
+                  delivery = new Delivery(horizonFloorMs, startEpoch, getViewEpoch());
+                }));
   }
 
-  private CompletableFuture<Void> reportSubtree(ClusterView view, HintHorizon local) {
+  private long getViewEpoch() {
+    return Objects.requireNonNull(context.topology().getView()).getEpoch();
+  }
+
+  private CompletableFuture<Void> reportSubtree(ClusterView view, Floors local) {
     List<NodeId> members = view.getRoster().getSortedUnbannedIds();
     int selfIndex = Collections.binarySearch(members, context.node().selfId());
     if (selfIndex < 0) {
@@ -130,9 +156,9 @@ final class HorizonAggregator {
         members.subList(firstChildIndex, Math.min(members.size(), firstChildIndex + FAN_OUT));
     childReports.keySet().retainAll(children);
     long membershipHash = computeMembershipHash(members);
-    HintHorizon subtree = combineChildren(local, children, membershipHash);
+    Floors subtree = combineChildren(local, children, membershipHash);
     if (selfIndex == 0) {
-      acceptClusterHorizon(subtree);
+      acceptClusterFloors(subtree);
       return CompletableFuture.completedFuture(null);
     }
     NodeId parent = members.get((selfIndex - 1) / FAN_OUT);
@@ -140,12 +166,16 @@ final class HorizonAggregator {
         .node()
         .rpc()
         .call(parent, REPORT, new Report(membershipHash, subtree), TIMEOUT_MS)
-        .thenAccept(answer -> acceptClusterHorizon(answer.cluster()));
+        .thenAccept(
+            answer -> {
+              stamps.adoptState(answer.stamps());
+              acceptClusterFloors(answer.cluster());
+            });
   }
 
-  private @Nullable HintHorizon combineChildren(
-      HintHorizon local, List<NodeId> children, long membershipHash) {
-    HintHorizon combined = local;
+  private @Nullable Floors combineChildren(
+      Floors local, List<NodeId> children, long membershipHash) {
+    Floors combined = local;
     for (NodeId child : children) {
       Report report = childReports.get(child);
       if (report == null || report.membershipHash() != membershipHash || report.subtree() == null) {
@@ -156,9 +186,15 @@ final class HorizonAggregator {
     return combined;
   }
 
-  private void acceptClusterHorizon(@Nullable HintHorizon horizon) {
-    if (horizon != null) {
-      clusterHorizon = horizon;
+  /** Every member knows the least horizon, so the delayed floor refuses no write in flight. */
+  private void acceptClusterFloors(@Nullable Floors floors) {
+    if (floors != null) {
+      clusterFloors = floors;
+      stamps.raiseHorizon(Math.min(floors.stampFloorMs(), stamps.getMillis()));
+      context
+          .loop()
+          .scheduleMillis(
+              StampClock.FLOOR_LAG_MS, () -> stamps.raiseHorizonFloor(floors.horizonMs()));
     }
   }
 

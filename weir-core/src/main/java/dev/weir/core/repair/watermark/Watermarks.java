@@ -1,6 +1,7 @@
 package dev.weir.core.repair.watermark;
 
 import dev.weir.core.context.StampClock;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.PartitionStates;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Advances the watermarks of the owned partitions. Invariant: a watermark passes the horizon of a
@@ -42,9 +44,15 @@ public final class Watermarks {
   private static final long MIN_ROUND_INTERVAL_MS = 500;
   private static final long MAX_ROUND_INTERVAL_MS = 10_000;
 
+  /** A report moves one level of the tree, and needs no disk write. */
+  private static final int REPORTS_PER_ROUND = 5;
+
   /** One owned partition since its placement last changed, which was at {@code sinceViewEpoch}. */
   private record Ownership(
-      Placement placement, long sinceViewEpoch, Map<NodeId, Long> peerCompleteTimesMs) {}
+      Placement placement,
+      long sinceViewEpoch,
+      long sinceNanos,
+      Map<NodeId, Long> peerCompleteTimesMs) {}
 
   private final RepairContext context;
   private final PartitionStates partitions;
@@ -60,14 +68,14 @@ public final class Watermarks {
   private final Map<Integer, Ownership> ownerships = new HashMap<>();
   private final Set<Integer> syncingPartitions = new HashSet<>();
 
-  public Watermarks(RepairContext context, PartitionSync sync, CatchUp catchUp) {
+  public Watermarks(RepairContext context, PartitionSync sync, CatchUp catchUp, Handoff handoff) {
     long graceMs = context.node().settings().get(StampClock.GRACE);
     this.context = context;
     this.partitions = context.partitions();
     this.sync = sync;
     this.catchUp = catchUp;
     this.queue = sync.createQueue();
-    this.aggregator = new HorizonAggregator(context, 5_000);
+    this.aggregator = new HorizonAggregator(context, handoff);
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
     this.stepMs = (graceMs / 4) & -HashTree.BUCKET_WIDTH_MS;
@@ -76,6 +84,11 @@ public final class Watermarks {
 
   public void start() {
     aggregator.start();
+    context
+        .loop()
+        .scheduleRepeating(
+            Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
+            aggregator::reportFloors);
     context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
   }
 
@@ -93,8 +106,21 @@ public final class Watermarks {
     }
   }
 
+  /** Returns the age of {@code watermarkMs} on the stamp clock; for 0, that of its ownership. */
+  public long getLagMs(long watermarkMs) {
+    if (watermarkMs != 0) {
+      return Math.max(0, context.node().stamps().getMillis() - watermarkMs);
+    }
+    long nowNanos = context.loop().getNanos();
+    return ownerships.values().stream()
+        .filter(it -> context.store().getWatermarkMs(it.placement().partitionIndex()) == 0)
+        .mapToLong(it -> TimeUnit.NANOSECONDS.toMillis(nowNanos - it.sinceNanos()))
+        .max()
+        .orElse(0);
+  }
+
   private void runRound() {
-    aggregator.runRound();
+    aggregator.saveFloors();
     ClusterView view = context.topology().getView();
     if (view != null) {
       for (int partitionIndex : context.getOwnedPartitions()) {
@@ -115,7 +141,7 @@ public final class Watermarks {
           Math.min(watermarkMs, ownership.peerCompleteTimesMs().getOrDefault(replica, 0L));
     }
     partitions.raiseWatermark(partitionIndex, watermarkMs);
-    long targetMs = getHorizonMs(view, ownership) / stepMs * stepMs;
+    long targetMs = getDeliveredMs(view, ownership) / stepMs * stepMs;
     if (targetMs > completeMs && syncingPartitions.add(partitionIndex)) {
       Futures.detachFuture(
           context.loop(),
@@ -130,13 +156,13 @@ public final class Watermarks {
     }
   }
 
-  /** Returns 0 unless the cluster's horizon was computed under the current placement. */
-  private long getHorizonMs(ClusterView view, Ownership ownership) {
-    HintHorizon horizon = aggregator.getClusterHorizon();
-    return horizon != null
-            && horizon.minViewEpoch() >= ownership.sinceViewEpoch()
-            && horizon.maxViewEpoch() <= view.getEpoch()
-        ? horizon.timeMs()
+  /** Returns 0 unless the cluster's floors were computed under the current placement. */
+  private long getDeliveredMs(ClusterView view, Ownership ownership) {
+    Floors floors = aggregator.getClusterFloors();
+    return floors != null
+            && floors.minViewEpoch() >= ownership.sinceViewEpoch()
+            && floors.maxViewEpoch() <= view.getEpoch()
+        ? floors.deliveredMs()
         : 0;
   }
 
@@ -181,7 +207,8 @@ public final class Watermarks {
     Placement placement = view.getPlacement(partitionIndex);
     Ownership ownership = ownerships.get(partitionIndex);
     if (ownership == null || !hasSameOwners(ownership.placement(), placement)) {
-      ownership = new Ownership(placement, view.getEpoch(), new HashMap<>());
+      ownership =
+          new Ownership(placement, view.getEpoch(), context.loop().getNanos(), new HashMap<>());
       ownerships.put(partitionIndex, ownership);
     }
     return ownership;

@@ -1,0 +1,16 @@
+package dev.weir.core.store;
+
+import dev.weir.core.version.Version;
+
+/** The present on both clocks. A value is freed only when both have passed its expiry. */
+public record ExpiryTime(long wallMs, long stampMs) {
+  public static final ExpiryTime NONE = new ExpiryTime(0, 0);
+
+  public boolean hasPassed(long expiresAtMs, long expiryStampMs) {
+    return expiresAtMs <= wallMs && expiryStampMs <= stampMs;
+  }
+
+  public boolean hasExpired(Version version) {
+    return hasPassed(version.expiresAtMs(), version.getExpiryStampMs());
+  }
+}

@@ -1,0 +1,181 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that return after the watermark has passed them, from disks, hints and clients. */
+class OldWriteTest extends SingleKeyScenario {
+  OldWriteTest() {
+    super(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskDoesNotUndoDelete(boolean isReplica) {
+    SimulatedHost restored = isReplica ? first : fallbacks.get(0);
+    separateFallbacks();
+    putSequence(restored, 100, 0).getResult();
+    fixture.runSeconds(1);
+    DiskImage oldImage = restored.getDisk().getImage().copy();
+    cluster.getNetwork().heal();
+    fixture.deleteKey(second, KEY, 101);
+    fixture.runSeconds(40);
+    restored.replaceDisk(oldImage);
+    restored.start();
+
+    assertThat(fixture.getValues(restored, KEY)).containsExactly("writer:100");
+    assertThat(cluster.readValues(restored, KEY)).isEmpty();
+    assertReplicasHold();
+  }
+
+  @Test
+  void oldDiskDoesNotLeaveDeletedValueOnNewCopy() {
+    putSequence(first, 100, 0).getResult();
+    waitUntilWatermarkPassesNow();
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    fixture.deleteKey(second, KEY, 101);
+    fixture.runSeconds(40);
+    cluster.isolateHost(second);
+    first.replaceDisk(oldImage);
+    third.replaceDisk(new DiskImage());
+    first.start();
+    third.start();
+    fixture.waitUntil(() -> !fixture.getValues(third, KEY).isEmpty(), TIMEOUT);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskDoesNotReplaceRestartedSequence(boolean holdsTombstone) {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    putSequence(first, 100, 2).getResult();
+    if (holdsTombstone) {
+      fixture.deleteKey(second, KEY, 101);
+    }
+    fixture.runSeconds(1);
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    fixture.runSeconds(40);
+    putSequence(second, 1, 0).getResult();
+    waitUntilWatermarkPassesNow();
+    first.replaceDisk(oldImage);
+    first.start();
+    cluster.runUntil(() -> fixture.isCaughtUp(first, KEY), TIMEOUT);
+
+    assertThat(cluster.getDurableValues(first, KEY)).contains("other:1", "writer:1");
+    fixture.runSeconds(20);
+    assertReplicasHold("other:1", "writer:1");
+  }
+
+  @Test
+  void oldDiskDoesNotReturnWriteThatArrivedAfterItsDelete() {
+    fixture.runSeconds(15);
+    cluster.isolateHost(first);
+    fixture.deleteKey(second, KEY, 2);
+    fixture.runSeconds(20);
+    assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getDurableValues(first, KEY)).containsExactly("writer:1");
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(40);
+    first.replaceDisk(oldImage);
+    first.start();
+
+    assertReplicasHold();
+  }
+
+  @Test
+  void lateRetryDoesNotUndoDeleteByContext() {
+    putSequence(first, 7, 0).getResult();
+    writeKey(first, "other", 1, null, readContext(first), 0).getResult();
+    fixture.runSeconds(60);
+
+    assertThat(putSequence(first, 7, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold();
+  }
+
+  @Test
+  void hintedDeleteSurvivesOverwritesOfTheHint() {
+    SimulatedHost coordinator = fallbacks.get(0);
+    putSequence(coordinator, 1, 0).getResult();
+    byte[] context = readContext(coordinator);
+    replicas.forEach(host -> host.getDisk().setCondition(Condition.FULL));
+    assertThat(writeKey(coordinator, "other", 1, null, context, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    for (int sequence = 2; sequence < 40; sequence++) {
+      fixture.runSeconds(1);
+      writeKey(coordinator, "other", sequence, "latest", null, 0).getResult();
+    }
+    replicas.forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));
+
+    assertReplicasHold("latest");
+  }
+
+  @Test
+  void replicasBehindTheWatermarkKeepValueThatTheirSourceReplaced() {
+    putSequence(first, 1, 0).getResult();
+    waitUntilWatermarkPassesNow();
+    List<SimulatedHost> lagging = List.of(second, third);
+    lagging.forEach(host -> host.getDisk().setStalledBlobPrefix("complete-times"));
+    fixture.runSeconds(5);
+    cluster.runUntil(
+        () ->
+            lagging.stream()
+                .allMatch(
+                    host -> fixture.getWatermarkMs(host, KEY) < fixture.getWatermarkMs(first, KEY)),
+        TIMEOUT);
+    lagging.forEach(SimulatedHost::cutPower);
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first);
+    dropMessages(RepairFixture.FETCH_MESSAGE_ID);
+    lagging.forEach(host -> host.getDisk().setStalledBlobPrefix(null));
+    lagging.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    first.replaceDisk(new DiskImage());
+    first.start();
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void singleRefusalIsReportedWhenNoQuorumForms() {
+    fixture.runSeconds(1);
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first);
+    second.getLoop().pause();
+
+    assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  @Test
+  void writeWhoseContextTakesEffectIsNotReportedAsSuperseded() {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(first);
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first, second);
+
+    assertThat(writeKey(first, "writer", 1, "late", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertReplicasHold("writer:2");
+  }
+
+  @Test
+  void writeWithContextThatAllReplicasRefuseIsSuperseded() {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(first);
+    fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first, second, third);
+
+    assertThat(writeKey(first, "writer", 1, "late", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold("other:1", "writer:2");
+  }
+}

@@ -1,0 +1,111 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Restores a backup with writes that no other node has, while the watermark passes them. */
+class RestoredDiskTest {
+  private static final int SEED_COUNT = Integer.getInteger("weir.restoredDiskSeedCount", 8);
+  private static final int KEY_COUNT = 150;
+  private static final String TAG = "{tag}";
+
+  enum Role {
+    FALLBACK,
+    REPLICA
+  }
+
+  /** What the write in the backup does, and the values that it leaves. */
+  private enum UniqueWrite {
+    INSERT(List.of("writer:2")),
+    OVERWRITE(List.of("writer:2")),
+    DELETE(List.of());
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    final List<String> expectedValues;
+
+    UniqueWrite(List<String> expectedValues) {
+      this.expectedValues = expectedValues;
+    }
+
+    static UniqueWrite selectForKey(int keyIndex) {
+      return values()[keyIndex % values().length];
+    }
+
+    KeyState createDelta(long timestampMs) {
+      KeyState put = createWrite("writer", 2, timestampMs);
+      Version tombstone = Version.ofTombstone(put.versions().get(0).dot(), timestampMs);
+      return this == DELETE ? KeyState.ofWrite(tombstone, VersionVector.EMPTY) : put;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Role.class)
+  void allReplicasApplyEachUniqueWrite(Role role) {
+    List<String> failures = new ArrayList<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      failures.addAll(restoreBackup(seed, role));
+    }
+
+    assertThat(failures.size())
+        .as("wrong keys, such as %s", failures.stream().findFirst())
+        .isZero();
+  }
+
+  /** Returns a description of each key that ends with different or invalid values. */
+  private static List<String> restoreBackup(int seed, Role role) {
+    var fixture =
+        new RepairFixture(
+            SimulatedCluster.builder()
+                .seed(seed)
+                .nodeCount(5)
+                .partitionCount(2)
+                .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+    List<SimulatedHost> replicas = fixture.cluster.getReplicas(TAG);
+    SimulatedHost restored =
+        role == Role.REPLICA ? replicas.get(seed % 3) : fixture.cluster.getFallbacks(TAG).get(0);
+    for (int i = 0; i < KEY_COUNT; i++) {
+      if (UniqueWrite.selectForKey(i) != UniqueWrite.INSERT) {
+        KeyState acknowledged = createWrite("writer", 1, fixture.getNowMs());
+        fixture.storeState(TAG + i, acknowledged, replicas.toArray(new SimulatedHost[0]));
+      }
+    }
+    fixture.waitUntilWatermarkPasses(TAG, fixture.getNowMs());
+    DiskImage backup = restored.getDisk().getImage().copy();
+    long backupMs = fixture.getNowMs();
+    for (int i = 0; i < KEY_COUNT; i++) {
+      backup.mergeState(
+          fixture.getPartitionIndex(TAG),
+          Key.of(TAG + i),
+          UniqueWrite.selectForKey(i).createDelta(backupMs - GRACE_MS * i / KEY_COUNT));
+    }
+    fixture.runSeconds(3 + fixture.cluster.getSimulator().getRandom().nextDouble(20));
+    restored.replaceDisk(backup);
+    restored.start();
+    fixture.waitUntilWatermarkPasses(TAG, fixture.getNowMs());
+
+    List<String> failures = new ArrayList<>();
+    for (int i = 0; i < KEY_COUNT; i++) {
+      String key = TAG + i;
+      UniqueWrite write = UniqueWrite.selectForKey(i);
+      List<List<String>> copies =
+          replicas.stream().map(host -> fixture.getValues(host, key)).distinct().toList();
+      if (copies.size() > 1 || !write.expectedValues.equals(copies.get(0))) {
+        failures.add("seed=%d key=%s write=%s: %s".formatted(seed, key, write, copies));
+      }
+    }
+    return failures;
+  }
+}

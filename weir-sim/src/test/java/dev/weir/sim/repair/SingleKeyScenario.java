@@ -1,0 +1,117 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.context.StampClock;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster with a short grace period, and a client of one key. */
+abstract class SingleKeyScenario {
+  static final String KEY = "key";
+  static final int WRITE_MESSAGE_ID = 1;
+  static final int GET_TIME_MESSAGE_ID = 19;
+  static final int HORIZON_MESSAGE_ID = 65;
+  static final long HOUR_MS = 3_600_000;
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  final RepairFixture fixture;
+  final SimulatedCluster cluster;
+  final List<SimulatedHost> replicas;
+  final List<SimulatedHost> fallbacks;
+  final SimulatedHost first;
+  final SimulatedHost second;
+  final SimulatedHost third;
+
+  SingleKeyScenario(int nodeCount) {
+    fixture =
+        new RepairFixture(
+            SimulatedCluster.builder()
+                .nodeCount(nodeCount)
+                .partitionCount(8)
+                .setting("tombstone.grace_ms", Long.toString(GRACE_MS)));
+    cluster = fixture.cluster;
+    replicas = cluster.getReplicas(KEY);
+    fallbacks = cluster.getFallbacks(KEY);
+    first = replicas.get(0);
+    second = replicas.get(1);
+    third = replicas.get(2);
+  }
+
+  /** The value is {@code writer:sequence}. */
+  Response<WriteOutcome> putSequence(SimulatedHost coordinator, long sequence, long ttlSeconds) {
+    return writeKey(coordinator, "writer", sequence, "writer:" + sequence, null, ttlSeconds);
+  }
+
+  Response<WriteOutcome> writeKey(
+      SimulatedHost coordinator,
+      @Nullable String writer,
+      long sequence,
+      @Nullable String value,
+      byte @Nullable [] context,
+      long ttlSeconds) {
+    var request =
+        new WriteRequest(
+            Key.of(KEY), encodeText(value), encodeText(writer), sequence, context, ttlSeconds);
+    return cluster.waitForResponse(cluster.submitWrite(coordinator, request));
+  }
+
+  byte[] readContext(SimulatedHost coordinator) {
+    return cluster
+        .waitForResponse(cluster.submitRead(coordinator, KEY, false))
+        .getResult()
+        .context();
+  }
+
+  KeyState getState(SimulatedHost host) {
+    return host.getStore().getState(fixture.getPartitionIndex(KEY), Key.of(KEY));
+  }
+
+  static StampClock getStamps(SimulatedHost host) {
+    return host.getNode().getContext().stamps();
+  }
+
+  void dropMessages(Integer... messageIds) {
+    cluster.getNetwork().setFrameFilter((from, to, id) -> !List.of(messageIds).contains(id));
+  }
+
+  void separateFallbacks() {
+    for (SimulatedHost replica : replicas) {
+      for (SimulatedHost fallback : fallbacks) {
+        cluster.getNetwork().blockLink(replica.getId(), fallback.getId());
+        cluster.getNetwork().blockLink(fallback.getId(), replica.getId());
+      }
+    }
+  }
+
+  void waitUntilWatermarkPassesNow() {
+    fixture.waitUntilWatermarkPasses(KEY, getStamps(second).getMillis());
+  }
+
+  void waitUntilCollected(List<SimulatedHost> hosts) {
+    fixture.waitUntil(() -> hosts.stream().allMatch(host -> getState(host).isEmpty()), TIMEOUT);
+  }
+
+  void assertReplicasHold(String... expectedValues) {
+    cluster.waitUntilConverged();
+    fixture.runSeconds(0.1);
+    assertThat(cluster.readValues(second, KEY)).containsExactlyInAnyOrder(expectedValues);
+    for (SimulatedHost replica : replicas) {
+      assertThat(cluster.getDurableValues(replica, KEY)).containsExactlyInAnyOrder(expectedValues);
+    }
+  }
+
+  private static byte @Nullable [] encodeText(@Nullable String text) {
+    return text == null ? null : text.getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.version.WriteTime;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Wall-clock errors, suspensions and outages neither lose nor block a write. */
+class StampClockTest extends SingleKeyScenario {
+  StampClockTest() {
+    super(5);
+    fixture.runSeconds(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void writeSucceedsAfterFastClocksAreCorrected(int fastHostCount) {
+    cluster.getHosts().subList(0, fastHostCount).forEach(host -> host.setClockSkewMs(HOUR_MS));
+    fixture.runSeconds(30);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+
+    assertThat(putSequence(first, 1, 600).getResult()).isEqualTo(WriteOutcome.OK);
+    waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void fastClocksOnAllHostsFreeNoLiveValue() {
+    putSequence(first, 1, 600).getResult();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    fixture.runSeconds(40);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(3);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void keepsWriteOfTwoNodesThatRestartWithSlowClocks() {
+    separateFallbacks();
+    for (SimulatedHost host : fallbacks) {
+      host.crash();
+      host.setClockSkewMs(-HOUR_MS);
+      host.start();
+    }
+    fixture.runSeconds(5);
+    assertThat(putSequence(fallbacks.get(0), 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage() {
+    fallbacks.forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(60);
+    putSequence(first, 8, 0).getResult();
+    separateFallbacks();
+    fallbacks.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    WriteTime time = getStamps(fallbacks.get(0)).getWriteTime();
+    assertThat(time.maxStampMs() - time.stampMs()).isBetween(59_000L, 62_000L);
+    fixture.deleteKey(fallbacks.get(0), KEY, 9);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
+  }
+
+  @Test
+  void clockResumesAboveTheHorizonAfterPowerLossOnAllHosts() {
+    long horizonMs = getStamps(first).getWriteTime().horizonMs();
+    long stampMs = getStamps(first).getMillis();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(100);
+    cluster.getHosts().forEach(SimulatedHost::start);
+
+    assertThat(cluster.getHosts())
+        .allSatisfy(
+            host -> assertThat(getStamps(host).getMillis()).isBetween(horizonMs, stampMs + 10));
+    fixture.runSeconds(15);
+    WriteTime time = getStamps(first).getWriteTime();
+    assertThat(time.maxStampMs() - time.stampMs()).isLessThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiringWriteAfterSuspensionIsReadable(boolean hasWallClockStopped) {
+    first.getLoop().suspend();
+    fixture.runSeconds(120);
+    first.setClockSkewMs(hasWallClockStopped ? -120_000 : 0);
+    first.getLoop().resume();
+
+    assertThat(writeKey(first, null, 0, "report", null, 60).getResult()).isEqualTo(WriteOutcome.OK);
+    assertReplicasHold("report");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorWithOldDiskRestampsWriteAndStoresItOnce(boolean hasWriter) {
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    second.getStore().pauseCollection();
+    fixture.deleteKey(second, KEY, 101);
+    fixture.runSeconds(40);
+    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.DESCRIBE_MESSAGE_ID);
+    first.replaceDisk(oldImage);
+    first.start();
+    fixture.runSeconds(2);
+    assertThat(getStamps(first).getMillis()).isLessThan(fixture.getWatermarkMs(second, KEY));
+
+    assertThat(writeKey(first, hasWriter ? "writer" : null, 1, "report", null, 0).isSuccess())
+        .isTrue();
+    cluster.getNetwork().heal();
+    assertReplicasHold("report");
+  }
+
+  @Test
+  void nodeWithEmptyDiskTakesItsClockFromPeers() {
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    first.replaceDisk(new DiskImage());
+    first.start();
+
+    assertThat(putSequence(first, 1, 0).isSuccess()).isTrue();
+    assertThat(fixture.getNowMs() - getStamps(first).getMillis()).isBetween(0L, 100L);
+  }
+
+  @Test
+  void healthyClusterSendsEachWriteOnce() {
+    long startFrameCount = cluster.getNetwork().getFrameCount(WRITE_MESSAGE_ID);
+    for (int sequence = 0; sequence < 200; sequence++) {
+      putSequence(fallbacks.get(sequence % 2), sequence, 0).getResult();
+      fixture.runSeconds(0.1);
+    }
+
+    assertThat(cluster.getNetwork().getFrameCount(WRITE_MESSAGE_ID) - startFrameCount)
+        .isEqualTo(3 * 200);
+  }
+}
