@@ -11,6 +11,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.storage.KeyIndex.TreeRebuild;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
+import dev.weir.storage.index.StoredPageReader;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,7 +67,9 @@ final class KeyScanner {
             () -> {
               var states = new TreeMap<Key, KeyState>(range.getScanOrder());
               return new StoredStates(
-                  states, resources.database.copyStates(partitionIndex, range, limit, states));
+                  states,
+                  new StoredPageReader(resources.database, partitionIndex)
+                      .copyStates(range, limit, states));
             })
         .thenCompose(
             stored ->

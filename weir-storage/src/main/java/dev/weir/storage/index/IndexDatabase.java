@@ -1,8 +1,6 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
-import dev.weir.core.store.PageLimit;
-import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.Rows.LazyRow;
 import dev.weir.storage.index.Rows.Row;
@@ -17,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -25,10 +22,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
@@ -215,14 +214,19 @@ public final class IndexDatabase implements AutoCloseable {
     return states;
   }
 
-  /** As {@link StateCache#copyDirtyStates}, for the stored states. */
-  public @Nullable Key copyStates(
-      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states)
-      throws IOException {
-    var page = new PageCollector(limit, states);
-    scanStates(
-        partitionIndex, range, row -> page.offerState(Rows.decodeStateKey(row.key()), row.value()));
-    return page.getLastKey();
+  /** Estimates the file bytes of the state rows of {@code range}, deleted ones included. */
+  long estimateStateBytes(int partitionIndex, KeyRange range) throws IOException {
+    byte[] firstKey = Rows.encodeStateBound(partitionIndex, range.lower());
+    byte[] endKey = Rows.encodeStateBound(partitionIndex, range.upper());
+    if (Arrays.compareUnsigned(firstKey, endKey) >= 0) {
+      return 0;
+    }
+    try (var lowerBound = new Slice(firstKey);
+        var upperBound = new Slice(endKey)) {
+      List<Range> ranges = List.of(new Range(lowerBound, upperBound));
+      return runOperation(
+          db -> db.getApproximateSizes(ranges, SizeApproximationFlag.INCLUDE_FILES)[0]);
+    }
   }
 
   byte @Nullable [] readValue(byte[] rowKey) throws IOException {
@@ -237,26 +241,41 @@ public final class IndexDatabase implements AutoCloseable {
   /** As {@link #scanRows}, for a visitor that seldom needs both the key and the value. */
   public void scanLazily(byte[] firstKey, byte[] endKey, Predicate<LazyRow> visitor)
       throws IOException {
-    scanInDirection(firstKey, endKey, false, visitor);
+    scanInDirection(firstKey, endKey, false, 0, visitor);
   }
 
   /** As {@link #scanLazily}, over the state rows of {@code range} in its scan order. */
   public void scanStates(int partitionIndex, KeyRange range, Predicate<LazyRow> visitor)
       throws IOException {
-    scanInDirection(
+    tryScanStates(partitionIndex, range, 0, visitor);
+  }
+
+  /**
+   * As {@link #scanStates}, but stops and returns false after {@code maxSkipCount} consecutive
+   * entries of deleted or overwritten rows. 0 means no limit.
+   */
+  boolean tryScanStates(
+      int partitionIndex, KeyRange range, long maxSkipCount, Predicate<LazyRow> visitor)
+      throws IOException {
+    return scanInDirection(
         Rows.encodeStateBound(partitionIndex, range.lower()),
         Rows.encodeStateBound(partitionIndex, range.upper()),
         range.isReversed(),
+        maxSkipCount,
         visitor);
   }
 
-  private void scanInDirection(
-      byte[] firstKey, byte[] endKey, boolean isReversed, Predicate<LazyRow> visitor)
+  private boolean scanInDirection(
+      byte[] firstKey,
+      byte[] endKey,
+      boolean isReversed,
+      long maxSkipCount,
+      Predicate<LazyRow> visitor)
       throws IOException {
     if (Arrays.compareUnsigned(firstKey, endKey) >= 0) {
-      return;
+      return true;
     }
-    runOperation(
+    return runOperation(
         db -> {
           try (var lowerBound = new Slice(firstKey);
               var upperBound = new Slice(endKey);
@@ -266,6 +285,7 @@ public final class IndexDatabase implements AutoCloseable {
                       readOptions
                           .setIterateLowerBound(lowerBound)
                           .setIterateUpperBound(upperBound)
+                          .setMaxSkippableInternalKeys(maxSkipCount)
                           .setFillCache(false))) {
             var row = new IteratorRow(rows);
             if (isReversed) {
@@ -277,10 +297,22 @@ public final class IndexDatabase implements AutoCloseable {
             while (rows.isValid() && visitor.test(row)) {
               advance.run();
             }
-            rows.status();
-            return true;
+            return checkScanStatus(rows);
           }
         });
+  }
+
+  /** Returns false if the scan reached its skip limit. */
+  private static boolean checkScanStatus(RocksIterator rows) throws RocksDBException {
+    try {
+      rows.status();
+      return true;
+    } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** Adds a row to a checkpoint file. Direct buffers save the JNI call two allocations. */

@@ -30,6 +30,14 @@ final class PageCollector {
     return !hasRefusedState;
   }
 
+  boolean offerRow(Rows.LazyRow row) {
+    return offerState(Rows.decodeStateKey(row.key()), row.value());
+  }
+
+  @Nullable Key getLastAddedKey() {
+    return lastKey;
+  }
+
   /** Returns the key at which the page was cut, or null if it took every state. */
   @Nullable Key getLastKey() {
     return hasRefusedState ? lastKey : null;
