@@ -125,7 +125,7 @@ final class Dispatcher {
   <T> void handleReply(
       Operation<T> operation, Node node, Reply reply, long latencyNanos, long nowNanos) {
     operation.activeAttemptCount--;
-    if (reply instanceof Reply.SimpleError error) {
+    if (collapseUnavailableKeys(reply) instanceof Reply.SimpleError error) {
       handleError(operation, node, WeirException.fromReply(error), nowNanos);
       return;
     }
@@ -147,6 +147,9 @@ final class Dispatcher {
   }
 
   private void recordLatency(Operation<?> operation, Node node, long latencyNanos, long nowNanos) {
+    if (node == operation.hedgeNode && latencyNanos < hedgePolicy.getDelayNanos()) {
+      hedgePolicy.refundAttempt();
+    }
     hedgePolicy.recordLatency(latencyNanos);
     Node firstNode = operation.firstNode;
     if (firstNode != null && firstNode != node) {
@@ -154,6 +157,20 @@ final class Dispatcher {
     } else if (operation.sentAttemptCount > 1 || latencyNanos < hedgePolicy.getDelayNanos()) {
       node.health.recordWin();
     }
+  }
+
+  /** Turns a {@code KV.MGET} reply without any available key into one error, which is retried. */
+  private static Reply collapseUnavailableKeys(Reply reply) {
+    if (!(reply instanceof Reply.Array array) || array.elements().isEmpty()) {
+      return reply;
+    }
+    for (Reply element : array.elements()) {
+      if (!(element instanceof Reply.SimpleError error
+          && error.text().startsWith(ErrorCode.UNAVAILABLE.name()))) {
+        return reply;
+      }
+    }
+    return array.elements().get(0);
   }
 
   private void handleError(
@@ -167,9 +184,12 @@ final class Dispatcher {
     boolean retryable =
         failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.OVERLOADED;
     Node next = retryable ? selectNextNode(operation, nowNanos) : null;
+    // If a replica is cut off from the other two, either of those has the quorum.
+    boolean isFailover =
+        failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
     if (next != null
         && next.health.getState() != NodeHealth.State.UNRESPONSIVE
-        && (isHealthier(next, node) || getBudget(operation).tryReserveAttempt())) {
+        && (isFailover || isHealthier(next, node) || getBudget(operation).tryReserveAttempt())) {
       counters.retries.increment();
       startAttempt(operation, next, nowNanos);
     } else {
@@ -261,6 +281,7 @@ final class Dispatcher {
           break;
         }
         counters.hedges.increment();
+        operation.hedgeNode = next;
         startAttempt(operation, next, nowNanos);
       }
     }

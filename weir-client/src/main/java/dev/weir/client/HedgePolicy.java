@@ -30,6 +30,12 @@ final class HedgePolicy {
     return true;
   }
 
+  /** Returns the cost of a hedge that succeeded promptly, and so met no overload. */
+  void refundAttempt() {
+    tokenCount =
+        Math.min(tokenCount + TOKENS_PER_ATTEMPT, MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT);
+  }
+
   void recordLatency(long latencyNanos) {
     smoothedLatencyNanos +=
         (Math.min(latencyNanos, MAX_DELAY_NANOS) - smoothedLatencyNanos) / SMOOTHING_SAMPLE_COUNT;

@@ -43,6 +43,9 @@ final class Operation<T> {
   /** Sent attempts that no {@link RefusedException} has answered. */
   int possiblyStoredCount;
 
+  /** The node of the latest hedge. */
+  @Nullable Node hedgeNode;
+
   @Nullable Node firstNode;
   private @Nullable List<Node> laterNodes;
 

@@ -48,7 +48,7 @@ public final class WeirClient implements AutoCloseable {
   private final Counters counters = new Counters();
   private final Admission admission;
   private final TopologyRefresher refresher;
-  private final EventLoopGroup eventLoops;
+  final EventLoopGroup eventLoops;
   private final Dispatcher[] dispatchers;
 
   private WeirClient(ClientConfig config) {

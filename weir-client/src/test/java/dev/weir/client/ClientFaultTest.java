@@ -85,6 +85,23 @@ class ClientFaultTest extends ClientTestBase {
     assertAcknowledged(putMany(500, WRITER));
   }
 
+  /** The other keys keep the node healthy, and the failures exceed what the retry budget holds. */
+  @Test
+  void readsFromAnotherReplicaWhenTheFirstIsCutOffFromIt() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    firstNode.unavailableKey = key;
+    for (int round = 0; round < 2 * HedgePolicy.MAX_BURST_ATTEMPT_COUNT / 4; round++) {
+      List<CompletableFuture<ReadResult>> reads =
+          List.of(
+              client.get(key),
+              client.get(key),
+              client.get(key),
+              client.multiGet(List.of(key)).get(0));
+      assertAcknowledged(putMany(8, WRITER));
+      assertThat(reads).extracting(read -> read.join().source()).containsOnly(ReadSource.QUORUM);
+    }
+  }
+
   @Test
   void limitsRetriesWhenEveryNodeIsOverloaded() {
     connectClient();
@@ -113,9 +130,13 @@ class ClientFaultTest extends ClientTestBase {
     connectClient();
     cluster.nodes.forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
     firstNode.fixedReply = MockNode.OK;
-    firstNode.replyDelayMs = 300;
-    assertAcknowledged(putMany(1, WRITER));
-    assertThat(getAllCommands()).hasSizeGreaterThan(1);
+    firstNode.replyGate = new CompletableFuture<>();
+    List<CompletableFuture<WriteOutcome>> futures = putMany(1, WRITER);
+    waitUntil(() -> getAllCommands().size() > 1);
+    waitForTicks(2);
+    assertThat(futures).noneMatch(CompletableFuture::isDone);
+    firstNode.replyGate.complete(null);
+    assertAcknowledged(futures);
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -113,8 +112,11 @@ class ClientOperationsTest extends ClientTestBase {
   void readsLocalCopyFromTheNamedNodeOnly() {
     connectClient();
     MockNode node = cluster.nodes.get(3);
-    node.replyDelayMs = 100;
-    assertThat(client.getLocal(node.address, key).join().source()).isEqualTo(ReadSource.LOCAL);
+    node.replyGate = new CompletableFuture<>();
+    CompletableFuture<ReadResult> read = client.getLocal(node.address, key);
+    waitForTicks(20);
+    node.replyGate.complete(null);
+    assertThat(read.join().source()).isEqualTo(ReadSource.LOCAL);
     node.kill();
     assertFailure(client.getLocal(node.address, key), WeirException.class, ErrorCode.UNAVAILABLE);
     assertThat(getAllCommands()).containsExactly("KV.LOCAL " + keyText);
@@ -164,9 +166,14 @@ class ClientOperationsTest extends ClientTestBase {
   @Test
   void completesPendingWritesBeforeClosing() {
     connectClient();
-    firstNode.replyDelayMs = 200;
+    firstNode.replyGate = new CompletableFuture<>();
     List<CompletableFuture<WriteOutcome>> futures = putMany(10, WriteOptions.NONE);
-    client.close();
+    CompletableFuture<Void> closing = CompletableFuture.runAsync(client::close);
+    waitUntil(
+        () -> client.getInfo(firstNode.address).handle((info, failure) -> failure != null).join());
+    assertThat(closing).isNotDone();
+    firstNode.replyGate.complete(null);
+    closing.join();
     assertThat(futures).allMatch(CompletableFuture::isDone);
     assertAcknowledged(futures);
     assertFailure(client.put(key, VALUE, WRITER), RefusedException.class, ErrorCode.ERR);
@@ -180,14 +187,23 @@ class ClientOperationsTest extends ClientTestBase {
     for (int index = 0; index < 20; index++) {
       assertAcknowledged(putMany(1, WriteOptions.NONE));
     }
+    long initialOtherCount = countOtherCommands();
+    waitForTicks(2);
     long initialFlushCount = client.getStats().flushCount();
-    firstNode.replyDelayMs = 200;
+    firstNode.replyGate = new CompletableFuture<>();
     List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
       futures.add(client.put(key, VALUE, WriteOptions.NONE));
-      LockSupport.parkNanos(100_000);
+      client.eventLoops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
     }
+    firstNode.replyGate.complete(null);
     assertAcknowledged(futures);
-    assertThat(client.getStats().flushCount() - initialFlushCount).isLessThan(40);
+    long flushCount = client.getStats().flushCount() - initialFlushCount;
+    waitForTicks(2);
+    assertThat(flushCount).isLessThanOrEqualTo(1 + countOtherCommands() - initialOtherCount);
+  }
+
+  private long countOtherCommands() {
+    return cluster.nodes.stream().mapToLong(node -> node.otherCommandCount.get()).sum();
   }
 }

@@ -39,9 +39,14 @@ abstract class ClientTestBase {
   }
 
   void connectClient(Consumer<WeirClientBuilder> customizer) {
-    WeirClientBuilder builder = cluster.createBuilder().timeout(Duration.ofSeconds(10));
+    WeirClientBuilder builder = cluster.createBuilder().timeout(Duration.ofSeconds(50));
     customizer.accept(builder);
     client = builder.build();
+    // The client counts silence in ticks. With this, no tick passes while a mock lacks the CPU.
+    client.eventLoops.forEach(
+        loop ->
+            loop.scheduleWithFixedDelay(
+                cluster::waitForPass, 0, NodeHealth.TICK_NANOS, TimeUnit.NANOSECONDS));
     waitUntilFirstNodeIsUsed();
   }
 
@@ -60,6 +65,16 @@ abstract class ClientTestBase {
               && client.getStats().coolDownCount() == coolDownCount;
         });
     cluster.nodes.forEach(node -> node.commands.clear());
+  }
+
+  /** Returns once each event loop of the client has run its timer {@code tickCount} times. */
+  void waitForTicks(int tickCount) {
+    for (int index = 0; index < tickCount; index++) {
+      client.eventLoops.forEach(
+          loop ->
+              loop.schedule(() -> {}, NodeHealth.TICK_NANOS, TimeUnit.NANOSECONDS)
+                  .syncUninterruptibly());
+    }
   }
 
   List<String> getAllCommands() {

@@ -40,6 +40,13 @@ final class MockCluster implements AutoCloseable {
         .eventLoopThreadCount(2);
   }
 
+  /** Returns once the nodes have read their sockets and sent the replies. */
+  void waitForPass() {
+    // A timer that is set in one pass runs only after the sockets have been polled again.
+    eventLoops.schedule(() -> {}, 1, TimeUnit.NANOSECONDS).awaitUninterruptibly();
+    eventLoops.schedule(() -> {}, 100, TimeUnit.MICROSECONDS).awaitUninterruptibly();
+  }
+
   /** Returns a key in the slot range {@code rangeIndex} that ends with {@code suffix}. */
   byte[] createKey(int rangeIndex, Object suffix) {
     for (int tag = 0; ; tag++) {

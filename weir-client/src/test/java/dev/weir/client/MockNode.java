@@ -17,11 +17,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,7 +43,16 @@ final class MockNode {
   /** Data commands that match are never answered. PING still is. */
   volatile Predicate<byte[][]> dropFilter = arguments -> false;
 
+  /** Replies to data commands are held until this completes. */
+  volatile CompletableFuture<Void> replyGate = CompletableFuture.completedFuture(null);
+
+  /** For benchmarks. Tests use {@link #replyGate}. */
   volatile long replyDelayMs;
+
+  final AtomicLong otherCommandCount = new AtomicLong();
+
+  /** A key for which this node alone finds no quorum. */
+  volatile byte[] unavailableKey;
 
   /** If set, the raw reply to every data command. */
   volatile String fixedReply;
@@ -108,18 +120,20 @@ final class MockNode {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf input = (ByteBuf) message;
       ByteBuf output = context.alloc().buffer();
-      long delayMs = replyDelayMs;
-      ByteBuf dataOutput = delayMs == 0 ? output : Unpooled.buffer();
+      CompletableFuture<Void> gate =
+          replyDelayMs == 0
+              ? replyGate
+              : new CompletableFuture<Void>()
+                  .completeOnTimeout(null, replyDelayMs, TimeUnit.MILLISECONDS);
+      ByteBuf dataOutput = gate.isDone() ? output : Unpooled.buffer();
       Request request;
       while ((request = decoder.decode(input)) != null) {
         handleCommand(((Request.Command) request).arguments(), output, dataOutput);
       }
       input.release();
       context.writeAndFlush(output);
-      if (delayMs > 0) {
-        context
-            .executor()
-            .schedule(() -> context.writeAndFlush(dataOutput), delayMs, TimeUnit.MILLISECONDS);
+      if (dataOutput != output) {
+        gate.thenRun(() -> context.writeAndFlush(dataOutput));
       }
     }
 
@@ -135,6 +149,7 @@ final class MockNode {
       }
       long index = nextIndex++;
       if (!name.startsWith("KV.")) {
+        otherCommandCount.incrementAndGet();
         RespWriter.writeUnorderedHeader(output, index);
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
@@ -180,8 +195,8 @@ final class MockNode {
     }
   }
 
-  private static void writeReadResult(ByteBuf output, byte[] key, String source) {
-    if (new String(key, UTF_8).endsWith("unavailable")) {
+  private void writeReadResult(ByteBuf output, byte[] key, String source) {
+    if (Arrays.equals(key, unavailableKey) || new String(key, UTF_8).endsWith("unavailable")) {
       RespWriter.writeError(output, ErrorCode.UNAVAILABLE, "no quorum");
       return;
     }

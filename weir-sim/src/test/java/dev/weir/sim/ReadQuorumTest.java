@@ -1,16 +1,22 @@
 package dev.weir.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadQuorumTest {
   private static final String KEY = "vehicle-17";
@@ -96,6 +102,30 @@ class ReadQuorumTest {
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
     cluster.runFor(Duration.ofSeconds(3));
     submitReads(40, false).forEach(read -> assertLargeValue(read, ReadSource.QUORUM));
+  }
+
+  /** The store omits all values by the stored size, which includes the expired sibling. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void concurrentReadsReturnTheLiveSiblingWhileALargeOneIsCollected(long seed) {
+    SimulatedCluster collecting =
+        SimulatedCluster.builder().seed(seed).setting("tombstone.grace_ms", "5000").build();
+    var random = new Random(seed);
+    SimulatedHost host = collecting.getHost(0);
+    byte[] largeValue = new byte[(32 + random.nextInt(64)) << 10];
+    var expiring = new WriteRequest(new Key(KEY.getBytes(UTF_8)), largeValue, null, 0, null, 1);
+    collecting.waitForResponse(collecting.submitWrite(host, expiring)).getResult();
+    collecting.writeValue(host, KEY, "small");
+    collecting.runFor(Duration.ofSeconds(2));
+
+    for (int step = 0; step < 200; step++) {
+      for (var read :
+          Stream.generate(() -> collecting.submitRead(host, KEY, false)).limit(40).toList()) {
+        ReadResult result = collecting.waitForResponse(read).getResult();
+        assertThat(SimulatedCluster.decodeValues(result.siblings())).containsExactly("small");
+      }
+      collecting.runFor(Duration.ofMillis(random.nextInt(600)));
+    }
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The files, threads and buffers of one store. Each kind of I/O has threads of its own, so that no
@@ -76,8 +77,8 @@ final class StoreResources implements AutoCloseable {
     logWriter = new CommitWriter(files, pages, createExecutor("log", 1), mailbox);
     valueWriter = new CommitWriter(files, pages, createExecutor("values", 1), mailbox);
     lookupThread = createExecutor("lookup", 1);
-    clientReaders = createExecutor("read", 4);
-    rangeReaders = createExecutor("range", 8);
+    clientReaders = createReadExecutor("read", 4);
+    rangeReaders = createReadExecutor("range", 8);
     backgroundReaders = createExecutor("scan", 4);
     repairReaders = createExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
@@ -91,7 +92,16 @@ final class StoreResources implements AutoCloseable {
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {
-    var executor = new IoExecutor("weir-" + name, threadCount, mailbox, loop::fail);
+    return createExecutor(name, threadCount, loop::fail);
+  }
+
+  /** Its tasks change no state, so a bug in one fails that read alone. */
+  private IoExecutor createReadExecutor(String name, int threadCount) {
+    return createExecutor(name, threadCount, bug -> loop.reportIfUnexpected("disk " + name, bug));
+  }
+
+  private IoExecutor createExecutor(String name, int threadCount, Consumer<Throwable> bugHandler) {
+    var executor = new IoExecutor("weir-" + name, threadCount, mailbox, bugHandler);
     executors.add(executor);
     return executor;
   }

@@ -8,6 +8,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,7 +118,8 @@ public final class FanOut {
     if (handler == null) {
       throw new OperationException("unknown commandName=" + query.commandName());
     }
-    return handler.apply(query.argument());
+    return Futures.runQuery(
+        context.loop(), query.commandName(), () -> handler.apply(query.argument()));
   }
 
   private <R> CompletableFuture<Result<R>> decodeOutcomes(

@@ -69,7 +69,7 @@ public final class BackupReplica {
   }
 
   public void start() {
-    context.rpc().register(BackupProtocol.READ, this::readRange);
+    context.rpc().registerQuery(BackupProtocol.READ, this::readRange);
     context.rpc().register(BackupProtocol.WRITE, this::writeEntries);
   }
 

@@ -47,7 +47,7 @@ final class PageRead {
         .thenAccept(response -> addCopy(source, response))
         .exceptionally(
             failure -> {
-              quorum.recordFailure(context.loop().failIfUnexpected(failure));
+              quorum.recordFailure(context.loop().reportIfUnexpected("backup read", failure));
               return null;
             })
         .thenCompose(answered -> readFrom(sources));

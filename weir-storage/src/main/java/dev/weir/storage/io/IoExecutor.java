@@ -75,6 +75,12 @@ public final class IoExecutor implements AutoCloseable {
             mailbox.post(() -> future.complete(result));
           } catch (IOException e) {
             mailbox.post(() -> future.completeExceptionally(e));
+          } catch (RuntimeException e) {
+            mailbox.post(
+                () -> {
+                  bugHandler.accept(e);
+                  future.completeExceptionally(new IOException("internal error: " + e, e));
+                });
           }
         });
     return future;

@@ -53,10 +53,10 @@ public final class SyncSource {
   public void start() {
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
-    rpc.register(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
+    rpc.registerQuery(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
-    rpc.register(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
-    rpc.register(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
+    rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
+    rpc.registerQuery(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
   }
 
   private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {
