@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
+  private static final int POSITION_MESSAGE_ID = 60;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final RepairFixture fixture = new RepairFixture(SimulatedCluster.builder());
@@ -67,6 +69,8 @@ class ClonedDiskTest {
     partitionNetwork(original, second);
     assertThat(cluster.writeValue(clone, KEY, "clone")).isEqualTo(WriteOutcome.OK);
 
+    // Without its reports, the original learns of the clone only from the ring.
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
     original.getLoop().resume();
     for (int i = 0; i < 10; i++) {
       assertReadFails(original);
@@ -112,6 +116,9 @@ class ClonedDiskTest {
     second.crash();
     original.replaceDisk(ownImage);
     original.getDisk().getEvidence().recordExit(lineage, ownImage, false);
+    // This start raises the log position above the copy's, so only the claims reveal the copy.
+    original.start();
+    original.crash();
 
     for (int i = 0; i < 2; i++) {
       original.start();
@@ -120,6 +127,44 @@ class ClonedDiskTest {
       assertReadFails(third);
       original.crash();
     }
+  }
+
+  @Test
+  void machineSnapshotThatIncludesTheEvidenceStaysBehindIfAPeerSawALaterPosition() {
+    fixture.disableExchange();
+    fixture.runSeconds(1);
+    var lineage = original.getNode().getContext().lineage();
+    DiskImage snapshot = original.getDisk().getImage().copy();
+    var write = RepairFixture.createWrite("writer", 1, fixture.getNowMs());
+    fixture.storeState(KEY, write, original, second);
+    fixture.runSeconds(2);
+    second.crash();
+    original.replaceDisk(snapshot);
+    original.getDisk().getEvidence().recordExit(lineage, snapshot, false);
+    original.start();
+    fixture.runSeconds(10);
+
+    assertThat(original.getNode().getContext().lineage().isContinued()).isTrue();
+    assertReadFails(third);
+  }
+
+  @Test
+  void nodesThatAllMoveAtOnceRecordTheirAddresses() {
+    cluster.writeValue(original, KEY, "value");
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    List<SimulatedHost> movedHosts =
+        cluster.getHosts().stream()
+            .map(host -> cluster.startClone(host, host.getDisk().getImage().copy()))
+            .toList();
+    List<NodeId> seeds = movedHosts.stream().map(SimulatedHost::getAddress).toList();
+    for (SimulatedHost host : movedHosts) {
+      var otherSeeds = seeds.stream().filter(seed -> !seed.equals(host.getAddress())).toList();
+      host.getProcess().endpoint().open(host.getNode().getContext().messenger(), otherSeeds);
+    }
+    fixture.runSeconds(15);
+
+    assertThat(movedHosts).allMatch(this::isMember);
+    assertThat(cluster.readValues(movedHosts.get(0), KEY)).containsExactly("value");
   }
 
   private SimulatedHost startClone() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports this node's lineage and log position to its peers, and collects what they know of other
@@ -32,7 +33,9 @@ final class DiskCheck {
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private boolean isRolledBack;
 
-  /** {@code conflictListener} gets a peer at which another lineage claimed between two reports. */
+  /**
+   * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
+   */
   DiskCheck(RepairContext context, Consumer<NodeId> conflictListener) {
     this.context = context;
     this.conflictListener = conflictListener;
@@ -95,12 +98,26 @@ final class DiskCheck {
 
   private void handleReply(NodeId peer, Reply reply) {
     Reply previous = replies.put(peer, reply);
-    if (previous != null) {
-      if (reply.claim().predecessorCount() > previous.claim().predecessorCount()) {
-        conflictListener.accept(peer);
-      }
-    } else if (!lineage.isContinued() && reply.position() != null) {
-      isRolledBack |= reply.position().compareTo(recoveredPosition) > 0;
+    boolean showsRollback =
+        previous == null
+            ? isAheadOfRecoveredPosition(reply.position())
+            : !reply.lineagePosition().equals(previous.lineagePosition())
+                && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
+    isRolledBack |= showsRollback;
+    // A snapshot of a running machine restores the evidence, and the process, with the disk.
+    boolean isEvidenceWrong = showsRollback && (previous != null || lineage.isContinued());
+    if (isEvidenceWrong
+        || (previous != null
+            && reply.claim().predecessorCount() > previous.claim().predecessorCount())) {
+      conflictListener.accept(peer);
     }
+  }
+
+  private boolean isAheadOfRecoveredPosition(@Nullable LogPosition remembered) {
+    // Only an earlier lineage with a fast clock can be ahead of a continued one's new incarnation.
+    return remembered != null
+        && remembered.compareTo(recoveredPosition) > 0
+        && !(lineage.isContinued()
+            && remembered.compareTo(context.store().getDurablePosition()) > 0);
   }
 }

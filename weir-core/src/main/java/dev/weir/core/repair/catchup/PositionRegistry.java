@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class PositionRegistry {
   record Report(long lineageId, LogPosition durablePosition) {}
 
-  /** {@code position} is the last one reported by another process, or null if none did. */
-  record Reply(@Nullable LogPosition position, LineageClaims.Claim claim) {}
+  /**
+   * @param position the last one reported by another process, or null if none did
+   * @param lineagePosition the highest one that this process has received from the lineage
+   */
+  record Reply(
+      @Nullable LogPosition position, LineageClaims.Claim claim, LogPosition lineagePosition) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
@@ -38,6 +42,7 @@ final class PositionRegistry {
   private final Map<String, History> histories = new TreeMap<>();
   private final BlobWriter<Saved> blob;
   private final LineageClaims claims;
+  private final Map<NodeId, Report> highestReports = new TreeMap<>();
   private boolean hasUnsavedOffsets;
 
   PositionRegistry(NodeContext context) {
@@ -67,9 +72,17 @@ final class PositionRegistry {
 
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     LogPosition remembered = recordPosition(sender, report.durablePosition());
+    Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
     return claims
         .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
-        .thenApply(claim -> new Reply(remembered, claim));
+        .thenApply(claim -> new Reply(remembered, claim, highest.durablePosition()));
+  }
+
+  private static Report selectHigherReport(Report old, Report report) {
+    return old.lineageId() == report.lineageId()
+            && old.durablePosition().compareTo(report.durablePosition()) > 0
+        ? old
+        : report;
   }
 
   private @Nullable LogPosition recordPosition(NodeId sender, LogPosition position) {
