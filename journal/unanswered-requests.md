@@ -15,3 +15,5 @@ The check passed if every operation had a result within 2 s. The Java client end
 
 A paused node is allowed to be silent. The client already sends `PING` on a silent connection, so a node counts as running if later requests kept getting answers within 400 ms.
 A node whose event loop hangs looks like a paused one. The demo and the fault tests therefore declare the nodes that they pause, and every other node counts as running.
+
+In a demo in which one node was stopped from outside for 2.6 s, hedges kept the slowest result at 416 ms, which the earlier check accepted. The promise now failed for the 2 requests that the node had not answered.

@@ -77,7 +77,8 @@ class BenchRunTest {
       assertThat(fault.watchedNode().writes().offered())
           .isBetween(1L, fault.writes().offered() - 1);
       assertThat(fault.server().nodeCount()).isEqualTo(FakeStore.NODE_COUNT);
-      assertThat(fault.server().cpuSeconds()).isCloseTo(10_000 * 20e-6, within(0.1));
+      assertThat(fault.server().cpuSeconds())
+          .isCloseTo(fault.writes().offered() * 20e-6, within(0.1));
     }
   }
 
