@@ -64,6 +64,12 @@ inline restart_node() {
   synced_sources[node] = 0
 }
 
+#ifdef MUTANT_SYNC_BEFORE_REPORTS
+#define KNOWS_ALL_REPORTS true
+#else
+#define KNOWS_ALL_REPORTS (reported_floor == ALL_NODES)
+#endif
+
 inline sync_from(source) {
   if
 #ifdef MUTANT_SYNC_BY_TIME_ONLY
@@ -72,13 +78,11 @@ inline sync_from(source) {
   :: else -> states[node] = MERGE(states[node], states[source])
   fi;
   if
-#ifndef MUTANT_SYNC_BEFORE_REPORTS
-  :: reported_floor != ALL_NODES
-#endif
+  :: !KNOWS_ALL_REPORTS
   :: else -> synced_sources[node] = synced_sources[node] | BIT(source)
   fi;
   if
-  :: HAS(complete, source) || HAS(complete, node) || (reported_floor == ALL_NODES &&
+  :: HAS(complete, source) || HAS(complete, node) || (KNOWS_ALL_REPORTS &&
 #ifdef MUTANT_SYNC_FROM_ONE_PEER
       synced_sources[node]
 #else

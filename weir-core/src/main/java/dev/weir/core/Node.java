@@ -19,6 +19,7 @@ import dev.weir.core.range.RangeReplica;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
@@ -99,11 +100,13 @@ public final class Node {
     operations.start();
     scheduler.start();
     health.start();
-    new ClockSampler(context, topology).start();
+    var clockSampler = new ClockSampler(context, topology);
+    clockSampler.start();
     repair.start();
     transfers.start();
     hintReceiver.start();
-    handoff.start();
+    Futures.detachFuture(
+        context.loop(), clockSampler.awaitDirectoryCheck().thenRun(handoff::start));
     replica.start();
     coordinator.start();
     admin.start();

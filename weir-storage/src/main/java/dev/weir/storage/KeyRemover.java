@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Compare-and-delete for handoff. It is not logged, because a hint that a crash brings back is only
- * delivered again; until the next checkpoint it still holds back the watermark. Event loop only.
+ * delivered again. Event loop only.
  */
 final class KeyRemover {
   private final KeyIndex index;
@@ -38,7 +38,6 @@ final class KeyRemover {
               && !state.isEmpty()
               && state.equals(entries.get(i).state())) {
             index.replaceState(keys.get(i), state, KeyState.EMPTY);
-            state.versions().forEach(version -> index.cache.recordRemoval(version.timestampMs()));
             removedCount[0]++;
           }
         };

@@ -294,11 +294,6 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
-  public long getOldestRevocableRemovalMs() {
-    return index.cache.getOldestRemovalMs();
-  }
-
-  @Override
   public List<Integer> getPartitionsWithData() {
     var partitions = new TreeSet<Integer>();
     for (int partitionIndex : index.listPartitionIndexes()) {

@@ -36,20 +36,16 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
-  void reportsRemovalUntilCrashCannotUndoIt() throws IOException {
+  void crashUndoesRemovalUntilTheNextCheckpoint() throws IOException {
     KeyState state = createPut("writer", 1);
     List<KeyEntry> entries = List.of(new KeyEntry(KEY, state));
     fixture.apply(KEY, state);
     fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
-    assertThat(fixture.loop.get(fixture.store::getOldestRevocableRemovalMs))
-        .isEqualTo(state.versions().get(0).timestampMs());
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY)).isEqualTo(state);
 
     fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
     fixture.writeCheckpoint();
-    assertThat(fixture.loop.get(fixture.store::getOldestRevocableRemovalMs))
-        .isEqualTo(Long.MAX_VALUE);
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY).isEmpty()).isTrue();
   }

@@ -35,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  record Sample(long wallClockMs, StampState stamps) {}
+  record Sample(long wallClockMs, StampState stamps, long format1WatermarkMs) {}
 
   /** The request's value is unused. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
@@ -51,6 +51,7 @@ public final class ClockSampler {
   private final NodeContext context;
   private final EventLoop loop;
   private final Topology topology;
+  private final Format1Guard format1Guard;
   private final Set<NodeId> pendingSources = new HashSet<>();
 
   /** The sources until there is a view, so that its download and the first samples overlap. */
@@ -65,6 +66,12 @@ public final class ClockSampler {
     this.context = context;
     this.loop = context.loop();
     this.topology = topology;
+    this.format1Guard = new Format1Guard(context, topology.getView());
+  }
+
+  /** Completes when this node's directory is known not to predate an upgrade from format 1. */
+  public CompletableFuture<Void> awaitDirectoryCheck() {
+    return format1Guard.passed;
   }
 
   public void start() {
@@ -91,7 +98,9 @@ public final class ClockSampler {
     ClusterView view = topology.getView();
     boolean isMember = view != null && view.getMember(requester) != null;
     return new Sample(
-        loop.getWallClockMillis(), isMember ? context.stamps().getState() : StampState.NOT_STARTED);
+        loop.getWallClockMillis(),
+        isMember ? context.stamps().getState() : StampState.NOT_STARTED,
+        format1Guard.getClusterWatermarkMs());
   }
 
   private void handlePeerIdentified(NodeId peer) {
@@ -167,10 +176,17 @@ public final class ClockSampler {
             .thenAccept(
                 sample -> {
                   pendingSources.remove(source);
+                  if (sample.isPresent()
+                      && !format1Guard.checkPeerWatermark(sample.get().format1WatermarkMs())) {
+                    return;
+                  }
                   sample.ifPresent(it -> recordSample(source, it, sentNanos, sentWallClockMs));
                   if (hadView && !context.stamps().isStarted()) {
                     answersBySource.put(source, sample.isPresent());
                     startFirstStampClock();
+                  }
+                  if (context.stamps().isStarted()) {
+                    format1Guard.passed.complete(null);
                   }
                 }));
   }
@@ -194,26 +210,16 @@ public final class ClockSampler {
       return;
     }
     long wallMs = context.clock().getMillis();
-    long watermarkMs =
-        getOwnedPartitions(context.selfId()).stream()
-            .mapToLong(context.store()::getWatermarkMs)
-            .max()
-            .orElse(0);
-    // In format 1, every partition's watermark was at least the grace period behind wall time.
-    long horizonMs =
-        watermarkMs == 0
-            ? 0
-            : Math.max(watermarkMs, wallMs - context.settings().get(StampClock.GRACE));
-    long stampMs = Math.max(wallMs, horizonMs);
+    long watermarkMs = format1Guard.getClusterWatermarkMs();
+    // In format 1, every watermark was at least the grace period behind the timestamps.
+    long graceMs = context.settings().get(StampClock.GRACE);
+    long stampMs = Math.max(wallMs, watermarkMs + graceMs);
+    long horizonMs = watermarkMs == 0 ? 0 : stampMs - graceMs;
     context.stamps().adoptState(new StampState(stampMs, horizonMs, horizonMs, stampMs - wallMs));
   }
 
   private boolean isReplica(NodeId node) {
-    return !getOwnedPartitions(node).isEmpty();
-  }
-
-  private List<Integer> getOwnedPartitions(NodeId node) {
     ClusterView view = topology.getView();
-    return view == null ? List.of() : view.getOwnedPartitions(node);
+    return view != null && !view.getOwnedPartitions(node).isEmpty();
   }
 }

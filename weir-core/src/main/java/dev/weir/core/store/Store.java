@@ -99,12 +99,6 @@ public interface Store {
    */
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
 
-  /**
-   * Returns the least timestamp among the versions whose removal a crash would still undo, or
-   * {@code Long.MAX_VALUE}.
-   */
-  long getOldestRevocableRemovalMs();
-
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();
 

@@ -28,9 +28,6 @@ final class MemoryPartition {
   /** Whether it has changes that the log does not record, and that only a checkpoint persists. */
   boolean needsCheckpoint;
 
-  /** The least timestamp among the versions that were removed since the last checkpoint. */
-  long oldestRemovalMs = Long.MAX_VALUE;
-
   KeyState getState(Key key) {
     return states.getOrDefault(key, KeyState.EMPTY);
   }

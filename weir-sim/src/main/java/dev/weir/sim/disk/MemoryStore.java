@@ -239,22 +239,10 @@ public final class MemoryStore implements Store {
             if (partition.getState(entry.key()).equals(entry.state())) {
               partition.setState(entry.key(), KeyState.EMPTY);
               partition.needsCheckpoint = true;
-              for (Version version : entry.state().versions()) {
-                partition.oldestRemovalMs =
-                    Math.min(partition.oldestRemovalMs, version.timestampMs());
-              }
             }
           }
           return previousCount - partition.states.size();
         });
-  }
-
-  @Override
-  public long getOldestRevocableRemovalMs() {
-    return partitions.values().stream()
-        .mapToLong(partition -> partition.oldestRemovalMs)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {
@@ -322,7 +310,6 @@ public final class MemoryStore implements Store {
   private void checkpointPartition(int partitionIndex, MemoryPartition partition) {
     if (partition.needsCheckpoint) {
       partition.needsCheckpoint = false;
-      partition.oldestRemovalMs = Long.MAX_VALUE;
       image.partitions.put(partitionIndex, new TreeMap<>(partition.states));
     }
   }

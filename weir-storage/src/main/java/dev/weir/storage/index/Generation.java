@@ -38,7 +38,6 @@ public final class Generation {
   }
 
   public final long number;
-  long oldestRemovalMs = Long.MAX_VALUE;
   final List<Chunk> chunks = new ArrayList<>();
   long byteCount;
   private final Int2ObjectMap<DirtyList> dirtyLists = new Int2ObjectOpenHashMap<>();

@@ -187,17 +187,6 @@ public final class StateCache {
     }
   }
 
-  /** Notes that the active generation lacks a version whose removal is not in the log. */
-  public void recordRemoval(long timestampMs) {
-    active.oldestRemovalMs = Math.min(active.oldestRemovalMs, timestampMs);
-  }
-
-  /** Returns the least such timestamp that no durable checkpoint covers, or the maximum. */
-  public long getOldestRemovalMs() {
-    return Math.min(
-        active.oldestRemovalMs, frozen == null ? Long.MAX_VALUE : frozen.oldestRemovalMs);
-  }
-
   /** Starts a new generation and returns the one to write. */
   public Generation freezeGeneration() {
     if (frozen != null) {

@@ -1,0 +1,58 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.context.StampState;
+import dev.weir.core.store.BlobStore;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Directories with watermarks and without a stamp clock, as format 1 left them. */
+class UpgradeTest extends SingleKeyScenario {
+  UpgradeTest() {
+    super(5);
+    putSequence(first, 1, 0).getResult();
+    waitUntilWatermarkPassesNow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -HOUR_MS})
+  void stampClockStartsAboveTheWatermarksWhileOneNodeIsDown(long skewMs) {
+    cluster.getHosts().forEach(this::stopInFormat1);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(skewMs));
+    cluster.getHosts().stream().filter(host -> !host.equals(third)).forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
+    third.start();
+    assertReplicasHold("writer:2");
+  }
+
+  @Test
+  void directoryFromLongBeforeTheUpgradeStopsItsNode() {
+    stopInFormat1(first);
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    first.start();
+    fixture.runSeconds(40);
+    cluster.getHosts().forEach(this::stopInFormat1);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(5);
+    first.replaceDisk(oldImage);
+    first.start();
+
+    assertThatThrownBy(() -> fixture.runSeconds(2))
+        .hasStackTraceContaining("start the node with an empty directory");
+  }
+
+  private void stopInFormat1(SimulatedHost host) {
+    BlobStore blobs = host.getNode().getContext().blobs();
+    cluster.callNode(host, node -> blobs.put("repair-times", new byte[0]));
+    cluster.callNode(
+        host, node -> blobs.put("stamp-clock", StampState.CODEC.toBytes(StampState.NOT_STARTED)));
+    host.cutPower();
+  }
+}
