@@ -67,10 +67,14 @@ public final class ConvergenceChecker {
       keys.addAll(heldKeys);
     }
     long nowMs = cluster.getSimulator().getWallClockMillis();
+    // A clock that was fast at the write prolongs a value only on the replicas that still hold it.
+    long stampMs =
+        cluster.getHost(placement.replicas().get(0)).getNode().getContext().stamps().getMillis();
     for (Key key : keys) {
       List<List<Version>> copies =
           placement.replicas().stream()
               .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
+              .map(state -> state.retainVersions(it -> it.getExpiryStampMs() > stampMs))
               .map(state -> getLiveVersions(state, nowMs))
               .toList();
       if (!copies.stream().allMatch(copies.get(0)::equals)) {

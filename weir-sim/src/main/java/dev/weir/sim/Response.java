@@ -37,6 +37,10 @@ public final class Response<T> implements ResultCallback<T> {
     return result;
   }
 
+  public String getErrorMessage() {
+    return errorMessage;
+  }
+
   public @Nullable ErrorCode getErrorCode() {
     return errorCode;
   }

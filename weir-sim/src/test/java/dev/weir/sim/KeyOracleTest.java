@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.check.KeyOracle;
+import dev.weir.sim.check.RequestInterval;
+import dev.weir.sim.check.WriteAttempt;
 import dev.weir.sim.check.WriteRecord;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,8 +15,8 @@ import org.junit.jupiter.api.Test;
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final KeyOracle oracle = new KeyOracle();
-  private long nowNanos;
+  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60));
+  private long nowNanos = 10 * SECOND_NANOS;
 
   @Test
   void requiresBothConcurrentWrites() {
@@ -58,20 +61,79 @@ class KeyOracleTest {
     assertThat(checkRead("a")).get().asString().contains("expired");
   }
 
-  private WriteRecord sendPut(
-      String value, String writer, long sequence, Set<String> context, long ttlSeconds) {
-    var write = new WriteRecord(value, false, writer, sequence, context, ttlSeconds);
-    write.recordSend(++nowNanos);
-    oracle.addWrite(write);
-    return write;
+  @Test
+  void rejectsDeletedValueAfterLateRetry() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
+    nowNanos += 1_000 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead()).isEmpty();
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
 
-  private void acknowledgeWrite(WriteRecord write, WriteOutcome outcome) {
-    write.recordAcknowledgement(outcome, ++nowNanos);
+  @Test
+  void rejectsLowerSequenceWithinGracePeriodAndRequiresItAfter() {
+    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 50 * SECOND_NANOS;
+    assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
+
+    nowNanos += 50 * SECOND_NANOS;
+    WriteAttempt restarted = sendPut("b", "first", 2, Set.of(), 0);
+    assertThat(oracle.checkSuperseded(restarted)).get().asString().contains("nothing replaces");
+    acknowledgeWrite(restarted, WriteOutcome.OK);
+    assertThat(checkRead()).get().asString().contains("missing: put b");
+    assertThat(checkRead("b")).isEmpty();
+  }
+
+  @Test
+  void requiresLowerSequenceOnceAQuorumReadHasShownIt() {
+    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead()).isEmpty();
+    assertThat(checkRead("a")).isEmpty();
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+  }
+
+  @Test
+  void ordersWritesByEpochBeforeSequence() {
+    acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(
+        sendWrite(new WriteRecord("b", false, "first", 1, 1, false, Set.of(), 0)), WriteOutcome.OK);
+    assertThat(checkRead("b")).isEmpty();
+    assertThat(checkRead("a")).get().asString().contains("missing: put b");
+  }
+
+  @Test
+  void requiresExpiringValueAgainAfterReadWithWrongClock() {
+    acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
+    RequestInterval skewedRead = RequestInterval.ofInstant(++nowNanos);
+    skewedRead.recordWallClockError();
+    assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isEmpty();
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+  }
+
+  private WriteAttempt sendPut(
+      String value, String writer, long sequence, Set<String> context, long ttlSeconds) {
+    return sendWrite(
+        new WriteRecord(
+            value, false, writer, 0, sequence, !context.isEmpty(), context, ttlSeconds));
+  }
+
+  private WriteAttempt sendDelete(long sequence) {
+    return sendWrite(new WriteRecord("delete", true, "first", 0, sequence, false, Set.of(), 0));
+  }
+
+  private WriteAttempt sendWrite(WriteRecord write) {
+    return oracle.addAttempt(write, RequestInterval.ofInstant(++nowNanos));
+  }
+
+  private static void acknowledgeWrite(WriteAttempt attempt, WriteOutcome outcome) {
+    attempt.recordAcknowledgement(outcome);
   }
 
   private Optional<String> checkRead(String... values) {
-    nowNanos++;
-    return oracle.checkQuorumRead(Set.of(values), nowNanos, nowNanos);
+    return oracle.checkQuorumRead(Set.of(values), RequestInterval.ofInstant(++nowNanos));
   }
 }

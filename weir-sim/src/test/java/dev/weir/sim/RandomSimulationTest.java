@@ -16,7 +16,8 @@ class RandomSimulationTest {
 
   @Test
   void keepsPromisesUnderEveryFault() {
-    SeedRunner.Summary summary = SeedRunner.runSeeds(0, SEED_COUNT, Throwable::printStackTrace);
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(0, SEED_COUNT, null, Throwable::printStackTrace);
     assertThat(summary.failures()).extracting(Throwable::getMessage).isEmpty();
     for (Fault fault : Fault.values()) {
       assertThat(summary.counters().get("fault " + fault)).as(fault.name()).isPositive();
@@ -28,7 +29,10 @@ class RandomSimulationTest {
             "read QUORUM",
             "read STALE",
             "error UNAVAILABLE",
-            "restarted writer",
+            "read of a restarted sequence",
+            "collected key",
+            "accepted remove node by force",
+            "accepted replace node",
             "transfer FENCED",
             "accepted abort transfer",
             "accepted force transfer")) {
@@ -41,9 +45,9 @@ class RandomSimulationTest {
   void replaysSeedExactly(long seed) {
     List<String> trace = new ArrayList<>();
     List<String> replayedTrace = new ArrayList<>();
-    long traceHash = RandomSimulation.runSeed(seed, trace::add).traceHash();
-    RandomSimulation.runSeed(seed, replayedTrace::add);
+    long traceHash = RandomSimulation.runSeed(seed, null, trace::add).traceHash();
+    RandomSimulation.runSeed(seed, null, replayedTrace::add);
     assertThat(replayedTrace).isEqualTo(trace);
-    assertThat(RandomSimulation.runSeed(seed, null).traceHash()).isEqualTo(traceHash);
+    assertThat(RandomSimulation.runSeed(seed, null, null).traceHash()).isEqualTo(traceHash);
   }
 }

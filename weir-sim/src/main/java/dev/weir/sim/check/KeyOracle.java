@@ -1,42 +1,72 @@
 package dev.weir.sim.check;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * Judges the values seen for one key against the client history alone. It knows nothing of dots,
- * vectors or merges, so it cannot share a bug with them.
+ * Judges the answers for one key against the client history and docs/data-model.md alone. It knows
+ * nothing of dots, markers or merges, so it cannot share a bug with them.
  *
- * <p>Each method returns the violation that it found, if any.
+ * <p>A client knows only an interval for the time of a write. So one attempt <em>may</em> replace
+ * another, which explains an absent value, or <em>must</em> replace it, which forbids a visible
+ * one.
+ *
+ * <p>Each {@code check} method returns the violation that it found, if any.
  */
 public final class KeyOracle {
-  /**
-   * The clocks that stamp and read a value may each be 2 s off before their peers overrule them.
-   */
-  private static final long EXPIRY_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The key's durable values on one host, and when that host last lost data, or -1. */
+  public record DiskContent(String hostName, Set<String> values, long lastLossNanos) {}
 
-  private final Map<String, WriteRecord> writes = new LinkedHashMap<>();
+  /** The wall clocks of a write and a read may each be 2 s off before their peers overrule them. */
+  private static final long EXPIRY_TOLERANCE_NANOS = SECONDS.toNanos(5);
 
-  public void addWrite(WriteRecord write) {
-    writes.put(write.name, write);
+  /** How far apart the cluster clocks of two nodes may be. */
+  private static final long CLOCK_TOLERANCE_NANOS = SECONDS.toNanos(2);
+
+  /** How long a healthy cluster may take to agree that a time has passed. */
+  private static final long HORIZON_LAG_NANOS = SECONDS.toNanos(6);
+
+  private final long graceNanos;
+  private final List<WriteAttempt> attempts = new ArrayList<>();
+  private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
+
+  /** By value, the latest start of a quorum read that returned it. */
+  private final Map<String, Long> lastShownNanos = new HashMap<>();
+
+  public KeyOracle(Duration gracePeriod) {
+    this.graceNanos = gracePeriod.toNanos();
   }
 
-  /** Any read returns only values that were written, and one sequence per writer. */
-  public Optional<String> checkRead(Set<String> values) {
+  public WriteAttempt addAttempt(WriteRecord write, RequestInterval interval) {
+    var attempt = new WriteAttempt(write, interval);
+    attempts.add(attempt);
+    attemptsByName.computeIfAbsent(write.name(), name -> new ArrayList<>()).add(attempt);
+    return attempt;
+  }
+
+  /** Any read returns only values that were written, and none beside one that replaces it. */
+  public Optional<String> checkRead(Set<String> values, RequestInterval read) {
     for (String value : values) {
-      WriteRecord write = writes.get(value);
-      if (write == null || write.isDelete) {
+      if (getAttempts(value).isEmpty() || getWrite(value).isDelete()) {
         return Optional.of("value " + value + " was never written");
       }
+    }
+    for (String value : values) {
       for (String sibling : values) {
-        WriteRecord other = writes.get(sibling);
-        if (other != null && other.followsInSequence(write)) {
-          return Optional.of("(" + write + ") is a sibling of its successor (" + other + ")");
+        if (getWrite(sibling).followsInSequence(getWrite(value))
+            && getAttempts(sibling).stream().allMatch(it -> mustReplaceAll(it, value, read))) {
+          return Optional.of(
+              "(%s) is a sibling of its successor (%s)"
+                  .formatted(getWrite(value), getWrite(sibling)));
         }
       }
     }
@@ -44,41 +74,61 @@ public final class KeyOracle {
   }
 
   /** A quorum read also reflects every write that was answered {@code OK} before it started. */
-  public Optional<String> checkQuorumRead(Set<String> values, long startNanos, long nowNanos) {
-    return checkRead(values)
-        .or(() -> checkExpiry(values, startNanos))
-        .or(() -> checkReflects(values, write -> write.okNanos < startNanos, nowNanos));
+  public Optional<String> checkQuorumRead(Set<String> values, RequestInterval read) {
+    Optional<String> violation = checkReflects(values, read, it -> it.isOkBefore(read.startNanos));
+    values.forEach(value -> lastShownNanos.merge(value, read.startNanos, Math::max));
+    return violation;
   }
 
   /** After convergence, a replica reflects every acknowledged write. */
   public Optional<String> checkConverged(Set<String> values, long nowNanos) {
-    return checkRead(values)
-        .or(() -> checkExpiry(values, nowNanos))
-        .or(
-            () ->
-                checkReflects(
-                    values, write -> write.acknowledgedNanos != WriteRecord.NEVER, nowNanos));
+    return checkReflects(
+        values, RequestInterval.ofInstant(nowNanos), attempt -> attempt.outcome != null);
   }
 
-  /** Returns whether {@code values} contain {@code write}, or a reason for its absence exists. */
-  public boolean isAccountedFor(WriteRecord write, Set<String> values, long nowNanos) {
-    return isAccountedFor(write, values, nowNanos, new HashSet<>());
+  /** The answer {@code SUPERSEDED} needs a replacer of {@code attempt}, or of its original. */
+  public Optional<String> checkSuperseded(WriteAttempt attempt) {
+    for (WriteAttempt original : attempts) {
+      if ((isSameWrite(original, attempt) || original.write.mayEqualDelete(attempt.write))
+          && mayBeRemembered(original, attempt)
+          && attempts.stream()
+              .anyMatch(it -> !isSameWrite(it, original) && mayReplace(it, original))) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of("nothing replaces a write that got SUPERSEDED: " + attempt);
   }
 
   /**
-   * Any write that was sent may have replaced {@code write}, acknowledged or not, but it must then
-   * be accounted for itself. The workload never forms a cycle of replacements.
+   * Promise 1: at any time, two disks hold each acknowledged write, or held it until their loss.
    */
-  private boolean isAccountedFor(
-      WriteRecord write, Set<String> values, long nowNanos, Set<WriteRecord> visited) {
-    if (write.isDelete
-        || values.contains(write.name)
-        || hasExpired(write, write.firstSentNanos, nowNanos + EXPIRY_TOLERANCE_NANOS)) {
-      return true;
+  public Optional<String> checkDurability(List<DiskContent> disks, long nowNanos) {
+    var now = RequestInterval.ofInstant(nowNanos);
+    List<Accounting> accountings =
+        disks.stream().map(disk -> new Accounting(disk.values(), now)).toList();
+    for (int i = attempts.size() - 1; i >= 0; i--) {
+      WriteAttempt attempt = attempts.get(i);
+      int missingCount = attempt.outcome == null ? 0 : 2;
+      for (int j = 0; j < disks.size() && missingCount > 0; j++) {
+        if (disks.get(j).lastLossNanos() >= attempt.interval.startNanos
+            || accountings.get(j).isAccountedFor(attempt)) {
+          missingCount--;
+        }
+      }
+      if (missingCount > 0) {
+        return Optional.of("acknowledged write is on fewer than two disks: " + attempt);
+      }
     }
-    if (visited.add(write)) {
-      for (WriteRecord other : writes.values()) {
-        if (other.replaces(write) && isAccountedFor(other, values, nowNanos, visited)) {
+    return Optional.empty();
+  }
+
+  /** Returns whether one of {@code values} follows an {@code OK} for a higher sequence. */
+  public boolean showsRestartedSequence(Set<String> values) {
+    for (String value : values) {
+      WriteAttempt visible = getAttempts(value).get(0);
+      for (WriteAttempt other : attempts) {
+        if (other.isOkBefore(visible.interval.startNanos)
+            && other.write.followsInSequence(visible.write)) {
           return true;
         }
       }
@@ -86,38 +136,191 @@ public final class KeyOracle {
     return false;
   }
 
-  private Optional<String> checkExpiry(Set<String> values, long nowNanos) {
-    return values.stream()
-        .map(writes::get)
-        .filter(write -> hasExpired(write, write.lastSentNanos, nowNanos - EXPIRY_TOLERANCE_NANOS))
-        .map(write -> "expired value is visible: " + write)
-        .findFirst();
+  /** Returns whether every put has expired {@code maxTtlSeconds} after its send. */
+  public boolean expiresWithin(long maxTtlSeconds) {
+    return attempts.stream()
+        .allMatch(
+            it ->
+                !it.write.isPermanent()
+                    && it.write.ttlSeconds() <= maxTtlSeconds
+                    && !it.interval.hasWallClockError()
+                    && !it.interval.followsUnmeasurableOutage());
   }
 
   private Optional<String> checkReflects(
-      Set<String> values, Predicate<WriteRecord> isRequired, long nowNanos) {
-    for (WriteRecord write : writes.values()) {
-      if (!isRequired.test(write)) {
-        continue;
-      }
-      if (!isAccountedFor(write, values, nowNanos)) {
-        return Optional.of("acknowledged write is missing: " + write);
-      }
-      for (String value : values) {
-        // A value sent again after its successor may outlive that successor's collected tombstone.
-        WriteRecord visible = writes.get(value);
-        if (visible != null
-            && write.replaces(visible)
-            && visible.lastSentNanos < write.firstSentNanos) {
-          return Optional.of("(" + visible + ") is visible although replaced by (" + write + ")");
-        }
+      Set<String> values, RequestInterval read, Predicate<WriteAttempt> isRequired) {
+    List<WriteAttempt> required = attempts.stream().filter(isRequired).toList();
+    return checkRead(values, read)
+        .or(() -> findMissingWrite(values, read, required))
+        .or(
+            () ->
+                values.stream()
+                    .flatMap(it -> checkVisibleValue(it, read, required).stream())
+                    .findFirst());
+  }
+
+  private Optional<String> findMissingWrite(
+      Set<String> values, RequestInterval read, List<WriteAttempt> required) {
+    var accounting = new Accounting(values, read);
+    for (int i = required.size() - 1; i >= 0; i--) {
+      if (!accounting.isAccountedFor(required.get(i))) {
+        return Optional.of("acknowledged write is missing: " + required.get(i));
       }
     }
     return Optional.empty();
   }
 
-  private static boolean hasExpired(WriteRecord write, long sentNanos, long nowNanos) {
-    return write.ttlSeconds > 0
-        && nowNanos - sentNanos >= TimeUnit.SECONDS.toNanos(write.ttlSeconds);
+  /** A visible value needs an attempt that is neither expired nor replaced. */
+  private Optional<String> checkVisibleValue(
+      String value, RequestInterval read, List<WriteAttempt> required) {
+    Optional<String> violation = Optional.empty();
+    boolean hasLiveAttempt = false;
+    for (WriteAttempt attempt : getAttempts(value)) {
+      violation =
+          mustHaveExpired(attempt, read)
+              ? Optional.of("expired value is visible: " + attempt)
+              : required.stream()
+                  .filter(other -> mustReplace(other, attempt, read))
+                  .findFirst()
+                  .map(
+                      other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
+      // No retry brings back a value without a TTL that was stored and replaced.
+      if (violation.isPresent() && attempt.write.isPermanent() && required.contains(attempt)) {
+        return violation;
+      }
+      hasLiveAttempt |= violation.isEmpty();
+    }
+    return hasLiveAttempt ? Optional.empty() : violation;
+  }
+
+  private boolean mustReplaceAll(WriteAttempt replacer, String value, RequestInterval read) {
+    return getAttempts(value).stream().allMatch(attempt -> mustReplace(replacer, attempt, read));
+  }
+
+  private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
+    WriteRecord write = attempt.write;
+    if (replacer.write.followsInSequence(write)
+        && (attempt.interval.endNanos < replacer.interval.startNanos
+            || mustBeRemembered(replacer.write, attempt, read))) {
+      return true;
+    }
+    for (String seenValue : replacer.write.contextValues()) {
+      WriteRecord seen = getWrite(seenValue);
+      boolean isSeen = seenValue.equals(write.name());
+      if ((isSeen && getAttempts(seenValue).size() == 1)
+          || ((isSeen || seen.followsInSequence(write)) && mustBeRemembered(seen, attempt, read))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code attempt} is within TTL plus grace of every attempt of {@code write}. */
+  private boolean mustBeRemembered(WriteRecord write, WriteAttempt attempt, RequestInterval read) {
+    long latestNanos = Math.min(attempt.interval.endNanos, read.endNanos) + CLOCK_TOLERANCE_NANOS;
+    return write.isPermanent()
+        || getAttempts(write.name()).stream()
+            .allMatch(
+                it ->
+                    latestNanos
+                            - (it.interval.followsUnmeasurableOutage() ? 0 : it.interval.startNanos)
+                        <= getRetentionNanos(write));
+  }
+
+  /** An attempt also absorbs the retries of its own write, which keep its expiry time. */
+  private boolean mayReplace(WriteAttempt replacer, WriteAttempt attempt) {
+    return ((replacer.write.followsInSequence(attempt.write) || isSameWrite(replacer, attempt))
+            && mayBeRemembered(replacer, attempt)
+            && !wasShownAfter(attempt, replacer))
+        || replacer.write.contextValues().contains(attempt.write.name())
+        // A context also covers the deletes that its read saw, which the read does not return.
+        || (attempt.write.isDelete()
+            && replacer.write.hasContext()
+            && attempt.interval.startNanos < replacer.interval.startNanos);
+  }
+
+  /** Such a read proves that {@code replacer} was forgotten, so it must not take effect later. */
+  private boolean wasShownAfter(WriteAttempt attempt, WriteAttempt replacer) {
+    String name = attempt.write.name();
+    return replacer.isOkBefore(lastShownNanos.getOrDefault(name, 0L))
+        && getAttempts(name).size() == 1;
+  }
+
+  /** Only a cluster whose members are all healthy has to forget a write in time. */
+  private boolean mayBeRemembered(WriteAttempt replacer, WriteAttempt attempt) {
+    long maxAgeNanos = getRetentionNanos(replacer.write) * 9 / 8 + HORIZON_LAG_NANOS;
+    return replacer.write.isPermanent()
+        || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos
+        || attempt.interval.clusterHealthySinceNanos
+            > replacer.interval.startNanos - HORIZON_LAG_NANOS
+        || replacer.interval.hasWallClockError();
+  }
+
+  private long getRetentionNanos(WriteRecord write) {
+    return SECONDS.toNanos(write.ttlSeconds()) + graceNanos;
+  }
+
+  private static boolean mustHaveExpired(WriteAttempt attempt, RequestInterval read) {
+    long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
+    return ttlNanos > 0
+        && !attempt.interval.hasWallClockError()
+        && !attempt.interval.followsUnmeasurableOutage()
+        && !read.hasWallClockError()
+        && read.startNanos - attempt.interval.endNanos >= ttlNanos + EXPIRY_TOLERANCE_NANOS;
+  }
+
+  private static boolean mayHaveExpired(WriteAttempt attempt, RequestInterval read) {
+    long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
+    return ttlNanos > 0
+        && (attempt.interval.hasWallClockError()
+            || read.hasWallClockError()
+            || read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS);
+  }
+
+  private static boolean isSameWrite(WriteAttempt left, WriteAttempt right) {
+    return left.write.name().equals(right.write.name());
+  }
+
+  private List<WriteAttempt> getAttempts(String name) {
+    return attemptsByName.getOrDefault(name, List.of());
+  }
+
+  private WriteRecord getWrite(String name) {
+    return getAttempts(name).get(0).write;
+  }
+
+  /** Explains the absent values of one observation. */
+  private final class Accounting {
+    private final Set<String> values;
+    private final RequestInterval read;
+    private final Set<WriteAttempt> accountedAttempts = new HashSet<>();
+
+    Accounting(Set<String> values, RequestInterval read) {
+      this.values = values;
+      this.read = read;
+    }
+
+    boolean isAccountedFor(WriteAttempt attempt) {
+      return isAccountedFor(attempt, new HashSet<>());
+    }
+
+    /** Any attempt may be the replacer, acknowledged or not, but must be accounted for itself. */
+    private boolean isAccountedFor(WriteAttempt attempt, Set<WriteAttempt> visited) {
+      if (attempt.write.isDelete()
+          || values.contains(attempt.write.name())
+          || mayHaveExpired(attempt, read)
+          || accountedAttempts.contains(attempt)) {
+        return true;
+      }
+      if (visited.add(attempt)) {
+        for (int i = attempts.size() - 1; i >= 0; i--) {
+          if (mayReplace(attempts.get(i), attempt) && isAccountedFor(attempts.get(i), visited)) {
+            accountedAttempts.add(attempt);
+            return true;
+          }
+        }
+      }
+      return false;
+    }
   }
 }

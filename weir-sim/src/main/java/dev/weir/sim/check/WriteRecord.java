@@ -1,67 +1,44 @@
 package dev.weir.sim.check;
 
-import dev.weir.protocol.WriteOutcome;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One client write and its retries, as the client knows them. Times are true simulated times. */
-public final class WriteRecord {
-  static final long NEVER = Long.MAX_VALUE;
+/**
+ * One client write, as the client knows it. Each send of it is a {@link WriteAttempt}.
+ *
+ * @param name unique for its key, and the value of a put
+ * @param contextValues the values that the read behind its context returned
+ * @param ttlSeconds 0 for no expiry
+ */
+public record WriteRecord(
+    String name,
+    boolean isDelete,
+    @Nullable String writer,
+    long epoch,
+    long sequence,
+    boolean hasContext,
+    Set<String> contextValues,
+    long ttlSeconds) {
 
-  /** Unique in a run, and the value of a put. */
-  final String name;
-
-  final boolean isDelete;
-  final @Nullable String writer;
-  final long sequence;
-
-  /** The values that the read behind its context returned. */
-  final Set<String> contextValues;
-
-  final long ttlSeconds;
-  long firstSentNanos = NEVER;
-  long lastSentNanos;
-
-  /** When it was first answered {@code OK}. */
-  long okNanos = NEVER;
-
-  /** When it was first answered {@code OK} or {@code HINTED}. */
-  long acknowledgedNanos = NEVER;
-
-  public WriteRecord(
-      String name,
-      boolean isDelete,
-      @Nullable String writer,
-      long sequence,
-      Set<String> contextValues,
-      long ttlSeconds) {
-    this.name = name;
-    this.isDelete = isDelete;
-    this.writer = writer;
-    this.sequence = sequence;
-    this.contextValues = contextValues;
-    this.ttlSeconds = ttlSeconds;
-  }
-
-  public void recordSend(long nowNanos) {
-    firstSentNanos = Math.min(firstSentNanos, nowNanos);
-    lastSentNanos = nowNanos;
-  }
-
-  public void recordAcknowledgement(WriteOutcome outcome, long nowNanos) {
-    acknowledgedNanos = Math.min(acknowledgedNanos, nowNanos);
-    if (outcome == WriteOutcome.OK) {
-      okNanos = Math.min(okNanos, nowNanos);
-    }
-  }
-
-  /** The interface's rule: a write replaces its writer's earlier sequences and what it had read. */
-  boolean replaces(WriteRecord other) {
-    return followsInSequence(other) || contextValues.contains(other.name);
+  /** Returns whether Weir must remember this write for ever, also after its replacement. */
+  boolean isPermanent() {
+    return !isDelete && ttlSeconds == 0;
   }
 
   boolean followsInSequence(WriteRecord other) {
-    return writer != null && writer.equals(other.writer) && sequence > other.sequence;
+    return (epoch == other.epoch ? sequence > other.sequence : epoch > other.epoch)
+        && writer != null
+        && writer.equals(other.writer);
+  }
+
+  /** Two deletes with one sequence have no value that would tell them apart. */
+  boolean mayEqualDelete(WriteRecord other) {
+    return isDelete
+        && other.isDelete
+        && sequence == other.sequence
+        && epoch == other.epoch
+        && writer != null
+        && writer.equals(other.writer);
   }
 
   @Override
@@ -69,8 +46,8 @@ public final class WriteRecord {
     return (isDelete ? "delete " : "put ")
         + name
         + (writer == null ? "" : " writer=" + writer + " sequence=" + sequence)
-        + (contextValues.isEmpty() ? "" : " context=" + contextValues)
-        + (ttlSeconds == 0 ? "" : " ttlSeconds=" + ttlSeconds)
-        + (firstSentNanos == NEVER ? "" : " sentMs=" + firstSentNanos / 1_000_000);
+        + (epoch == 0 ? "" : " epoch=" + epoch)
+        + (hasContext ? " context=" + contextValues : "")
+        + (ttlSeconds == 0 ? "" : " ttlSeconds=" + ttlSeconds);
   }
 }

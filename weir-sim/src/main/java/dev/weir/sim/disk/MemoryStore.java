@@ -84,7 +84,7 @@ public final class MemoryStore implements Store {
     isMaintenancePaused = true;
   }
 
-  /** Stops the store's own collection until the next restart. */
+  /** Stops the store's own collection, and its freeing of values, until the next restart. */
   public void pauseCollection() {
     isCollectionPaused = true;
   }
@@ -157,7 +157,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
-    return readDisk(() -> getPartition(partitionIndex).readRange(range, limit));
+    return readKeys(() -> getPartition(partitionIndex).readRange(range, limit));
   }
 
   @Override
@@ -297,7 +297,9 @@ public final class MemoryStore implements Store {
               && log.isEmpty()
               && loop.getRandom().nextInt(CHECKPOINT_INTERVAL_CALLS) == 0) {
             partitions.forEach(this::checkpointPartition);
-            partitions.forEach(this::collectGarbage);
+            if (!isCollectionPaused) {
+              partitions.forEach(this::collectGarbage);
+            }
             if (!log.isEmpty()) {
               log.sync(isDurable -> {});
             }
@@ -317,7 +319,7 @@ public final class MemoryStore implements Store {
   private void collectGarbage(int partitionIndex, MemoryPartition partition) {
     long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
-      if (!isCollectionPaused && partition.getState(key).getCollectionTimeMs() < watermarkMs) {
+      if (partition.getState(key).getCollectionTimeMs() < watermarkMs) {
         pruneKey(partitionIndex, key, state -> state.collect(watermarkMs, expiryTime.wallMs()));
       }
       KeyState state = partition.getState(key);

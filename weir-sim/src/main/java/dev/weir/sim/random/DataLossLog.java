@@ -9,14 +9,12 @@ import java.util.Map;
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
 
-  /** Whether a loss that no node can detect has occurred since the last convergence. */
-  boolean hasUndetectableLoss;
-
   void recordLoss(SimulatedHost host, long nowNanos) {
-    lossNanos.put(host.getId(), nowNanos);
+    lossNanos.put(host.getAddress(), nowNanos);
   }
 
-  boolean hasLostDataSince(SimulatedHost host, long sinceNanos) {
-    return lossNanos.getOrDefault(host.getId(), -1L) >= sinceNanos;
+  /** Returns -1 if the host has lost nothing. */
+  long getLastLossNanos(SimulatedHost host) {
+    return lossNanos.getOrDefault(host.getAddress(), -1L);
   }
 }

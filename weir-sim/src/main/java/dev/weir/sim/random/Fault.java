@@ -7,6 +7,10 @@ public enum Fault {
   /** Every node loses power at the same instant. */
   CLUSTER_POWER_LOSS,
   PAUSE,
+  /** A pause of one or more hosts in which their monotonic clocks stop too. */
+  SUSPENSION,
+  /** All replicas of a partition are cut off or have full disks, so that its writes are hints. */
+  REPLICA_SET_OUTAGE,
   ISOLATION,
   TWO_WAY_PARTITION,
   ONE_WAY_PARTITION,
@@ -24,11 +28,19 @@ public enum Fault {
   STALLED_DISK,
   FULL_DISK,
   FAILING_DISK,
+  /** One blob or all do not become durable on some nodes, which may then lose power. */
+  STALLED_BLOB,
+  /** This and the next two faults are a {@code SimulatedDisk.Anomaly} on some nodes. */
+  SLOW_LOOKUP,
+  READ_ERROR,
+  SHORT_SCAN_PAGE,
   /** Under 1 s, on any number of nodes. */
   SMALL_CLOCK_SKEW,
-  /** Up to an hour, on one node per round. */
+  /** From seconds to 70 years, on one node each time. */
   LARGE_CLOCK_SKEW,
-  /** A node collects no tombstones until it restarts, as a large store that scans slowly. */
+  /** The same large error on several nodes or all, as from a wrong time server. */
+  SHARED_CLOCK_SKEW,
+  /** A node collects nothing for up to a minute, as a large store that scans slowly. */
   DELAYED_COLLECTION,
   FULL_REPAIR,
   ADD_NODE,
@@ -38,21 +50,35 @@ public enum Fault {
   /** A fenced transfer is aborted while its target's commit is delayed in the network. */
   LATE_COMMIT,
   FORCE_TRANSFER,
-  /** This and the following faults destroy data. A round has at most one of them. */
+  /** Removes a node by force, which is destroyed or merely unreachable. */
+  FORCE_REMOVE_NODE,
+  /** Replaces a node that is healthy, unreachable or destroyed. */
+  REPLACE_NODE,
+  /** This and the next five faults destroy data, on one host in a round. */
   EMPTY_DISK,
-  /** Restores a backup that is old enough for the peers to remember a later log position. */
+  /** Restores a backup of any age. */
   ROLLED_BACK_DISK,
   /**
-   * Restores any backup. No peer may have seen the lost positions, and the node then cannot tell
-   * this from a crash: a quorum read may be stale until convergence, but no write may be lost.
-   */
-  RECENTLY_ROLLED_BACK_DISK,
-  /**
-   * Backs up an isolated node, empties its disk, and restores the backup about one grace period
-   * later. The backup holds unacknowledged writes that no other node has.
+   * Backs up an isolated node, and restores the backup one to three grace periods later. The backup
+   * holds unacknowledged writes that no other node has.
    */
   RESTORED_UNIQUE_WRITES,
+  /**
+   * Two nodes are cut off together, so that they alone hold some acknowledged writes. Then one
+   * loses its disk or is rolled back, and rejoins while the other stays unreachable.
+   */
+  ISOLATED_PAIR_LOSS,
+  /** A copy of a running node's disk starts at another address, and a partition separates them. */
+  CLONED_DISK,
   CORRUPT_KEY,
-  /** Removes a node by force, which is either dead or merely cut off. */
-  FORCE_REMOVE_NODE
+  /** This and the following faults are the clients'. A write is sent again after any time. */
+  LATE_RETRY,
+  /** A write carries the context of any earlier read. */
+  OLD_CONTEXT,
+  /** A writer continues from a lower sequence. */
+  FALLING_SEQUENCE,
+  /** A writer restarts its sequence in the next epoch. */
+  NEW_EPOCH,
+  /** Values and bursts of reads are so large that replicas omit the values from their replies. */
+  LARGE_VALUE
 }

@@ -9,7 +9,8 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.disk.SimulatedDisk;
+import dev.weir.sim.disk.SimulatedDisk.Anomaly;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
@@ -21,60 +22,68 @@ import java.util.SplittableRandom;
 
 /**
  * Injects overlapping faults, and undoes each after a random time. It stays within the promises'
- * assumptions: between two convergences, one node at most loses data, and one has a far-off clock.
+ * one assumption: between two convergences, one node at most loses data.
  */
 final class FaultInjector {
-  private static final int MAX_HOST_COUNT = 8;
+  static final int MAX_HOST_COUNT = 8;
 
   private static final Duration VOTER_REPLACEMENT_DELAY = Duration.ofSeconds(15);
 
+  final HealthHistory health;
+  final ClockHistory clocks;
+  final DataLossLog dataLosses = new DataLossLog();
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
-  private final NetworkFaults networkFaults;
   private final SplittableRandom random;
-  private final Counters counters;
-  private final Operator operator;
-  private final List<Fault> enabledFaults;
+  private final EnabledFaults faults;
   private final UndoSchedule undos;
-
-  /** Runs when a fault ends and when the view changes. */
-  private final Runnable onChange;
-
-  private final Set<Transfer> seenTransferSteps = new HashSet<>();
+  private final Operator operator;
+  private final NetworkFaults networkFaults;
   private final HostFaults hostFaults;
-  private boolean isActive;
-  private boolean hasSkewedClock;
+  private final DataLossFaults dataLossFaults;
+  private final Set<Transfer> seenTransferSteps = new HashSet<>();
 
-  FaultInjector(
-      SimulatedCluster cluster,
-      Counters counters,
-      DataLossLog dataLosses,
-      List<Fault> faults,
-      Runnable onChange) {
+  /** Whether the end of a fault may start others at once, before repair can use the gap. */
+  private final boolean chainsFaults;
+
+  private Runnable onChange = () -> {};
+  private boolean isActive;
+  private boolean hasRemovedNode;
+  private long outageEndNanos;
+
+  FaultInjector(SimulatedCluster cluster, EnabledFaults faults, boolean hasLongRounds) {
     this.cluster = cluster;
-    this.simulator = cluster.getSimulator();
-    this.networkFaults = new NetworkFaults(cluster);
-    this.random = simulator.getRandom().split();
-    this.counters = counters;
-    this.operator = new Operator(cluster, counters);
-    this.enabledFaults = faults;
-    this.onChange = onChange;
-    this.undos = new UndoSchedule(simulator, random, this::reportChange);
-    this.hostFaults =
-        new HostFaults(cluster, random, undos, networkFaults, operator, counters, dataLosses);
+    this.faults = faults;
+    simulator = cluster.getSimulator();
+    random = simulator.getRandom().split();
+    undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
+    operator = new Operator(cluster, faults.counters());
+    networkFaults = new NetworkFaults(cluster);
+    hostFaults = new HostFaults(cluster, undos, faults.counters());
+    dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
+    health = new HealthHistory(cluster, networkFaults);
+    clocks = new ClockHistory(cluster, health);
+    chainsFaults = random.nextBoolean();
     cluster.addViewListener(this::injectTransferFaults);
+    cluster.getHosts().forEach(dataLossFaults::takeBackup);
   }
 
-  /** Runs one round of faults, at the end of which all are undone. */
-  void runRound(Duration duration, long meanIntervalMs) {
-    hostFaults.startRound(enabledFaults.contains(Fault.ROLLED_BACK_DISK));
+  /**
+   * Runs one round of faults, at the end of which all are undone.
+   *
+   * @param changeListener runs when a fault ends and when the view changes
+   */
+  void runRound(Duration duration, long meanIntervalMs, Runnable changeListener) {
+    dataLossFaults.startRound();
+    onChange = changeListener;
     isActive = true;
-    hasSkewedClock = false;
+    hasRemovedNode = false;
     long endNanos = simulator.getNanos() + duration.toNanos();
     while (simulator.getNanos() < endNanos) {
       cluster.runFor(Duration.ofNanos(random.nextLong(2 * meanIntervalMs * 1_000_000)));
-      hostFaults.refreshBackup(pickRandom(random, cluster.getHosts()));
-      injectFault(pickRandom(random, enabledFaults), pickRandom(random, cluster.getHosts()));
+      injectRandomFault();
+      dataLossFaults.takeBackup(pickRandom(random, cluster.getHosts()));
     }
     isActive = false;
     simulator.trace(() -> "heal all");
@@ -92,28 +101,30 @@ final class FaultInjector {
 
   void stopRemovedNodes() {
     hostFaults.stopRemovedNodes();
+    recordState();
   }
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
   private void injectTransferFaults(ClusterView view) {
-    reportChange();
+    health.recordViewChange();
+    if (isActive) {
+      onChange.run();
+    }
     for (Placement placement : view.getPlacements()) {
       Transfer transfer = placement.transfer();
       if (transfer == null || !seenTransferSteps.add(transfer)) {
         continue;
       }
       simulator.trace(() -> "view " + view.getEpoch() + ": " + placement);
-      counters.increment("transfer " + transfer.state());
+      faults.counters().increment("transfer " + transfer.state());
       if (isActive
           && transfer.state() == TransferState.FENCED
-          && enabledFaults.contains(Fault.LATE_COMMIT)
-          && random.nextInt(4) == 0) {
+          && faults.drawFault(Fault.LATE_COMMIT, 0.25)) {
         abortBeforeCommit(transfer);
       } else if (isActive && random.nextInt(2) == 0) {
         NodeId node =
             random.nextInt(3) == 0 ? transfer.target() : pickRandom(random, placement.replicas());
-        Fault fault =
-            random.nextInt(4) > 0 ? pickRandom(random, enabledFaults) : Fault.ABORT_TRANSFER;
+        Fault fault = random.nextInt(4) > 0 ? faults.pickFault() : Fault.ABORT_TRANSFER;
         simulator.schedule(
             random.nextLong(1L << random.nextInt(16, 27)),
             () -> {
@@ -127,131 +138,215 @@ final class FaultInjector {
     }
   }
 
-  private void reportChange() {
+  private void recordState() {
+    health.recordState();
+    clocks.recordState();
+  }
+
+  private void handleUndo() {
+    recordState();
     if (isActive) {
       onChange.run();
+      while (chainsFaults && random.nextInt(3) == 0) {
+        injectRandomFault();
+      }
     }
+  }
+
+  private void injectRandomFault() {
+    injectFault(faults.pickFault(), pickRandom(random, cluster.getHosts()));
   }
 
   private void injectFault(Fault fault, SimulatedHost host) {
     if (isActive
-        && enabledFaults.contains(fault)
+        && faults.isEnabled(fault)
         && !hostFaults.isDestroyed(host)
-        && applyFault(fault, host)) {
+        && tryApplyFault(fault, host)) {
       simulator.trace(() -> "fault " + fault + " " + host);
-      counters.increment("fault " + fault);
+      faults.countFault(fault);
+      recordState();
     }
   }
 
   /** Returns false if the fault is not possible now. */
-  private boolean applyFault(Fault fault, SimulatedHost host) {
+  private boolean tryApplyFault(Fault fault, SimulatedHost host) {
+    return switch (fault) {
+      case ADD_NODE -> tryAddNode();
+      case REMOVE_NODE -> tryRemoveNode(host, false, false);
+      case FORCE_REMOVE_NODE -> tryRemoveNode(host, true, false);
+      case REPLACE_NODE -> tryRemoveNode(host, true, true);
+      case ABORT_TRANSFER, FORCE_TRANSFER -> tryEndTransfer(fault == Fault.FORCE_TRANSFER);
+      case REPLICA_SET_OUTAGE -> tryDisableReplicas();
+      case STALLED_BLOB -> tryStallBlob(host);
+      case EMPTY_DISK -> dataLossFaults.tryEmptyDisk(host);
+      case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);
+      case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);
+      case ISOLATED_PAIR_LOSS -> tryLoseIsolatedCopy(host);
+      case CLONED_DISK -> dataLossFaults.tryCloneDisk(host);
+      case CORRUPT_KEY -> dataLossFaults.tryCorruptKey(host);
+      // injectTransferFaults draws the first at the instant of a fence, and Workload the others.
+      case LATE_COMMIT, LATE_RETRY, OLD_CONTEXT, FALLING_SEQUENCE, NEW_EPOCH, LARGE_VALUE -> false;
+      default -> {
+        applyUnconditionalFault(fault, host);
+        yield true;
+      }
+    };
+  }
+
+  private void applyUnconditionalFault(Fault fault, SimulatedHost host) {
+    String end = "end " + fault;
     switch (fault) {
       case CRASH -> hostFaults.stopTemporarily(host, host::crash);
       case POWER_LOSS -> hostFaults.stopTemporarily(host, host::cutPower);
       case CLUSTER_POWER_LOSS ->
           cluster.getHosts().forEach(each -> hostFaults.stopTemporarily(each, each::cutPower));
-      case PAUSE -> {
-        if (!host.isResponsive()) {
-          return false;
-        }
-        SimulatedLoop loop = host.getLoop();
-        loop.pause();
-        undos.scheduleUndo("resume " + host, loop::resume);
-      }
-      case ISOLATION -> undos.scheduleUndo("end " + fault, networkFaults.isolateNode(host.getId()));
-      case TWO_WAY_PARTITION ->
-          undos.scheduleUndo("end " + fault, networkFaults.splitCluster(true));
-      case ONE_WAY_PARTITION ->
-          undos.scheduleUndo("end " + fault, networkFaults.splitCluster(false));
-      case PARTIAL_PARTITION ->
-          undos.scheduleUndo("end " + fault, networkFaults.blockRandomLinks());
-      case STALE_VIEW -> undos.scheduleUndo("end " + fault, networkFaults.blockViews(host.getId()));
-      case MESSAGE_TYPE_LOSS ->
-          undos.scheduleUndo("end " + fault, networkFaults.dropRandomMessageTypes());
-      case BLOCKED_REPAIR -> undos.scheduleUndo("end " + fault, networkFaults.blockRepair());
-      case UNRELIABLE_NETWORK -> undos.scheduleUndo("end " + fault, networkFaults.degradeLinks());
-      case SLOW_DISK -> {
-        host.getDisk().setSyncLatency(Duration.ofMillis(random.nextLong(5, 200)));
-        undos.scheduleUndo(
-            "restore disk latency " + host,
-            () -> host.getDisk().setSyncLatency(SimulatedDisk.HEALTHY_SYNC_LATENCY));
-      }
-      case STALLED_DISK -> setDiskCondition(host, SimulatedDisk.Condition.STALLED);
-      case FULL_DISK -> setDiskCondition(host, SimulatedDisk.Condition.FULL);
-      case FAILING_DISK -> setDiskCondition(host, SimulatedDisk.Condition.FAILING);
-      case SMALL_CLOCK_SKEW -> skewClock(host, 900);
-      case LARGE_CLOCK_SKEW -> {
-        if (hasSkewedClock) {
-          return false;
-        }
-        hasSkewedClock = true;
-        skewClock(host, 1L << random.nextInt(12, 23));
-      }
-      case DELAYED_COLLECTION -> {
-        if (!host.isRunning()) {
-          return false;
-        }
-        host.getStore().pauseCollection();
-      }
+      case PAUSE -> hostFaults.pauseTemporarily(host, SimulatedLoop::pause);
+      case SUSPENSION ->
+          drawHosts(host, 0.15)
+              .forEach(each -> hostFaults.pauseTemporarily(each, SimulatedLoop::suspend));
+      case ISOLATION -> undos.scheduleUndo(end, networkFaults.isolateNodes(List.of(host.getId())));
+      case TWO_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(true));
+      case ONE_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(false));
+      case PARTIAL_PARTITION -> undos.scheduleUndo(end, networkFaults.blockRandomLinks());
+      case STALE_VIEW -> undos.scheduleUndo(end, networkFaults.blockViews(host.getId()));
+      case MESSAGE_TYPE_LOSS -> undos.scheduleUndo(end, networkFaults.dropRandomMessageTypes());
+      case BLOCKED_REPAIR -> undos.scheduleUndo(end, networkFaults.blockRepair());
+      case UNRELIABLE_NETWORK -> undos.scheduleUndo(end, networkFaults.degradeLinks());
+      case SLOW_DISK -> hostFaults.slowDownDisk(host);
+      case STALLED_DISK ->
+          undos.scheduleUndo(end, HostFaults.setDiskCondition(List.of(host), Condition.STALLED));
+      case FULL_DISK ->
+          undos.scheduleUndo(end, HostFaults.setDiskCondition(List.of(host), Condition.FULL));
+      case FAILING_DISK ->
+          undos.scheduleUndo(end, HostFaults.setDiskCondition(List.of(host), Condition.FAILING));
+      case SLOW_LOOKUP -> hostFaults.enableAnomaly(drawHosts(host, 0.7), Anomaly.SLOW_LOOKUP);
+      case READ_ERROR -> hostFaults.enableAnomaly(drawHosts(host, 0.3), Anomaly.READ_ERROR);
+      case SHORT_SCAN_PAGE ->
+          hostFaults.enableAnomaly(drawHosts(host, 0.7), Anomaly.SHORT_SCAN_PAGE);
+      case SMALL_CLOCK_SKEW ->
+          hostFaults.skewClocks(List.of(host), ClockHistory.MIN_ERROR_MS - 100);
+      case LARGE_CLOCK_SKEW -> hostFaults.skewClocks(List.of(host), drawMaxSkewMs());
+      case SHARED_CLOCK_SKEW -> hostFaults.skewClocks(drawHosts(host, 0.7), drawMaxSkewMs());
+      case DELAYED_COLLECTION -> hostFaults.delayCollection(host);
       case FULL_REPAIR -> operator.startFullRepair();
-      case ADD_NODE -> {
-        if (cluster.getHosts().size() == MAX_HOST_COUNT) {
-          return false;
-        }
-        operator.addNode(cluster.addHost().getId());
-      }
-      case REMOVE_NODE -> {
-        if (!hostFaults.tryReserveRemoval(host)) {
-          return false;
-        }
-        operator.removeNode(host.getId(), false);
-      }
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
-      case LATE_COMMIT -> {
-        // It needs the instant of a fence, so only injectTransferFaults injects it.
+      default -> throw new IllegalArgumentException("fault=" + fault + " has a precondition");
+    }
+  }
+
+  private long drawMaxSkewMs() {
+    return 1L << random.nextInt(12, random.nextBoolean() ? 23 : 42);
+  }
+
+  /** Returns {@code host}, and each other host with {@code probability}. */
+  private List<SimulatedHost> drawHosts(SimulatedHost host, double probability) {
+    return cluster.getHosts().stream()
+        .filter(each -> each == host || random.nextDouble() < probability)
+        .toList();
+  }
+
+  /** A second outage would disable the fallbacks of the first. */
+  private boolean tryDisableReplicas() {
+    if (simulator.getNanos() < outageEndNanos) {
+      return false;
+    }
+    long durationMs = random.nextLong(40_000);
+    outageEndNanos = simulator.getNanos() + durationMs * 1_000_000;
+    List<NodeId> replicas = pickRandom(random, cluster.getView().getPlacements()).replicas();
+    simulator.trace(() -> "outage of " + replicas);
+    undos.scheduleUndo(
+        "end outage of " + replicas,
+        durationMs,
+        random.nextBoolean()
+            ? networkFaults.isolateNodes(replicas)
+            : HostFaults.setDiskCondition(
+                replicas.stream().map(cluster::getHost).toList(), Condition.FULL));
+    return true;
+  }
+
+  private boolean tryLoseIsolatedCopy(SimulatedHost host) {
+    SimulatedHost partner = pickRandom(random, cluster.getHosts());
+    return dataLossFaults.tryLoseIsolatedCopy(
+        host,
+        partner,
+        () -> {
+          makeUnreachable(partner);
+          Fault command = random.nextBoolean() ? Fault.FORCE_REMOVE_NODE : Fault.REPLACE_NODE;
+          simulator.scheduleMillis(random.nextLong(2_000), () -> injectFault(command, partner));
+        });
+  }
+
+  private void makeUnreachable(SimulatedHost host) {
+    Fault outage = pickRandom(random, List.of(Fault.ISOLATION, Fault.PAUSE, Fault.CRASH));
+    simulator.trace(() -> "fault " + outage + " " + host);
+    applyUnconditionalFault(outage, host);
+  }
+
+  private boolean tryStallBlob(SimulatedHost host) {
+    List<String> names = host.getDisk().getImage().getBlobNames();
+    if (!names.isEmpty()) {
+      hostFaults.stallBlob(
+          drawHosts(host, 0.5), random.nextInt(3) == 0 ? "" : pickRandom(random, names));
+    }
+    return !names.isEmpty();
+  }
+
+  private boolean tryAddNode() {
+    if (cluster.getHosts().size() == MAX_HOST_COUNT) {
+      return false;
+    }
+    operator.addNode(cluster.addHost().getId());
+    return true;
+  }
+
+  /** A round removes one node at most. A plain removal finds the node as other faults left it. */
+  private boolean tryRemoveNode(SimulatedHost host, boolean force, boolean addsReplacement) {
+    ClusterView view = cluster.getView();
+    boolean isPossible =
+        addsReplacement
+            ? cluster.getHosts().size() < MAX_HOST_COUNT
+            : view.getMembers().size() > Placement.REPLICA_COUNT;
+    if (hasRemovedNode || !isPossible || view.getMember(host.getId()) == null) {
+      return false;
+    }
+    boolean acceptDataLoss = force && random.nextBoolean();
+    if (force) {
+      if (!dataLossFaults.tryAbandonDisk(host, acceptDataLoss)) {
         return false;
       }
-      case ABORT_TRANSFER, FORCE_TRANSFER -> {
-        List<Transfer> transfers = new ArrayList<>();
-        for (Placement placement : cluster.getView().getPlacements()) {
-          if (placement.transfer() != null) {
-            transfers.add(placement.transfer());
-          }
-        }
-        if (transfers.isEmpty()) {
-          return false;
-        }
-        operator.endTransfer(pickRandom(random, transfers).id(), fault == Fault.FORCE_TRANSFER);
+      if (acceptDataLoss && random.nextBoolean()) {
+        simulator.trace(() -> "destroy " + host);
+        hostFaults.destroyHost(host);
+        dataLosses.recordLoss(host, simulator.getNanos());
+      } else {
+        makeUnreachable(host);
       }
-      case EMPTY_DISK,
-          ROLLED_BACK_DISK,
-          RECENTLY_ROLLED_BACK_DISK,
-          RESTORED_UNIQUE_WRITES,
-          CORRUPT_KEY,
-          FORCE_REMOVE_NODE -> {
-        return hostFaults.tryDestroyData(fault, host);
-      }
+    }
+    hasRemovedNode = true;
+    if (addsReplacement) {
+      operator.replaceNode(host.getId(), cluster.addHost().getId(), acceptDataLoss);
+    } else {
+      operator.removeNode(host.getId(), force, acceptDataLoss);
     }
     return true;
   }
 
+  private boolean tryEndTransfer(boolean force) {
+    List<Transfer> transfers = new ArrayList<>();
+    for (Placement placement : cluster.getView().getPlacements()) {
+      if (placement.transfer() != null) {
+        transfers.add(placement.transfer());
+      }
+    }
+    if (!transfers.isEmpty()) {
+      operator.endTransfer(pickRandom(random, transfers).id(), force);
+    }
+    return !transfers.isEmpty();
+  }
+
   private void abortBeforeCommit(Transfer transfer) {
     simulator.trace(() -> "fault " + Fault.LATE_COMMIT + " " + transfer);
-    counters.increment("fault " + Fault.LATE_COMMIT);
     simulator.scheduleMillis(100, networkFaults.delayRingCommands(transfer.target(), 300));
     simulator.scheduleMillis(100, () -> operator.endTransfer(transfer.id(), false));
-  }
-
-  private void setDiskCondition(SimulatedHost host, SimulatedDisk.Condition condition) {
-    host.getDisk().setCondition(condition);
-    undos.scheduleUndo(
-        "restore disk " + host, () -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
-  }
-
-  private void skewClock(SimulatedHost host, long maxSkewMs) {
-    long skewMs = random.nextLong(-maxSkewMs, maxSkewMs);
-    simulator.trace(() -> "clock of " + host + " is off by " + skewMs + " ms");
-    host.setClockSkewMs(skewMs);
-    undos.scheduleUndo("restore clock " + host, () -> host.setClockSkewMs(0));
   }
 }

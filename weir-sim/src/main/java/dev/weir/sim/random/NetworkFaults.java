@@ -2,11 +2,14 @@ package dev.weir.sim.random;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.SimulatedNetwork;
 import dev.weir.sim.runtime.SimulatedNetwork.Conditions;
 import dev.weir.sim.runtime.SimulatedNetwork.FrameFilter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -25,6 +28,8 @@ final class NetworkFaults {
   private final SimulatedNetwork network;
   private final SplittableRandom random;
   private final List<FrameFilter> filters = new ArrayList<>();
+  private final Map<List<NodeId>, Integer> faultCountsByLink = new HashMap<>();
+  private final List<NodeId> lossyReceivers = new ArrayList<>();
 
   NetworkFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -32,8 +37,30 @@ final class NetworkFaults {
     this.random = cluster.getSimulator().getRandom().split();
   }
 
-  Runnable isolateNode(NodeId node) {
-    return blockLinks((sender, receiver) -> sender.equals(node) != receiver.equals(node));
+  /** Returns whether both nodes get each other's messages, apart from ring changes and repair. */
+  boolean isLinkHealthy(NodeId left, NodeId right) {
+    return !network.isBlocked(left, right)
+        && !network.isBlocked(right, left)
+        && !lossyReceivers.contains(left)
+        && !lossyReceivers.contains(right)
+        && network.getConditions().equals(Conditions.HEALTHY);
+  }
+
+  boolean dropsMessages() {
+    return !filters.isEmpty();
+  }
+
+  /** Cuts {@code nodes} off from the others, but not from each other. */
+  Runnable isolateNodes(List<NodeId> nodes) {
+    return blockLinks((sender, receiver) -> nodes.contains(sender) != nodes.contains(receiver));
+  }
+
+  /** Splits the cluster at random, with {@code left} and {@code right} on different sides. */
+  Runnable separateNodes(NodeId left, NodeId right) {
+    List<NodeId> side = new ArrayList<>(drawNodes(2));
+    side.add(left);
+    side.remove(right);
+    return isolateNodes(side);
   }
 
   Runnable splitCluster(boolean isTwoWay) {
@@ -55,7 +82,7 @@ final class NetworkFaults {
   }
 
   Runnable blockRepair() {
-    return dropMessages(cluster.getNodeIds(), REPAIR_MESSAGE_IDS);
+    return dropMessages(listAddresses(), REPAIR_MESSAGE_IDS);
   }
 
   Runnable delayRingCommands(NodeId node, long delayMs) {
@@ -64,9 +91,16 @@ final class NetworkFaults {
   }
 
   Runnable dropRandomMessageTypes() {
-    return dropMessages(
-        drawNodes(2),
-        IntStream.range(0, 256).filter(id -> random.nextInt(6) == 0).boxed().toList());
+    List<NodeId> receivers = drawNodes(2);
+    lossyReceivers.addAll(receivers);
+    Runnable removeFilter =
+        dropMessages(
+            receivers,
+            IntStream.range(0, 256).filter(id -> random.nextInt(6) == 0).boxed().toList());
+    return () -> {
+      removeFilter.run();
+      receivers.forEach(lossyReceivers::remove);
+    };
   }
 
   Runnable degradeLinks() {
@@ -95,8 +129,8 @@ final class NetworkFaults {
 
   private Runnable blockLinks(BiPredicate<NodeId, NodeId> isBlocked) {
     List<List<NodeId>> links = new ArrayList<>();
-    for (NodeId sender : cluster.getNodeIds()) {
-      for (NodeId receiver : cluster.getNodeIds()) {
+    for (NodeId sender : listAddresses()) {
+      for (NodeId receiver : listAddresses()) {
         if (isBlocked.test(sender, receiver)) {
           network.blockLink(sender, receiver);
           links.add(List.of(sender, receiver));
@@ -104,12 +138,23 @@ final class NetworkFaults {
       }
     }
     cluster.getSimulator().trace(() -> "block links " + links);
-    return () -> links.forEach(link -> network.unblockLink(link.get(0), link.get(1)));
+    links.forEach(link -> faultCountsByLink.merge(link, 1, Integer::sum));
+    return () -> links.forEach(this::releaseLink);
+  }
+
+  private void releaseLink(List<NodeId> link) {
+    if (faultCountsByLink.merge(link, -1, Integer::sum) == 0) {
+      network.unblockLink(link.get(0), link.get(1));
+    }
+  }
+
+  private List<NodeId> listAddresses() {
+    return cluster.getHostsAndClones().stream().map(SimulatedHost::getAddress).toList();
   }
 
   /** Selects each node with probability {@code 1 / inverseProbability}. */
   private List<NodeId> drawNodes(int inverseProbability) {
-    return cluster.getNodeIds().stream()
+    return listAddresses().stream()
         .filter(node -> random.nextInt(inverseProbability) == 0)
         .toList();
   }

@@ -42,11 +42,19 @@ final class Operator {
         target -> target.getOperations().addNodes(List.of(node), false));
   }
 
-  void removeNode(NodeId node, boolean force) {
+  void removeNode(NodeId node, boolean force, boolean acceptDataLoss) {
     repeatUntil(
         () -> cluster.getView().isBanned(node),
-        force ? "remove node by force" : "remove node",
-        target -> target.getOperations().removeNode(node, force, force, false));
+        (force ? "remove node by force" : "remove node")
+            + (acceptDataLoss ? " with data loss" : ""),
+        target -> target.getOperations().removeNode(node, force, acceptDataLoss, false));
+  }
+
+  void replaceNode(NodeId node, NodeId replacement, boolean acceptDataLoss) {
+    repeatUntil(
+        () -> cluster.getView().isBanned(node),
+        acceptDataLoss ? "replace node with data loss" : "replace node",
+        target -> target.getOperations().replaceNode(node, replacement, acceptDataLoss, false));
   }
 
   void hangTransfers(int count) {

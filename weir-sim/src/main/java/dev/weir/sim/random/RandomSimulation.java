@@ -1,6 +1,8 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,91 +20,130 @@ public final class RandomSimulation {
   /** Two runs of one seed have the same {@code traceHash}. */
   public record Result(long traceHash, Counters counters) {}
 
-  /** Faults that interact. Each seed draws those of one group more often than the others. */
-  private static final List<List<Fault>> EMPHASES =
-      List.of(
-          List.of(Fault.CRASH),
-          List.of(Fault.BLOCKED_REPAIR, Fault.PARTIAL_PARTITION, Fault.ISOLATION, Fault.EMPTY_DISK),
-          List.of(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.LATE_COMMIT, Fault.BLOCKED_REPAIR),
-          List.of(Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION),
-          List.of(Fault.ADD_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION, Fault.EMPTY_DISK),
-          List.of(Fault.REMOVE_NODE, Fault.HANG_TRANSFER, Fault.FORCE_TRANSFER, Fault.ISOLATION),
-          List.of(Fault.MESSAGE_TYPE_LOSS, Fault.POWER_LOSS, Fault.ROLLED_BACK_DISK),
-          List.of(Fault.RESTORED_UNIQUE_WRITES, Fault.DELAYED_COLLECTION),
-          List.of(Fault.PARTIAL_PARTITION, Fault.STALLED_DISK, Fault.FORCE_REMOVE_NODE));
+  private static final Duration DEFAULT_GRACE_PERIOD = Duration.ofMinutes(10);
 
-  private RandomSimulation() {}
+  private final SplittableRandom random;
+  private final Counters counters = new Counters();
+  private final boolean hasLongRounds;
+  private final boolean hasShortGracePeriod;
+  private final SimulatedCluster cluster;
+  private final FaultInjector injector;
+  private final Workload workload;
+  private final Workload healingWorkload;
 
-  /** Throws {@link AssertionError}, with the replay command, if a promise is broken. */
-  public static Result runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+  private RandomSimulation(
+      long seed, @Nullable FaultProfile onlyProfile, @Nullable Consumer<String> traceOutput) {
+    random = new SplittableRandom(seed).split();
+    FaultProfile profile =
+        onlyProfile != null
+            ? onlyProfile
+            : RandomChoices.pickRandom(random, List.of(FaultProfile.values()));
+    var faults =
+        new EnabledFaults(
+            onlyProfile != null ? profile.faults : selectFaults(profile), random.split(), counters);
+    hasLongRounds = profile.needsLongRounds || random.nextInt(10) == 0;
+    hasShortGracePeriod = hasLongRounds || random.nextInt(4) > 0;
+    Duration gracePeriod =
+        hasShortGracePeriod
+            ? Duration.ofSeconds(hasLongRounds && random.nextInt(3) == 0 ? 12 : 5)
+            : DEFAULT_GRACE_PERIOD;
+    cluster =
+        SimulatedCluster.builder()
+            .seed(random.nextLong())
+            .nodeCount(random.nextInt(profile == FaultProfile.LONG_OUTAGES ? 5 : 3, 7))
+            .partitionCount(1 << random.nextInt(1, hasLongRounds ? 3 : 4))
+            .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
+            .setting("tombstone.grace_ms", String.valueOf(gracePeriod.toMillis()))
+            .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
+            .traceOutput(traceOutput)
+            .build();
+    cluster
+        .getSimulator()
+        .trace(
+            () ->
+                "profile %s, grace period %s, faults %s on %s"
+                    .formatted(
+                        profile, gracePeriod, faults.faults(), cluster.getView().getPlacements()));
+    injector = new FaultInjector(cluster, faults, hasLongRounds);
+    var sender = new RequestSender(cluster, counters, injector.health, injector.clocks);
+    workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
+    healingWorkload =
+        new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "load");
+  }
+
+  /**
+   * Throws {@link AssertionError}, with the replay command, if a promise is broken.
+   *
+   * @param onlyProfile restricts the faults; null lets the seed choose among all
+   */
+  public static Result runSeed(
+      long seed, @Nullable FaultProfile onlyProfile, @Nullable Consumer<String> traceOutput) {
     try {
-      return runRounds(seed, traceOutput);
+      return new RandomSimulation(seed, onlyProfile, traceOutput).runRounds();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
-          "seed %d: %s%n  replay: bin/weir-sim --trace %d".formatted(seed, e.getMessage(), seed),
+          "seed %d: %s%n  replay: bin/weir-sim --trace %d%s"
+              .formatted(seed, e.getMessage(), seed, onlyProfile == null ? "" : " " + onlyProfile),
           e);
     }
   }
 
-  private static Result runRounds(long seed, @Nullable Consumer<String> traceOutput) {
-    SplittableRandom random = new SplittableRandom(seed).split();
-    SimulatedCluster cluster =
-        SimulatedCluster.builder()
-            .seed(random.nextLong())
-            .nodeCount(random.nextInt(3, 7))
-            .partitionCount(1 << random.nextInt(1, 4))
-            .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
-            .setting("tombstone.grace_ms", random.nextInt(4) == 0 ? "600000" : "5000")
-            .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
-            .traceOutput(traceOutput)
-            .build();
-    Simulator simulator = cluster.getSimulator();
-    var counters = new Counters();
-    var dataLosses = new DataLossLog();
-    var workload = new Workload(cluster, counters, dataLosses, "key");
-    var healingWorkload = new Workload(cluster, counters, dataLosses, "load");
-    List<Fault> faults = selectFaults(random);
-    simulator.trace(() -> "faults " + faults + " on " + cluster.getView().getPlacements());
-    var injector =
-        new FaultInjector(cluster, counters, dataLosses, faults, workload::readRecentKeys);
-    var restartedWriters = new RestartedWriters(cluster, counters, dataLosses);
-    if (seed % 3 == 0) {
-      restartedWriters.removeValues();
+  private Result runRounds() {
+    if (hasShortGracePeriod && random.nextInt(4) == 0) {
+      // The faults then meet keys that are being collected.
+      workload.start(60);
+      cluster.runFor(Duration.ofSeconds(random.nextLong(6, 14)));
     }
-    for (int round = random.nextInt(1, 3); round > 0; round--) {
-      workload.start(random.nextLong(5, 40));
-      restartedWriters.start();
-      injector.runRound(Duration.ofSeconds(random.nextLong(2, 16)), random.nextLong(100, 1_500));
-      workload.stop();
-      restartedWriters.stop();
-      healingWorkload.start(100);
-      // Requests and delayed frames from before the healing may still change the keys.
-      cluster.runFor(Duration.ofMillis(4_500));
-      cluster.waitUntilConverged(workload::usesKey);
-      healingWorkload.stop();
-      injector.stopRemovedNodes();
-      cluster.runFor(Duration.ofMillis(200));
-      cluster.waitUntilConverged();
-      dataLosses.hasUndetectableLoss = false;
+    for (int round = hasLongRounds ? 1 : random.nextInt(1, 3); round > 0; round--) {
+      runRound();
+    }
+    if (hasShortGracePeriod && random.nextInt(8) == 0) {
+      workload.waitUntilExpiredKeysAreCollected();
       workload.checkConvergedState();
-      healingWorkload.checkConvergedState();
     }
     cluster.runFor(Duration.ZERO);
+    Simulator simulator = cluster.getSimulator();
     counters.add("events", simulator.getEventCount());
     counters.add("simulated seconds", simulator.getNanos() / 1_000_000_000);
     return new Result(simulator.getTraceHash(), counters);
   }
 
+  private void runRound() {
+    workload.start(hasLongRounds ? random.nextLong(30, 120) : random.nextLong(5, 40));
+    injector.runRound(
+        Duration.ofSeconds(hasLongRounds ? random.nextLong(15, 40) : random.nextLong(2, 16)),
+        hasLongRounds ? random.nextLong(1_000, 6_000) : random.nextLong(100, 1_500),
+        workload::readRecentKeys);
+    workload.stop();
+    healingWorkload.start(100);
+    // Requests and delayed frames from before the healing may still change the keys.
+    cluster.runFor(Duration.ofMillis(4_500));
+    cluster.waitUntilConverged(workload::usesKey);
+    healingWorkload.stop();
+    injector.stopRemovedNodes();
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.waitUntilConverged();
+    workload.checkConvergedState();
+    healingWorkload.checkConvergedState();
+    cluster.getHosts().stream().filter(SimulatedHost::isRunning).forEach(this::checkReportedLosses);
+  }
+
+  private void checkReportedLosses(SimulatedHost host) {
+    List<DataLoss> losses = host.getNode().getRepair().getCatchUp().getLossDetector().listLosses();
+    if (!losses.isEmpty()) {
+      cluster.getSimulator().fail("node " + host + " reports a false DATA_LOSS: " + losses, null);
+    }
+  }
+
   /** With all faults at once the cluster is mostly down, and deep interleavings never occur. */
-  private static List<Fault> selectFaults(SplittableRandom random) {
-    double share = random.nextDouble(0.05, 0.6);
-    List<Fault> faults =
+  private List<Fault> selectFaults(FaultProfile profile) {
+    double share = random.nextInt(4) == 0 ? 0.03 : random.nextDouble(0.05, 0.5);
+    List<Fault> others =
         Arrays.stream(Fault.values())
             .filter(
                 fault ->
                     random.nextDouble() < (fault == Fault.CLUSTER_POWER_LOSS ? share / 3 : share))
             .toList();
-    List<Fault> emphasized = RandomChoices.pickRandom(random, EMPHASES);
-    return Stream.of(faults, emphasized, emphasized).flatMap(List::stream).toList();
+    return Stream.of(others, profile.faults, profile.faults).flatMap(List::stream).toList();
   }
 }

@@ -1,98 +1,180 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Sends each request through a random node, counts its answer, and checks promise 5 for it. */
-record RequestSender(SimulatedCluster cluster, SplittableRandom random, Counters counters) {
-  void sendWrite(
-      String description,
-      WriteRequest request,
-      Consumer<WriteOutcome> onResult,
-      Consumer<ErrorCode> onError) {
-    this.<WriteOutcome>sendRequest(
-        request.key() + ": " + description,
-        (host, callback) ->
-            host.getNode().getCoordinator().write(request, host.getLoop().getNanos(), callback),
-        outcome -> {
-          counters.increment("write " + outcome);
-          onResult.accept(outcome);
-        },
-        onError);
+/** Sends each request through a random node, and checks that it is answered, and when accepted. */
+final class RequestSender {
+  private final SimulatedCluster cluster;
+  private final Simulator simulator;
+  private final SplittableRandom random;
+  private final Counters counters;
+  private final HealthHistory health;
+  private final ClockHistory clocks;
+
+  RequestSender(
+      SimulatedCluster cluster, Counters counters, HealthHistory health, ClockHistory clocks) {
+    this.cluster = cluster;
+    this.simulator = cluster.getSimulator();
+    this.random = simulator.getRandom().split();
+    this.counters = counters;
+    this.health = health;
+    this.clocks = clocks;
   }
 
-  void sendRead(Key key, boolean allowsStale, Consumer<ReadResult> onResult) {
-    this.<ReadResult>sendRequest(
-        key + ": read",
-        (host, callback) ->
-            host.getNode()
-                .getCoordinator()
-                .read(key, allowsStale, host.getLoop().getNanos(), callback),
-        result -> {
-          counters.increment("read " + result.source());
-          onResult.accept(result);
-        },
-        code -> {});
-  }
-
-  private <T> void sendRequest(
-      String description,
-      BiConsumer<SimulatedHost, ResultCallback<T>> call,
-      Consumer<T> onResult,
-      Consumer<ErrorCode> onError) {
-    Simulator simulator = cluster.getSimulator();
+  /** Returns a request that the caller sends at once, unless no node is responsive. */
+  Optional<Request> openRequest() {
     List<SimulatedHost> hosts =
-        cluster.getHosts().stream().filter(SimulatedHost::isResponsive).toList();
-    if (hosts.isEmpty()) {
-      return;
+        cluster.getHostsAndClones().stream().filter(SimulatedHost::isResponsive).toList();
+    return hosts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Request(RandomChoices.pickRandom(random, hosts)));
+  }
+
+  /** One request to one coordinator. */
+  final class Request {
+    final RequestInterval interval;
+    private final SimulatedHost host;
+    private final SimulatedLoop loop;
+    private final Coordinator coordinator;
+
+    private Request(SimulatedHost host) {
+      this.host = host;
+      this.loop = host.getLoop();
+      this.coordinator = host.getNode().getCoordinator();
+      this.interval = clocks.openInterval(host);
     }
-    SimulatedHost host = RandomChoices.pickRandom(random, hosts);
-    SimulatedLoop loop = host.getLoop();
-    long pauseCount = loop.getPauseCount();
-    var callback =
-        new ResultCallback<T>() {
-          boolean isAnswered;
 
-          @Override
-          public void onSuccess(T result) {
-            recordAnswer(
-                result instanceof ReadResult read
-                    ? read.source() + " " + SimulatedCluster.decodeValues(read.siblings())
-                    : result);
-            onResult.accept(result);
-          }
+    /** Returns another request to the same coordinator. */
+    Request openPipelinedRequest() {
+      return new Request(host);
+    }
 
-          @Override
-          public void onFailure(ErrorCode code, String message) {
-            recordAnswer(code + " " + message);
-            counters.increment("error " + code);
-            onError.accept(code);
-          }
+    void sendWrite(
+        Object description, WriteRequest request, Consumer<Response<WriteOutcome>> onResponse) {
+      List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
+      this.<WriteOutcome>send(
+          () -> request.key() + ": " + description,
+          callback -> coordinator.write(request, loop.getNanos(), callback),
+          response -> {
+            if (response.isSuccess()) {
+              counters.increment("write " + response.getResult());
+            } else if (!isSuperseded(response) && !hasTooManySiblings(response)) {
+              checkLiveness(request.key(), targets, response);
+            }
+            onResponse.accept(response);
+          });
+    }
 
-          void recordAnswer(Object answer) {
-            simulator.trace(() -> description + " via " + host + " -> " + answer);
-            isAnswered = true;
-          }
-        };
-    loop.execute(() -> call.accept(host, callback));
-    loop.schedule(
-        SimulatedCluster.REQUEST_TIMEOUT.toNanos(),
-        () -> {
-          if (!callback.isAnswered && loop.getPauseCount() == pauseCount) {
-            simulator.fail(description + " via " + host + " got no answer within 2 s", null);
-          }
-        });
+    void sendRead(Key key, boolean allowsStale, Consumer<ReadResult> onResult) {
+      this.<ReadResult>send(
+          () -> key + ": read",
+          callback -> coordinator.read(key, allowsStale, loop.getNanos(), callback),
+          response -> {
+            if (response.isSuccess()) {
+              counters.increment("read " + response.getResult().source());
+              onResult.accept(response.getResult());
+            }
+          });
+    }
+
+    /** A write whose coordinator could reach two healthy nodes throughout is acknowledged. */
+    private void checkLiveness(Key key, List<SimulatedHost> initialTargets, Response<?> response) {
+      List<SimulatedHost> targets =
+          health.listWriteTargets(host, key).stream().filter(initialTargets::contains).toList();
+      if (targets.size() >= 2) {
+        simulator.fail(
+            "a write of %s via %s failed although %s are healthy: %s"
+                .formatted(key, host, targets, response.getErrorMessage()),
+            null);
+      }
+    }
+
+    private <T> void send(
+        Supplier<String> description,
+        Consumer<ResultCallback<T>> call,
+        Consumer<Response<T>> onResponse) {
+      var response = new Response<T>();
+      var callback =
+          new ResultCallback<T>() {
+            @Override
+            public void onSuccess(T result) {
+              response.onSuccess(result);
+              finishRequest();
+            }
+
+            @Override
+            public void onFailure(ErrorCode code, String message) {
+              response.onFailure(code, message);
+              counters.increment("error " + code);
+              finishRequest();
+            }
+
+            void finishRequest() {
+              simulator.trace(
+                  () -> description.get() + " via " + host + " -> " + describeResponse(response));
+              clocks.closeInterval(interval);
+              onResponse.accept(response);
+            }
+          };
+      loop.execute(() -> call.accept(callback));
+      scheduleTimeout(description, response, loop.getPauseCount());
+    }
+
+    /** Promise 5: a coordinator that is neither paused nor killed answers within 2 s. */
+    private void scheduleTimeout(
+        Supplier<String> description, Response<?> response, long pauseCount) {
+      simulator.schedule(
+          SimulatedCluster.REQUEST_TIMEOUT.toNanos(),
+          () -> {
+            if (response.isDone()) {
+              return;
+            }
+            if (loop.isKilled()) {
+              simulator.trace(() -> description.get() + " via " + host + " -> no answer");
+              clocks.closeInterval(interval);
+            } else if (loop.getPauseCount() == pauseCount) {
+              simulator.fail(
+                  description.get() + " via " + host + " got no answer within 2 s", null);
+            } else {
+              scheduleTimeout(description, response, pauseCount);
+            }
+          });
+    }
+  }
+
+  /** A refused write whose context may still take effect has the code {@code UNAVAILABLE}. */
+  static boolean isSuperseded(Response<?> response) {
+    return response.getErrorMessage().contains(" is replaced by ");
+  }
+
+  private static boolean hasTooManySiblings(Response<?> response) {
+    return response.getErrorMessage().contains(Limits.MAX_SIBLING_COUNT + " siblings");
+  }
+
+  private static String describeResponse(Response<?> response) {
+    if (!response.isSuccess()) {
+      return response.getErrorMessage();
+    }
+    return response.getResult() instanceof ReadResult read
+        ? read.source() + " " + KeyClients.getValueNames(read.siblings())
+        : response.getResult().toString();
   }
 }

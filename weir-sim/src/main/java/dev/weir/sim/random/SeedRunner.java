@@ -5,6 +5,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on all available processors. */
 public final class SeedRunner {
@@ -13,14 +15,19 @@ public final class SeedRunner {
 
   private static final String USAGE =
       """
-      usage: weir-sim FIRST_SEED SEED_COUNT   run seeds on all processors
-             weir-sim --trace SEED            replay one seed and print its history""";
+      usage: weir-sim FIRST_SEED SEED_COUNT [PROFILE]   run seeds on all processors
+             weir-sim --trace SEED [PROFILE]            replay one seed and print its history
+      A profile restricts the faults: %s"""
+          .formatted(List.of(FaultProfile.values()));
 
   private SeedRunner() {}
 
   /** Calls {@code onFailure}, from any thread, as soon as a seed fails. */
   public static Summary runSeeds(
-      long firstSeed, long seedCount, Consumer<AssertionError> onFailure) {
+      long firstSeed,
+      long seedCount,
+      @Nullable FaultProfile onlyProfile,
+      Consumer<AssertionError> onFailure) {
     var nextSeed = new AtomicLong(firstSeed);
     var failures = new ConcurrentSkipListMap<Long, AssertionError>();
     var total = new Counters();
@@ -33,7 +40,7 @@ public final class SeedRunner {
                   seed < firstSeed + seedCount;
                   seed = nextSeed.getAndIncrement()) {
                 try {
-                  counters.addAll(RandomSimulation.runSeed(seed, null).counters());
+                  counters.addAll(RandomSimulation.runSeed(seed, onlyProfile, null).counters());
                 } catch (AssertionError e) {
                   failures.put(seed, e);
                   onFailure.accept(e);
@@ -46,7 +53,12 @@ public final class SeedRunner {
   }
 
   public static void main(String[] arguments) {
-    if (arguments.length != 2
+    FaultProfile profile =
+        Stream.of(FaultProfile.values())
+            .filter(it -> arguments.length == 3 && it.name().equalsIgnoreCase(arguments[2]))
+            .findFirst()
+            .orElse(null);
+    if (arguments.length != (profile == null ? 2 : 3)
         || !arguments[0].matches("--trace|\\d{1,18}")
         || !arguments[1].matches("\\d{1,18}")) {
       System.err.println(USAGE);
@@ -54,7 +66,8 @@ public final class SeedRunner {
     }
     long number = Long.parseLong(arguments[1]);
     if (arguments[0].equals("--trace")) {
-      RandomSimulation.Result result = RandomSimulation.runSeed(number, System.out::println);
+      RandomSimulation.Result result =
+          RandomSimulation.runSeed(number, profile, System.out::println);
       System.out.printf("%strace hash %016x%n", result.counters(), result.traceHash());
       return;
     }
@@ -62,6 +75,7 @@ public final class SeedRunner {
         runSeeds(
             Long.parseLong(arguments[0]),
             number,
+            profile,
             failure -> System.out.println(failure.getMessage()));
     System.out.printf(
         "%s%,d of %,d seeds failed%n", summary.counters(), summary.failures().size(), number);

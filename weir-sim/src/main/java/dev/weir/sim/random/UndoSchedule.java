@@ -10,19 +10,25 @@ final class UndoSchedule {
   private final Simulator simulator;
   private final SplittableRandom random;
   private final int minDurationBits;
+  private final int maxDurationBits;
   private final Runnable onUndo;
   private final Set<Runnable> pendingUndos = new LinkedHashSet<>();
 
-  UndoSchedule(Simulator simulator, SplittableRandom random, Runnable onUndo) {
+  UndoSchedule(
+      Simulator simulator, SplittableRandom random, boolean hasLongRounds, Runnable onUndo) {
     this.simulator = simulator;
     this.random = random;
-    this.minDurationBits = random.nextInt(5, 13);
+    this.minDurationBits = hasLongRounds ? random.nextInt(10, 16) : random.nextInt(5, 13);
+    this.maxDurationBits = hasLongRounds ? 16 : 15;
     this.onUndo = onUndo;
   }
 
   /** Durations are log-uniform, from one that ends within a request to one that lasts the round. */
   void scheduleUndo(String description, Runnable action) {
-    scheduleUndo(description, random.nextLong(1L << random.nextInt(minDurationBits, 16)), action);
+    scheduleUndo(
+        description,
+        random.nextLong(1L << random.nextInt(minDurationBits, maxDurationBits + 1)),
+        action);
   }
 
   void scheduleUndo(String description, long delayMs, Runnable action) {

@@ -1,9 +1,8 @@
 package dev.weir.sim.random;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.weir.sim.random.KeyClients.getValueNames;
+import static dev.weir.sim.random.RandomChoices.pickRandom;
 
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ReadSource;
@@ -11,64 +10,72 @@ import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.KeyOracle;
-import dev.weir.sim.check.WriteRecord;
+import dev.weir.sim.check.KeyOracle.DiskContent;
+import dev.weir.sim.check.WriteAttempt;
+import dev.weir.sim.random.KeyClients.Write;
+import dev.weir.sim.random.RequestSender.Request;
 import dev.weir.sim.runtime.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/**
- * Random clients on a few keys: puts and deletes with writers, contexts and TTLs, retries, late
- * sequences and reads. Every answer is checked when it arrives.
- */
+/** Random reads and writes on a few keys. Every answer is checked when it arrives. */
 final class Workload {
-  private static final int WRITER_COUNT = 2;
   private static final int HOT_KEY_COUNT = 8;
   private static final int MAX_RETRY_COUNT = 2;
 
-  /** A key with its history. */
-  private static final class TrackedKey {
-    final Key key;
-    final KeyOracle oracle = new KeyOracle();
-    final long[] sequences = new long[WRITER_COUNT];
-    @Nullable ReadResult lastRead;
+  /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
+  private static final int READ_BURST_SIZE = 32;
 
-    TrackedKey(String name) {
-      key = Key.of(name);
-    }
-  }
+  private static final int COLLECTION_TIMEOUT_SECONDS = 120;
+
+  private record TrackedKey(Key key, int partitionIndex, KeyClients clients, KeyOracle oracle) {}
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SplittableRandom random;
   private final RequestSender sender;
+  private final EnabledFaults faults;
   private final DataLossLog dataLosses;
+  private final Duration gracePeriod;
   private final String keyPrefix;
   private final List<TrackedKey> keys = new ArrayList<>();
-  private int writeCount;
+
+  /** Without new keys, every hint is soon overwritten and no old version is left in one. */
+  private final boolean addsKeys;
 
   /** Rises on every start and stop, which ends the timers of the previous run. */
   private int generation;
 
-  Workload(SimulatedCluster cluster, Counters counters, DataLossLog dataLosses, String keyPrefix) {
+  Workload(
+      SimulatedCluster cluster,
+      RequestSender sender,
+      EnabledFaults faults,
+      DataLossLog dataLosses,
+      Duration gracePeriod,
+      String keyPrefix) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
-    this.sender = new RequestSender(cluster, random, counters);
+    this.sender = sender;
+    this.faults = faults;
     this.dataLosses = dataLosses;
+    this.gracePeriod = gracePeriod;
     this.keyPrefix = keyPrefix;
-    for (int i = random.nextInt(2, 12); i > 0; i--) {
+    this.addsKeys = random.nextInt(faults.isEnabled(Fault.REPLICA_SET_OUTAGE) ? 2 : 20) > 0;
+    for (int i = addsKeys ? random.nextInt(2, 12) : 1; i > 0; i--) {
       addKey();
     }
   }
 
   void start(long meanIntervalMs) {
     generation++;
-    runClients(meanIntervalMs);
+    runClients(addsKeys ? meanIntervalMs : 3 * meanIntervalMs);
   }
 
   void stop() {
@@ -78,7 +85,8 @@ final class Workload {
   /** Reads within 100 ms, before repair can hide that a node answers from incomplete data. */
   void readRecentKeys() {
     for (TrackedKey tracked : keys.subList(Math.max(0, keys.size() - HOT_KEY_COUNT), keys.size())) {
-      scheduleWhileRunning(random.nextInt(100), () -> sendRead(tracked));
+      TrackedKey selected = random.nextInt(4) == 0 ? pickRandom(random, keys) : tracked;
+      scheduleWhileRunning(random.nextInt(100), () -> sendRead(selected));
     }
   }
 
@@ -90,131 +98,173 @@ final class Workload {
   void checkConvergedState() {
     for (TrackedKey tracked : keys) {
       String name = tracked.key.toString();
-      for (SimulatedHost replica : cluster.getReplicas(name)) {
-        KeyState state =
-            replica.getStore().getState(cluster.getPlacement(name).partitionIndex(), tracked.key);
-        Set<String> values =
-            new LinkedHashSet<>(
-                SimulatedCluster.decodeValues(
-                    ConvergenceChecker.getLiveVersions(state, simulator.getWallClockMillis())));
-        reportViolation(
+      List<SimulatedHost> replicas = cluster.getReplicas(name);
+      for (SimulatedHost replica : replicas) {
+        KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
+        checkConvergedValues(
             tracked,
-            "converged replica " + replica + " holds " + values,
-            tracked.oracle.checkConverged(values, simulator.getNanos()));
+            "converged replica " + replica + " holds ",
+            getValueNames(
+                ConvergenceChecker.getLiveVersions(state, simulator.getWallClockMillis())));
       }
-      Set<String> values =
-          new LinkedHashSet<>(cluster.readValues(cluster.getReplicas(name).get(0), name));
-      reportViolation(
-          tracked,
-          "read after convergence returned " + values,
-          tracked.oracle.checkConverged(values, simulator.getNanos()));
+      var read = cluster.waitForResponse(cluster.submitRead(replicas.get(0), name, false));
+      checkConvergedValues(
+          tracked, "read after convergence returned ", getValueNames(read.getResult().siblings()));
     }
   }
 
+  /** Runs until no replica holds anything of the keys that had only short TTLs and deletes. */
+  void waitUntilExpiredKeysAreCollected() {
+    int elapsedSeconds = 0;
+    for (TrackedKey tracked : keys) {
+      if (!tracked.oracle.expiresWithin(KeyClients.MAX_SHORT_TTL_SECONDS)) {
+        continue;
+      }
+      for (SimulatedHost replica : cluster.getReplicas(tracked.key.toString())) {
+        Supplier<KeyState> state =
+            () -> replica.getStore().getState(tracked.partitionIndex, tracked.key);
+        while (!state.get().isEmpty()) {
+          if (elapsedSeconds++ == COLLECTION_TIMEOUT_SECONDS) {
+            throw new AssertionError(
+                "expired key %s is not collected on %s: %s"
+                    .formatted(tracked.key, replica, state.get()));
+          }
+          cluster.runFor(Duration.ofSeconds(1));
+        }
+      }
+      faults.counters().increment("collected key");
+    }
+  }
+
+  private void checkConvergedValues(TrackedKey tracked, String source, Set<String> values) {
+    reportViolation(
+        tracked,
+        () -> source + values,
+        tracked.oracle.checkConverged(values, simulator.getNanos()));
+  }
+
   private TrackedKey addKey() {
-    var tracked = new TrackedKey(keyPrefix + keys.size());
+    String name = keyPrefix + keys.size();
+    Key key = Key.of(name);
+    var tracked =
+        new TrackedKey(
+            key,
+            cluster.getPlacement(name).partitionIndex(),
+            new KeyClients(key, random, faults, !addsKeys),
+            new KeyOracle(gracePeriod));
     keys.add(tracked);
     return tracked;
   }
 
-  private void runClients(long meanIntervalMs) {
-    // New keys keep arriving and old ones cool off, so that later writes do not hide a loss.
+  /** New keys keep arriving and old ones become idle, so that later writes do not hide a loss. */
+  private TrackedKey pickHotKey() {
+    if (addsKeys && random.nextInt(20) == 0) {
+      return addKey();
+    }
     int age = Math.min(random.nextInt(keys.size()), random.nextInt(HOT_KEY_COUNT));
-    TrackedKey tracked =
-        random.nextInt(20) == 0
-            ? addKey()
-            : keys.get(
-                random.nextInt(10) == 0 ? random.nextInt(keys.size()) : keys.size() - 1 - age);
+    return random.nextInt(10) == 0 ? pickRandom(random, keys) : keys.get(keys.size() - 1 - age);
+  }
+
+  private void runClients(long meanIntervalMs) {
+    injectClientFault(pickRandom(random, keys));
+    checkDurability(pickRandom(random, keys));
+    TrackedKey tracked = pickHotKey();
     if (random.nextBoolean()) {
       sendRead(tracked);
     } else {
-      createWrite(tracked);
+      Write write = tracked.clients.createWrite();
+      long delayMs = random.nextInt(20) == 0 ? random.nextInt(1_000) : 0;
+      scheduleWhileRunning(delayMs, () -> sendWrite(tracked, write, 0));
     }
     scheduleWhileRunning(random.nextLong(2 * meanIntervalMs), () -> runClients(meanIntervalMs));
   }
 
-  private void createWrite(TrackedKey tracked) {
-    int writerIndex = random.nextInt(-1, WRITER_COUNT);
-    String writer = writerIndex < 0 ? null : "writer" + writerIndex;
-    ReadResult context = random.nextInt(writer == null ? 2 : 6) == 0 ? tracked.lastRead : null;
-    boolean isDelete = (writer != null || context != null) && random.nextInt(8) == 0;
-    // An increment of 0 reuses the sequence with other bytes.
-    long sequence = writer == null ? 0 : (tracked.sequences[writerIndex] += random.nextInt(10));
-    long ttlSeconds = !isDelete && random.nextInt(8) == 0 ? random.nextInt(1, 30) : 0;
-    String name = "v" + writeCount++;
-    var write =
-        new WriteRecord(
-            name,
-            isDelete,
-            writer,
-            sequence,
-            context == null ? Set.of() : getValues(context),
-            ttlSeconds);
-    var request =
-        new WriteRequest(
-            tracked.key,
-            isDelete ? null : name.getBytes(UTF_8),
-            writer == null ? null : writer.getBytes(UTF_8),
-            sequence,
-            context == null ? null : context.context(),
-            ttlSeconds);
-    long delayMs = random.nextInt(20) == 0 ? random.nextInt(1_000) : 0;
-    scheduleWhileRunning(delayMs, () -> sendWrite(tracked, write, request, 0));
+  private void injectClientFault(TrackedKey tracked) {
+    if (faults.drawFault(Fault.LATE_RETRY, 0.1)) {
+      sendWrite(tracked, tracked.clients.pickEarlierWrite(), 0);
+    } else if (faults.drawFault(Fault.FALLING_SEQUENCE, 0.06)) {
+      tracked.clients.lowerSequences();
+      sendWrite(tracked, tracked.clients.createWrite(), 0);
+    } else if (faults.drawFault(Fault.NEW_EPOCH, 0.06)) {
+      tracked.clients.startNewEpoch();
+      sendWrite(tracked, tracked.clients.createWrite(), 0);
+    } else if (faults.drawFault(Fault.LARGE_VALUE, 0.02)) {
+      sender.openRequest().ifPresent(request -> sendReadBurst(tracked, request));
+    }
   }
 
-  private void sendWrite(
-      TrackedKey tracked, WriteRecord write, WriteRequest request, int retryCount) {
-    long sentNanos = simulator.getNanos();
-    write.recordSend(sentNanos);
-    tracked.oracle.addWrite(write);
-    sender.sendWrite(
-        write.toString(),
-        request,
-        outcome -> {
-          write.recordAcknowledgement(outcome, simulator.getNanos());
-          checkDurability(tracked, write, sentNanos);
-          if (random.nextInt(4) == 0) {
-            scheduleWhileRunning(random.nextInt(3), () -> sendRead(tracked));
+  private void sendWrite(TrackedKey tracked, Write write, int retryCount) {
+    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request));
+    if (write.record().writer() != null
+        && retryCount < MAX_RETRY_COUNT
+        && random.nextInt(10) == 0) {
+      scheduleWhileRunning(random.nextInt(2_000), () -> sendWrite(tracked, write, retryCount + 1));
+    }
+  }
+
+  private void sendAttempt(TrackedKey tracked, Write write, Request request) {
+    WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
+    request.sendWrite(
+        attempt,
+        write.request(),
+        response -> {
+          if (response.isSuccess()) {
+            attempt.recordAcknowledgement(response.getResult());
+            checkDurability(tracked);
+            if (random.nextInt(4) == 0) {
+              scheduleWhileRunning(random.nextInt(3), () -> sendRead(tracked));
+            }
+          } else if (RequestSender.isSuperseded(response)) {
+            reportViolation(
+                tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
           }
-        },
-        code -> {});
-    if (request.writer() != null && retryCount < MAX_RETRY_COUNT && random.nextInt(10) == 0) {
-      scheduleWhileRunning(
-          random.nextInt(2_000), () -> sendWrite(tracked, write, request, retryCount + 1));
-    }
+        });
   }
 
-  /** Promise 1, at the instant of the acknowledgement. */
-  private void checkDurability(TrackedKey tracked, WriteRecord write, long sentNanos) {
-    List<SimulatedHost> holders = new ArrayList<>();
-    for (SimulatedHost host : cluster.getHosts()) {
-      var values = new LinkedHashSet<>(cluster.getDurableValues(host, tracked.key.toString()));
-      if (dataLosses.hasLostDataSince(host, sentNanos)
-          || tracked.oracle.isAccountedFor(write, values, simulator.getNanos())) {
-        holders.add(host);
-      }
+  private void checkDurability(TrackedKey tracked) {
+    List<DiskContent> disks = new ArrayList<>();
+    for (SimulatedHost host : cluster.getHostsAndClones()) {
+      KeyState state = host.getDisk().getImage().getState(tracked.partitionIndex, tracked.key);
+      disks.add(
+          new DiskContent(
+              host.toString(), getValueNames(state.versions()), dataLosses.getLastLossNanos(host)));
     }
-    if (holders.size() < 2) {
-      simulator.fail(
-          tracked.key + ": " + write + " is acknowledged but durable on " + holders, null);
+    disks.sort(Comparator.comparing(disk -> disk.values().isEmpty()));
+    reportViolation(
+        tracked, disks::toString, tracked.oracle.checkDurability(disks, simulator.getNanos()));
+  }
+
+  private void sendReadBurst(TrackedKey tracked, Request first) {
+    sendRead(tracked, first);
+    for (int i = 1; i < READ_BURST_SIZE; i++) {
+      sendRead(tracked, first.openPipelinedRequest());
     }
   }
 
   private void sendRead(TrackedKey tracked) {
-    long sentNanos = simulator.getNanos();
-    boolean allowsStale = random.nextInt(5) == 0;
-    sender.sendRead(
+    sender.openRequest().ifPresent(request -> sendRead(tracked, request));
+  }
+
+  private void sendRead(TrackedKey tracked, Request request) {
+    long sentMs = simulator.getNanos() / 1_000_000;
+    request.sendRead(
         tracked.key,
-        allowsStale,
+        random.nextInt(5) == 0,
         result -> {
-          Set<String> values = getValues(result);
+          Set<String> values = getValueNames(result.siblings());
+          boolean isQuorum = result.source() == ReadSource.QUORUM;
+          Optional<String> violation =
+              isQuorum
+                  ? tracked.oracle.checkQuorumRead(values, request.interval)
+                  : tracked.oracle.checkRead(values, request.interval);
           reportViolation(
               tracked,
-              result.source() + " read sent at " + sentNanos / 1_000_000 + " ms returned " + values,
-              result.source() == ReadSource.QUORUM && !dataLosses.hasUndetectableLoss
-                  ? tracked.oracle.checkQuorumRead(values, sentNanos, simulator.getNanos())
-                  : tracked.oracle.checkRead(values));
-          tracked.lastRead = result;
+              () -> result.source() + " read sent at " + sentMs + " ms returned " + values,
+              violation);
+          if (isQuorum && violation.isEmpty() && tracked.oracle.showsRestartedSequence(values)) {
+            faults.counters().increment("read of a restarted sequence");
+          }
+          tracked.clients.recordRead(result);
         });
   }
 
@@ -229,12 +279,9 @@ final class Workload {
         });
   }
 
-  private void reportViolation(TrackedKey tracked, String observation, Optional<String> violation) {
+  private void reportViolation(
+      TrackedKey tracked, Supplier<String> observation, Optional<String> violation) {
     violation.ifPresent(
-        text -> simulator.fail(text + "; key " + tracked.key + ": " + observation, null));
-  }
-
-  private static Set<String> getValues(ReadResult result) {
-    return new LinkedHashSet<>(SimulatedCluster.decodeValues(result.siblings()));
+        text -> simulator.fail(text + "; key " + tracked.key + ": " + observation.get(), null));
   }
 }

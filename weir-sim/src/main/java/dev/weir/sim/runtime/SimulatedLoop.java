@@ -61,7 +61,6 @@ public final class SimulatedLoop implements EventLoop {
   private long originNanos;
 
   private long suspensionStartNanos;
-  private long suspensionCount;
   private boolean isSuspended;
 
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
@@ -134,12 +133,11 @@ public final class SimulatedLoop implements EventLoop {
     if (!isSuspended) {
       isSuspended = true;
       suspensionStartNanos = simulator.getNanos();
-      suspensionCount++;
     }
   }
 
-  public long getSuspensionCount() {
-    return suspensionCount;
+  public boolean isSuspended() {
+    return isSuspended;
   }
 
   /** Ends a pause or a suspension. */

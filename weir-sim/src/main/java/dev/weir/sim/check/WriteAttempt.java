@@ -1,0 +1,32 @@
+package dev.weir.sim.check;
+
+import dev.weir.protocol.WriteOutcome;
+import org.jspecify.annotations.Nullable;
+
+/** One send of a write. Unless it is acknowledged, it may take effect at any time or never. */
+public final class WriteAttempt {
+  final WriteRecord write;
+  final RequestInterval interval;
+  @Nullable WriteOutcome outcome;
+
+  WriteAttempt(WriteRecord write, RequestInterval interval) {
+    this.write = write;
+    this.interval = interval;
+  }
+
+  public void recordAcknowledgement(WriteOutcome newOutcome) {
+    outcome = newOutcome;
+  }
+
+  boolean isOkBefore(long nanos) {
+    return outcome == WriteOutcome.OK && interval.endNanos < nanos;
+  }
+
+  @Override
+  public String toString() {
+    return write
+        + " sentMs="
+        + interval.startNanos / 1_000_000
+        + (outcome == null ? "" : " " + outcome);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.weir.sim.random;
+
+import java.util.List;
+
+/** Faults that interact. Each seed draws those of one profile more often than the others. */
+public enum FaultProfile {
+  RESTARTS(false, Fault.CRASH),
+  DIVERGENCE(
+      false, Fault.BLOCKED_REPAIR, Fault.PARTIAL_PARTITION, Fault.ISOLATION, Fault.EMPTY_DISK),
+  LATE_COMMITS(false, Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.LATE_COMMIT, Fault.BLOCKED_REPAIR),
+  STALE_VIEWS(false, Fault.ADD_NODE, Fault.REMOVE_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION),
+  LOST_FENCES(false, Fault.ADD_NODE, Fault.STALE_VIEW, Fault.PARTIAL_PARTITION, Fault.EMPTY_DISK),
+  FORCED_TRANSFERS(
+      false, Fault.REMOVE_NODE, Fault.HANG_TRANSFER, Fault.FORCE_TRANSFER, Fault.ISOLATION),
+  FORCED_REMOVALS(false, Fault.PARTIAL_PARTITION, Fault.STALLED_DISK, Fault.FORCE_REMOVE_NODE),
+  LAST_COPIES(
+      false,
+      Fault.ISOLATED_PAIR_LOSS,
+      Fault.BLOCKED_REPAIR,
+      Fault.REPLACE_NODE,
+      Fault.FORCE_REMOVE_NODE),
+  ROLLBACKS(false, Fault.MESSAGE_TYPE_LOSS, Fault.POWER_LOSS, Fault.ROLLED_BACK_DISK),
+  PARTITIONED_ROLLBACKS(false, Fault.TWO_WAY_PARTITION, Fault.CRASH, Fault.ISOLATED_PAIR_LOSS),
+  CLONES(false, Fault.CLONED_DISK, Fault.TWO_WAY_PARTITION, Fault.PAUSE),
+  WALL_CLOCKS(false, Fault.LARGE_CLOCK_SKEW, Fault.SHARED_CLOCK_SKEW, Fault.CRASH),
+  SUSPENSIONS(true, Fault.SUSPENSION, Fault.TWO_WAY_PARTITION, Fault.POWER_LOSS),
+  UNSAVED_BLOBS(true, Fault.STALLED_BLOB, Fault.BLOCKED_REPAIR),
+  LONG_OUTAGES(true, Fault.REPLICA_SET_OUTAGE, Fault.BLOCKED_REPAIR),
+  LATE_WRITES(true, Fault.LATE_RETRY, Fault.OLD_CONTEXT, Fault.DELAYED_COLLECTION),
+  RESTARTED_WRITERS(true, Fault.FALLING_SEQUENCE, Fault.SLOW_LOOKUP, Fault.DELAYED_COLLECTION),
+  RESTORED_WRITES(true, Fault.RESTORED_UNIQUE_WRITES, Fault.LATE_RETRY, Fault.DELAYED_COLLECTION),
+  LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION);
+
+  /** Whether rounds and faults must outlast the short grace period several times. */
+  final boolean needsLongRounds;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+  final List<Fault> faults;
+
+  FaultProfile(boolean needsLongRounds, Fault... faults) {
+    this.needsLongRounds = needsLongRounds;
+    this.faults = List.of(faults);
+  }
+}

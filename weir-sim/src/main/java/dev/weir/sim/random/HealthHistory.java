@@ -1,0 +1,152 @@
+package dev.weir.sim.random;
+
+import static dev.weir.sim.random.FaultInjector.MAX_HOST_COUNT;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.version.Key;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Since when each process, disk and link has been free of injected faults. */
+final class HealthHistory {
+  /** How long after a fault the nodes may take to notice its end. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long UNHEALTHY = Long.MAX_VALUE;
+
+  private final SimulatedCluster cluster;
+  private final NetworkFaults networkFaults;
+  private final long[] diskHealthySinceNanos = new long[MAX_HOST_COUNT];
+
+  /** By the indexes of two hosts: both processes run, and exchange every foreground message. */
+  private final long[][] connectedSinceNanos = new long[MAX_HOST_COUNT][MAX_HOST_COUNT];
+
+  private List<SimulatedHost> hosts = List.of();
+
+  private long clusterHealthySinceNanos;
+
+  HealthHistory(SimulatedCluster cluster, NetworkFaults networkFaults) {
+    this.cluster = cluster;
+    this.networkFaults = networkFaults;
+    for (long[] row : connectedSinceNanos) {
+      Arrays.fill(row, UNHEALTHY);
+    }
+    recordState();
+  }
+
+  /** Must run whenever a fault begins or ends. */
+  void recordState() {
+    hosts = cluster.getHosts();
+    for (int i = 0; i < hosts.size(); i++) {
+      SimulatedHost host = hosts.get(i);
+      diskHealthySinceNanos[i] = updateSince(diskHealthySinceNanos[i], host.getDisk().isHealthy());
+      for (int j = 0; j < hosts.size(); j++) {
+        SimulatedHost peer = hosts.get(j);
+        connectedSinceNanos[i][j] =
+            updateSince(
+                connectedSinceNanos[i][j],
+                isSoleProcess(host)
+                    && isSoleProcess(peer)
+                    && (i == j || networkFaults.isLinkHealthy(host.getId(), peer.getId())));
+      }
+    }
+    clusterHealthySinceNanos = updateSince(clusterHealthySinceNanos, isClusterHealthy());
+  }
+
+  void recordViewChange() {
+    clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
+  }
+
+  /** Returns since when the view is unchanged and all members are healthy, or a future time. */
+  long getClusterHealthySinceNanos() {
+    return clusterHealthySinceNanos;
+  }
+
+  private boolean isClusterHealthy() {
+    int[] indexes =
+        IntStream.range(0, hosts.size())
+            .filter(i -> cluster.getView().getMember(hosts.get(i).getId()) != null)
+            .toArray();
+    for (int i : indexes) {
+      if (diskHealthySinceNanos[i] == UNHEALTHY
+          || !isMember(hosts.get(i), cluster.getView())
+          || Arrays.stream(indexes).anyMatch(j -> connectedSinceNanos[i][j] == UNHEALTHY)) {
+        return false;
+      }
+    }
+    return !networkFaults.dropsMessages();
+  }
+
+  /** Returns the members that have been connected to {@code host} for the recovery time. */
+  List<SimulatedHost> listConnectedMembers(SimulatedHost host) {
+    int hostIndex = hosts.indexOf(host);
+    List<SimulatedHost> members = new ArrayList<>();
+    for (int i = 0; hostIndex >= 0 && i < hosts.size(); i++) {
+      SimulatedHost peer = hosts.get(i);
+      if (hasRecovered(connectedSinceNanos[hostIndex][i])
+          && isMember(peer, host.getView())
+          && isMember(host, peer.getView())) {
+        members.add(peer);
+      }
+    }
+    return members;
+  }
+
+  /** Returns the healthy nodes on which {@code coordinator} can store a write of {@code key}. */
+  List<SimulatedHost> listWriteTargets(SimulatedHost coordinator, Key key) {
+    ClusterView view = coordinator.getView();
+    List<SimulatedHost> members = listConnectedMembers(coordinator);
+    // Nodes that all started empty have not joined until one of them has the cluster's clock.
+    if (view == null
+        || !isMember(coordinator, cluster.getView())
+        || members.stream().noneMatch(host -> host.getNode().getContext().stamps().isStarted())) {
+      return List.of();
+    }
+    Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+    List<SimulatedHost> targets = new ArrayList<>();
+    for (SimulatedHost host : members) {
+      NodeId id = host.getId();
+      if ((host == coordinator || placement.isReplica(id) || placement.fallbacks().contains(id))
+          && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
+          && isMember(host, host.getView())
+          && cluster.getView().getRoster().hasState(id, MemberState.ACTIVE)) {
+        targets.add(host);
+      }
+    }
+    return targets;
+  }
+
+  static boolean isMember(SimulatedHost host, @Nullable ClusterView view) {
+    Member member =
+        view == null || view.isBanned(host.getId()) ? null : view.getMember(host.getId());
+    return member != null && member.descriptor().equals(host.getDescriptor());
+  }
+
+  /** Peers may be connected to a running clone instead of its original. */
+  private boolean isSoleProcess(SimulatedHost host) {
+    for (SimulatedHost other : cluster.getHostsAndClones()) {
+      if (other != host && other.isRunning() && other.getId().equals(host.getId())) {
+        return false;
+      }
+    }
+    return host.isResponsive();
+  }
+
+  private long updateSince(long sinceNanos, boolean isHealthy) {
+    return isHealthy ? Math.min(sinceNanos, cluster.getSimulator().getNanos()) : UNHEALTHY;
+  }
+
+  private boolean hasRecovered(long sinceNanos) {
+    return cluster.getSimulator().getNanos() - sinceNanos >= RECOVERY_NANOS;
+  }
+}

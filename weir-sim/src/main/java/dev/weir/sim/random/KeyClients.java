@@ -1,0 +1,155 @@
+package dev.weir.sim.random;
+
+import static dev.weir.sim.random.RandomChoices.pickRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.sim.check.WriteRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws the writes of one key's clients. Each key has its own shares of deletes, TTLs and writer
+ * changes, because one delete or expiry explains any earlier loss.
+ */
+final class KeyClients {
+  static final int MAX_SHORT_TTL_SECONDS = 16;
+
+  private static final int LONG_TTL_SECONDS = 300;
+  private static final int WRITER_COUNT = 2;
+  private static final int NO_WRITER = -1;
+  private static final int LARGE_VALUE_BYTES = 40_000;
+
+  /** A write as the oracle and as a node see it. */
+  record Write(WriteRecord record, WriteRequest request) {}
+
+  private final Key key;
+  private final SplittableRandom random;
+  private final EnabledFaults faults;
+  private final double ttlShare;
+  private final double deleteShare;
+  private final double contextShare;
+  private final double writerChangeShare;
+  private final long[] epochs = new long[WRITER_COUNT];
+  private final long[] sequences = new long[WRITER_COUNT];
+  private final List<ReadResult> reads = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private int writerIndex;
+
+  KeyClients(Key key, SplittableRandom random, EnabledFaults faults, boolean isOnlyKey) {
+    this.key = key;
+    this.random = random;
+    this.faults = faults;
+    ttlShare = pickRandom(random, List.of(0.0, 0.0, 0.125, 0.5, 1.0));
+    deleteShare = pickRandom(random, List.of(0.0, 0.125, 0.3));
+    contextShare = isOnlyKey ? 0 : pickRandom(random, List.of(0.0, 0.25));
+    writerChangeShare = isOnlyKey ? 0.05 : pickRandom(random, List.of(1.0, 1.0, 0.15, 0.05));
+  }
+
+  /** Returns the values without their padding, and nothing for tombstones and freed values. */
+  static Set<String> getValueNames(List<Version> versions) {
+    Set<String> names = new LinkedHashSet<>();
+    for (Version version : versions) {
+      byte[] value = version.value();
+      if (value != null) {
+        int length = 0;
+        while (length < value.length && value[length] != 0) {
+          length++;
+        }
+        names.add(new String(value, 0, length, UTF_8));
+      }
+    }
+    return names;
+  }
+
+  void recordRead(ReadResult result) {
+    reads.add(result);
+  }
+
+  /** Returns an earlier write with a writer, preferably a recent one, or else a new write. */
+  Write pickEarlierWrite() {
+    List<Write> candidates = writes.stream().filter(it -> it.record().writer() != null).toList();
+    int count = candidates.size();
+    return count == 0
+        ? createWrite()
+        : candidates.get(count - 1 - random.nextInt(random.nextInt(count) + 1));
+  }
+
+  /** Sets each writer's counter to a random lower value. */
+  void lowerSequences() {
+    Arrays.setAll(sequences, index -> random.nextLong(sequences[index] + 1));
+  }
+
+  void startNewEpoch() {
+    int index = random.nextInt(WRITER_COUNT);
+    epochs[index]++;
+    sequences[index] = 0;
+  }
+
+  Write createWrite() {
+    boolean changesWriter = random.nextDouble() < writerChangeShare;
+    if (changesWriter) {
+      writerIndex = random.nextInt(NO_WRITER, WRITER_COUNT);
+    }
+    String writer = writerIndex == NO_WRITER ? null : "writer" + writerIndex;
+    // A writer that takes a key over for a long time replaces what its predecessor left.
+    boolean takesOver = changesWriter && writerChangeShare < 1;
+    ReadResult context =
+        takesOver || random.nextDouble() < (writer == null ? 0.5 : contextShare)
+            ? pickContext()
+            : null;
+    boolean isDelete = (writer != null || context != null) && random.nextDouble() < deleteShare;
+    // An increment of 0 reuses the sequence with other bytes.
+    long sequence = writer == null ? 0 : (sequences[writerIndex] += random.nextInt(10));
+    var record =
+        new WriteRecord(
+            key + "." + writes.size(),
+            isDelete,
+            writer,
+            writer == null ? 0 : epochs[writerIndex],
+            sequence,
+            context != null,
+            context == null ? Set.of() : getValueNames(context.siblings()),
+            !isDelete && random.nextDouble() < ttlShare ? drawTtlSeconds() : 0);
+    var request =
+        new WriteRequest(
+            key,
+            isDelete ? null : createValue(record.name()),
+            writer == null ? null : writer.getBytes(UTF_8),
+            record.epoch(),
+            sequence,
+            context == null ? null : context.context(),
+            record.ttlSeconds());
+    var write = new Write(record, request);
+    writes.add(write);
+    return write;
+  }
+
+  private @Nullable ReadResult pickContext() {
+    if (reads.isEmpty()) {
+      return null;
+    }
+    return faults.drawFault(Fault.OLD_CONTEXT, 0.5)
+        ? pickRandom(random, reads)
+        : reads.get(reads.size() - 1);
+  }
+
+  private long drawTtlSeconds() {
+    return random.nextInt(8) == 0 ? LONG_TTL_SECONDS : random.nextInt(1, MAX_SHORT_TTL_SECONDS + 1);
+  }
+
+  private byte[] createValue(String name) {
+    byte[] value = name.getBytes(UTF_8);
+    return faults.drawFault(Fault.LARGE_VALUE, 0.3)
+        ? Arrays.copyOf(value, LARGE_VALUE_BYTES)
+        : value;
+  }
+}
