@@ -30,8 +30,16 @@ final class PositionRegistry {
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
 
-  /** {@code previous} belongs to an earlier incarnation than {@code latest}. */
-  record History(LogPosition latest, @Nullable LogPosition previous) {}
+  /**
+   * {@code previous} belongs to the process before {@code latest}. Its incarnation is the higher
+   * one if that process had a fast wall clock and its disk was lost.
+   */
+  record History(LogPosition latest, @Nullable LogPosition previous) {
+    boolean hasIncarnation(long incarnation) {
+      return latest.incarnation() == incarnation
+          || (previous != null && previous.incarnation() == incarnation);
+    }
+  }
 
   record Saved(Map<String, History> histories) {}
 
@@ -87,14 +95,14 @@ final class PositionRegistry {
 
   private @Nullable LogPosition recordPosition(NodeId sender, LogPosition position) {
     History history = histories.get(sender.name());
-    if (history == null || position.incarnation() > history.latest().incarnation()) {
+    if (history == null || !history.hasIncarnation(position.incarnation())) {
       LogPosition previous = history == null ? null : history.latest();
       histories.put(sender.name(), new History(position, previous));
       blob.requestWrite();
       return previous;
     }
     LogPosition latest = history.latest();
-    if (position.incarnation() < latest.incarnation()) {
+    if (position.incarnation() != latest.incarnation()) {
       return latest;
     }
     if (position.offset() > latest.offset()) {

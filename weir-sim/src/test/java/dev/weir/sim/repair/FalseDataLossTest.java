@@ -1,0 +1,38 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FalseDataLossTest {
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+
+  @Test
+  void rebootIsNoRollbackAfterLossOfDiskThatHadFastClock() {
+    SimulatedHost rebooted = cluster.getHost(0);
+    rebooted.crash();
+    rebooted.setClockSkewMs(3_600_000);
+    startHostsAndConverge();
+    rebooted.replaceDisk(new DiskImage());
+    rebooted.setClockSkewMs(0);
+    startHostsAndConverge();
+
+    rebooted.cutPower();
+    cluster.getHost(1).replaceDisk(new DiskImage());
+    startHostsAndConverge();
+
+    assertThat(cluster.getHosts())
+        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossDetector().listLosses())
+        .isEmpty();
+  }
+
+  private void startHostsAndConverge() {
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.waitUntilConverged();
+  }
+}
