@@ -66,6 +66,10 @@ Seed 123,238 left a key with permanent markers and no version, which had no tree
 markers. Such a key now has a term in its leaf. Fuzzing commands against the real store showed that a made-up context can cover the dot that its own
 write is about to get; the coordinator refuses that with `BADCONTEXT`.
 
+The horizon alone was not enough to admit a restarted sequence. An attempt just before the bound can sit on one node; merged with the old
+marker, it becomes a marker itself and replaces the retry that got `OK` just after the bound. A replica therefore refuses the restart until its
+*watermark* has passed the bound, when it holds every earlier attempt.
+
 ## Format 1
 
 The decoder reads format 1 states in place. The first plan gave every replaced write a permanent marker, since that format does

@@ -146,7 +146,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
-      case SUPERSEDED -> recordRefusal(reply.result());
+      case SUPERSEDED, SUPERSEDED_UNTIL_WATERMARK -> recordRefusal(reply.result());
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -196,7 +196,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - startNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      if (!mayStillSucceed && !(hasContext && hasPendingAttempt())) {
+      if (!mayStillSucceed && !(mayCopyTakeEffect() && hasPendingAttempt())) {
         expire();
       }
       return;
@@ -259,12 +259,17 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
+  /** Returns whether a stored copy can change what reads show, despite the refusal. */
+  private boolean mayCopyTakeEffect() {
+    return hasContext
+        || (refusal != null && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
+  }
+
   private void failAsRefused(ErrorCode code, String reason) {
-    if (hasContext && possibleCopyCount > 0) {
+    if (mayCopyTakeEffect() && possibleCopyCount > 0) {
       fail(
           ErrorCode.UNAVAILABLE,
-          "a node refused the write, but its context may take effect; read the key again: "
-              + reason);
+          "a node refused the write, but it may still take effect; read the key again: " + reason);
     } else {
       fail(code, reason);
     }

@@ -24,6 +24,11 @@ public record ApplyResult(Status status, long currentEpoch, long currentSequence
     DURABLE,
     /** Something already replaced this writer's sequence. Nothing was stored. */
     SUPERSEDED,
+    /**
+     * As {@link #SUPERSEDED}, but only until this store's watermark passes the replacing write's
+     * bound. A copy that another node stores is a new write.
+     */
+    SUPERSEDED_UNTIL_WATERMARK,
     /** The write would exceed the sibling limit. Nothing was stored. */
     TOO_MANY_SIBLINGS,
     /** The write would exceed the limit of metadata entries. Nothing was stored. */

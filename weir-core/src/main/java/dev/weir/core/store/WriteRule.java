@@ -23,7 +23,7 @@ public final class WriteRule {
       KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     return origin == Origin.REPAIR
         ? mergeDelta(current, delta)
-        : decideClientWrite(current, delta, watermarkMs);
+        : decideClientWrite(current, delta, origin, watermarkMs);
   }
 
   /** A store refuses such a client write, because it may have collected a marker that covers it. */
@@ -31,7 +31,8 @@ public final class WriteRule {
     return write.versions().get(0).horizonMs() < watermarkMs;
   }
 
-  private static Decision decideClientWrite(KeyState current, KeyState write, long watermarkMs) {
+  private static Decision decideClientWrite(
+      KeyState current, KeyState write, Origin origin, long watermarkMs) {
     Version version = write.versions().get(0);
     if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
@@ -43,6 +44,13 @@ public final class WriteRule {
     if (coveringDot != null) {
       return new Decision(
           ApplyResult.ofSuperseded(coveringDot.epoch(), coveringDot.sequence()), current, null);
+    }
+    Dot earlierDot =
+        origin == Origin.CLIENT ? findUnsettledDot(current, version, watermarkMs) : null;
+    if (earlierDot != null) {
+      var status = ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK;
+      return new Decision(
+          new ApplyResult(status, earlierDot.epoch(), earlierDot.sequence()), current, null);
     }
     long nowMs = version.writtenAtMs();
     int siblingCount = merged.countLiveVersions(nowMs);
@@ -61,6 +69,23 @@ public final class WriteRule {
             && entryCount > current.collect(watermarkMs, nowMs).countMetadataEntries()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
         : new Decision(ApplyResult.DURABLE, collected, write);
+  }
+
+  /**
+   * A writer may restart its sequence only when the watermark has passed the old marker. Until then
+   * another node may hold an earlier attempt, whose own marker would replace this write.
+   */
+  private static @Nullable Dot findUnsettledDot(
+      KeyState current, Version version, long watermarkMs) {
+    Dot dot = current.vector().findCoveringDot(version.dot(), watermarkMs);
+    if (dot == null || current.findVersion(version.dot()) != null) {
+      return null;
+    }
+    boolean hasRestarted =
+        current.versions().stream()
+            .map(Version::dot)
+            .anyMatch(held -> held.actor().equals(dot.actor()) && held.comparePosition(dot) < 0);
+    return hasRestarted ? null : dot;
   }
 
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.

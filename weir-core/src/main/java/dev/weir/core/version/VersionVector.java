@@ -32,8 +32,12 @@ public final class VersionVector {
 
   /** Returns the latest dot of the writer of {@code version} that covers it. */
   public @Nullable Dot findCoveringDot(Version version) {
-    return findCoverage(version.dot().actor()) instanceof WriterCoverage coverage
-        ? coverage.findCoveringDot(version)
+    return findCoveringDot(version.dot(), version.horizonMs());
+  }
+
+  public @Nullable Dot findCoveringDot(Dot dot, long horizonMs) {
+    return findCoverage(dot.actor()) instanceof WriterCoverage coverage
+        ? coverage.findCoveringDot(dot, horizonMs)
         : null;
   }
 

@@ -81,16 +81,16 @@ final class WriterCoverage implements Coverage {
     }
     return index >= 0
         ? markers.get(index).boundMs() >= version.horizonMs()
-        : findCoveringDot(version) != null;
+        : findCoveringDot(version.dot(), version.horizonMs()) != null;
   }
 
-  /** Returns the latest dot whose marker covers {@code version}. */
-  @Nullable Dot findCoveringDot(Version version) {
+  /** Returns the latest dot whose marker covers a version with this dot and horizon. */
+  @Nullable Dot findCoveringDot(Dot covered, long horizonMs) {
     for (int i = markers.size() - 1; i >= 0; i--) {
       Dot dot = markers.get(i).dot();
-      int order = dot.comparePosition(version.dot());
-      if (markers.get(i).boundMs() >= version.horizonMs()
-          && (order > 0 || (order == 0 && dot.digest() == version.dot().digest()))) {
+      int order = dot.comparePosition(covered);
+      if (markers.get(i).boundMs() >= horizonMs
+          && (order > 0 || (order == 0 && dot.digest() == covered.digest()))) {
         return dot;
       }
     }

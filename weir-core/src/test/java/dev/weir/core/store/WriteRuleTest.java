@@ -85,6 +85,24 @@ class WriteRuleTest {
     assertThat(WriteRule.decideWrite(full, later, Origin.CLIENT, laterMs).state()).isEqualTo(later);
   }
 
+  @Test
+  void sequenceRestartsOnlyWhenTheWatermarkHasPassedTheBound() {
+    KeyState current = createDelete(1, 9, TIMESTAMP_MS);
+    long laterMs = current.getCollectionTimeMs() + 1;
+    KeyState restart = createDelete(1, 1, laterMs);
+
+    assertThat(
+            WriteRule.decideWrite(current, restart, Origin.CLIENT, laterMs - 1).result().status())
+        .isEqualTo(ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
+    assertThat(WriteRule.decideWrite(current, restart, Origin.CLIENT, laterMs).result())
+        .isEqualTo(ApplyResult.DURABLE);
+    assertThat(
+            WriteRule.decideWrite(
+                    current.merge(restart), createDelete(1, 2, laterMs), Origin.CLIENT, 0)
+                .result())
+        .isEqualTo(ApplyResult.DURABLE);
+  }
+
   private static KeyState createDelete(int writer, long sequence, long timestampMs) {
     byte[] id = {(byte) (writer >> 8), (byte) writer};
     Dot dot = DotGenerator.createWriterDot(id, 0, sequence, null, null);

@@ -136,7 +136,9 @@ class CollectionModelTest {
             WriteRule.decideWrite(collected, write, Origin.CLIENT, watermarkMs).result();
         assertThat(result)
             .as("seed=%d", seed)
-            .isEqualTo(WriteRule.decideWrite(reference, referenceWrite, Origin.CLIENT, 0).result());
+            .isEqualTo(
+                WriteRule.decideWrite(reference, referenceWrite, Origin.CLIENT, watermarkMs)
+                    .result());
         if (result.status() != ApplyResult.Status.DURABLE) {
           return;
         }
