@@ -47,6 +47,7 @@ tests:
       - {series: 'weir_cluster_node_state{node="n2",state="slow"}', values: 1x60}
       - {series: weir_hints, values: 1+100x60}
       - {series: weir_store_failing, values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="WATERMARK_STALLED"}', values: 1x60}
       - {series: weir_store_read_errors_total, values: 0x50 1x9}
       - {series: 'weir_cluster_failed_checks{code="WRITES_FAILING"}', values: 1x60}
       - {series: 'weir_cluster_failed_checks{code="COPIES_MISSING"}', values: 1x60}
@@ -63,6 +64,7 @@ tests:
           - {labels: '{alertname="WeirWriteLatencyHigh"}', value: 1}
           - {labels: '{alertname="WeirPartitionsUnavailable"}', value: 1}
           - {labels: '{alertname="WeirDataLoss"}', value: 1}
+          - {labels: '{alertname="WeirWatermarkStalled"}', value: 1}
           - {labels: '{alertname="WeirWritesFailing"}', value: 1}
           - {labels: '{alertname="WeirCopiesMissing"}', value: 1}
           - {labels: '{alertname="WeirDiskReadErrors"}', value: 1}

@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "Some writes have fewer than 3 copies. Do not stop another node."
           runbook: docs/runbook.md#missing-copies
+      - alert: WeirWatermarkStalled
+        expr: max(weir_cluster_failed_checks{code="WATERMARK_STALLED"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The metadata of expired keys is not being collected."
+          runbook: docs/runbook.md#first-steps
       - alert: WeirNodeDown
         expr: max by (node) (weir_cluster_node_state{state="down"})
         for: 2m

@@ -73,9 +73,11 @@ public final class Node {
     handoff = new Handoff(context, topology, scheduler, health::isUsable);
     repair = new Repair(context, topology, scheduler, handoff, health::isUsable);
     var fanOut = new FanOut(context, topology);
-    lastCopies = new LastCopyTracker(context, topology, health, repair, fanOut);
+    lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
-    transfers = new TransferExecutor(context, topology, repair, scheduler, operations);
+    transfers =
+        new TransferExecutor(
+            context, topology, repair, scheduler, operations, lastCopies::isTrackingLoss);
     hintReceiver =
         new HintReceiver(
             context,

@@ -258,10 +258,10 @@ public final class ClusterAdmin {
     return inspector
         .waitForHintDelivery(Math.min(timeoutMs / 2, MAX_HINT_WAIT_MS))
         .thenCompose(
-            hintedPartitions -> {
+            isDelivered -> {
               List<String> problems = new ArrayList<>();
-              if (!hintedPartitions.isEmpty()) {
-                problems.add(self + " holds undelivered hints of partitions " + hintedPartitions);
+              if (!isDelivered) {
+                problems.add(self + " holds undelivered hints");
               }
               return repair
                   .verifyReplicas()

@@ -14,7 +14,6 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.transfer.TransferStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +30,6 @@ final class HealthRules {
   static final long STALLED_TRANSFER_IDLE_MS = 5_000;
   static final long FAILING_HANDOFF_AGE_MS = 3_000;
   static final long MIN_FREE_DISK_BYTES = 1L << 30;
-
-  /** Each of these states comes with a failed check. */
-  private static final Set<NodeState> IMPAIRED_STATES =
-      EnumSet.complementOf(
-          EnumSet.of(NodeState.HEALTHY, NodeState.JOINING, NodeState.LEAVING, NodeState.LOST));
 
   private final ClusterView view;
   private final Map<NodeId, NodeReport> reports;
@@ -93,11 +88,15 @@ final class HealthRules {
       QuorumStatus quorum,
       List<String> unjoinedNodes) {
     List<NodeRow> rows = view.getMembers().stream().map(this::evaluateMember).toList();
+    boolean hasImpairedNode =
+        !unknownNodes.isEmpty()
+            || checks.stream().anyMatch(check -> check.code() != HealthCode.CLOCK_SKEW);
     checkPartitions();
     checkTransfers(transfers);
+    checkWatermarks();
     rows.forEach(this::checkHandoff);
     checks.addAll(RequestChecks.listFailedChecks(reports.values()));
-    boolean hasImpairedNode = rows.stream().anyMatch(row -> IMPAIRED_STATES.contains(row.state()));
+
     checks.addAll(new CopyChecks(reports.values()).listFailedChecks(view, hasImpairedNode));
     var dataLoss =
         DataLossSummary.mergeRecords(
@@ -158,6 +157,8 @@ final class HealthRules {
         state = NodeState.LEAVING;
       } else if (state == NodeState.HEALTHY && isJoining(member.id(), partitionCount)) {
         state = NodeState.JOINING;
+      } else if (state == NodeState.HEALTHY && isFinishingRecovery(report)) {
+        state = NodeState.CATCHING_UP;
       }
     }
     return createRow(member.descriptor(), state, partitionCount, report);
@@ -175,6 +176,16 @@ final class HealthRules {
     return peerReports.isEmpty()
         ? failedNodes.contains(node)
         : 2 * unreachableCount > peerReports.size();
+  }
+
+  /**
+   * A recovery ends when all members are confirmed, unless an absent member or a transfer delays
+   * that. So a script that waits for healthy nodes can then remove a destroyed one.
+   */
+  private boolean isFinishingRecovery(NodeReport report) {
+    return report.copies().unconfirmedNodeCount() > 0
+        && view.getTransferringPlacements().isEmpty()
+        && reports.size() == view.getMembers().size();
   }
 
   private boolean isJoining(NodeId node, int partitionCount) {
@@ -291,6 +302,22 @@ final class HealthRules {
             node);
       }
     }
+  }
+
+  private void checkWatermarks() {
+    List<NodeReport> stalled =
+        reports.values().stream().filter(NodeReport::watermarkStalled).toList();
+    stalled.stream()
+        .mapToLong(report -> report.repair().watermarkLagMillis())
+        .max()
+        .ifPresent(
+            lagMs ->
+                addCheck(
+                    HealthCode.WATERMARK_STALLED,
+                    "the watermark on %s is up to %d minutes old, so the metadata of expired keys accumulates."
+                        + " Next: start or remove every member that is down, and let the hints drain",
+                    DataLossSummary.formatList(stalled.stream().map(NodeReport::name).toList()),
+                    TimeUnit.MILLISECONDS.toMinutes(lagMs)));
   }
 
   private void checkPartitions() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.weir.core.admin.FanOut.Command;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
+import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.DataLossCheck;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeId;
@@ -84,12 +85,17 @@ public final class LastCopyTracker implements DataLossCheck {
   private @Nullable ClusterView lastView;
 
   public LastCopyTracker(
-      NodeContext context, Membership membership, PeerHealth health, Repair repair, FanOut fanOut) {
+      NodeContext context,
+      Membership membership,
+      PeerHealth health,
+      Repair repair,
+      Handoff handoff,
+      FanOut fanOut) {
     this.context = context;
     this.membership = membership;
     this.repair = repair;
     this.fanOut = fanOut;
-    this.hintAge = new HintAge(context, membership);
+    this.hintAge = new HintAge(context.loop(), handoff);
     this.syncAge = new SyncAge(context, membership, health, repair);
     this.blob =
         new BlobWriter<>(
@@ -108,6 +114,11 @@ public final class LastCopyTracker implements DataLossCheck {
     membership.addListener(this::followView);
     followView();
     pollMembers();
+  }
+
+  /** Such a node must stay a member, since no other has its record of the loss. */
+  public boolean isTrackingLoss() {
+    return loss != null;
   }
 
   public CopyStatus getStatus() {

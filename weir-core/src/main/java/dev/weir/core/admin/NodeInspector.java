@@ -1,19 +1,20 @@
 package dev.weir.core.admin;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Reads this node's condition from its components.
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class NodeInspector {
-  private static final long HINT_POLL_INTERVAL_MS = 500;
-  private static final int SCAN_LIMIT = 256;
 
   /** Classes outside a jar have no manifest. */
   private static final String RELEASE_VERSION =
@@ -36,6 +35,9 @@ final class NodeInspector {
   private final Handoff handoff;
   private final LastCopyTracker lastCopies;
   private final ActivityMonitor activity;
+
+  /** Twice the normal maximum of {@link RepairStatus#watermarkLagMillis}. */
+  private final long maxWatermarkLagMs;
 
   NodeInspector(
       NodeContext context,
@@ -52,9 +54,12 @@ final class NodeInspector {
     this.membership = membership;
     this.health = health;
     this.repair = repair;
+    this.maxWatermarkLagMs =
+        context.settings().get(StampClock.GRACE) / 2 + TimeUnit.MINUTES.toMillis(4);
   }
 
   NodeReport createReport() {
+    RepairStatus repairStatus = repair.getStatus();
     ClusterView view = membership.getView();
     List<String> cooledPeers =
         health.getStatus().peers().stream()
@@ -76,7 +81,8 @@ final class NodeInspector {
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
         context.store().getStatus(),
-        repair.getStatus(),
+        repairStatus,
+        repairStatus.watermarkLagMillis() > maxWatermarkLagMs,
         activity.getActivity(),
         lastCopies.getStatus(),
         RELEASE_VERSION);
@@ -89,53 +95,11 @@ final class NodeInspector {
         && health.areAllPeersHealthy();
   }
 
-  /**
-   * Waits until the hints that exist now are delivered. Returns the partitions that still have one
-   * after {@code timeoutMs}.
-   */
-  CompletableFuture<List<Integer>> waitForHintDelivery(long timeoutMs) {
-    long deadlineNanos = context.loop().getNanos() + timeoutMs * 1_000_000;
-    return pollHints(listHintPartitions(), context.stamps().getMillis() + 1, deadlineNanos);
-  }
-
-  private CompletableFuture<List<Integer>> pollHints(
-      List<Integer> partitions, long cutoffMs, long deadlineNanos) {
-    List<Integer> remaining = new ArrayList<>();
-    CompletableFuture<Void> scanned = CompletableFuture.completedFuture(null);
-    for (int partitionIndex : partitions) {
-      scanned =
-          scanned
-              .thenCompose(previous -> hasHintBefore(partitionIndex, cutoffMs, null))
-              .thenAccept(
-                  found -> {
-                    if (found) {
-                      remaining.add(partitionIndex);
-                    }
-                  });
-    }
-    return scanned.thenCompose(
-        done ->
-            remaining.isEmpty() || context.loop().getNanos() - deadlineNanos >= 0
-                ? CompletableFuture.completedFuture(remaining)
-                : context
-                    .loop()
-                    .delayMillis(HINT_POLL_INTERVAL_MS)
-                    .thenCompose(elapsed -> pollHints(remaining, cutoffMs, deadlineNanos)));
-  }
-
-  private CompletableFuture<Boolean> hasHintBefore(
-      int partitionIndex, long cutoffMs, byte @Nullable [] cursor) {
-    if (!holdsHints(partitionIndex)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return context
-        .store()
-        .scanByTime(partitionIndex, 0, cutoffMs, cursor, SCAN_LIMIT)
-        .thenCompose(
-            page ->
-                page.entries().isEmpty() && page.nextCursor() != null
-                    ? hasHintBefore(partitionIndex, cutoffMs, page.nextCursor())
-                    : CompletableFuture.completedFuture(!page.entries().isEmpty()));
+  /** Returns whether the hints that exist now are delivered within {@code timeoutMs}. */
+  CompletableFuture<Boolean> waitForHintDelivery(long timeoutMs) {
+    CompletableFuture<Void> delivery = handoff.awaitDelivery();
+    context.loop().scheduleMillis(timeoutMs, () -> delivery.cancel(false));
+    return delivery.handle((unused, cancellation) -> cancellation == null);
   }
 
   private List<Integer> listHintPartitions() {

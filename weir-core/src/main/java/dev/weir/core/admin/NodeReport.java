@@ -32,6 +32,7 @@ public record NodeReport(
     long clockOffsetMs,
     StoreStatus store,
     RepairStatus repair,
+    boolean watermarkStalled,
     NodeActivity activity,
     CopyStatus copies,
     String version) {}

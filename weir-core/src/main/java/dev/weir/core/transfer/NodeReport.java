@@ -10,7 +10,8 @@ import java.util.Map;
 /**
  * What a node tells whoever watches transfers.
  *
- * @param holdsData whether it stores any key, in any partition
+ * @param holdsData whether it stores any key, in any partition, or the record of a possible loss of
+ *     copies
  * @param caughtUp whether it is caught up on the partition in the request
  * @param transfers the transfers of which it is the target
  * @param queueStates the state of its scheduler for each work class

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs the transfers of which this node is the target. It keeps no durable state: the view says
@@ -27,15 +28,22 @@ public final class TransferExecutor {
   private final Repair repair;
   private final Scheduler scheduler;
   private final TransferLog log;
+  private final BooleanSupplier isTrackingLoss;
   private final Map<Long, TransferAttempt> attempts = new TreeMap<>();
 
   public TransferExecutor(
-      NodeContext context, Topology topology, Repair repair, Scheduler scheduler, TransferLog log) {
+      NodeContext context,
+      Topology topology,
+      Repair repair,
+      Scheduler scheduler,
+      TransferLog log,
+      BooleanSupplier isTrackingLoss) {
     this.context = context;
     this.topology = topology;
     this.repair = repair;
     this.scheduler = scheduler;
     this.log = log;
+    this.isTrackingLoss = isTrackingLoss;
     context
         .rpc()
         .register(
@@ -97,7 +105,7 @@ public final class TransferExecutor {
     }
     return new NodeReport(
         durableView == null ? 0 : durableView.getEpoch(),
-        !context.store().getPartitionsWithData().isEmpty(),
+        !context.store().getPartitionsWithData().isEmpty() || isTrackingLoss.getAsBoolean(),
         partitionIndex >= 0 && repair.getCatchUp().isCaughtUp(partitionIndex),
         attempts.values().stream().map(TransferAttempt::getProgress).toList(),
         queueStates);

@@ -59,6 +59,7 @@ class HealthRulesTest {
             0,
             store,
             repair,
+            false,
             new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
             new CopyStatus(0L, 0L, false, 0),
             "1.0"));

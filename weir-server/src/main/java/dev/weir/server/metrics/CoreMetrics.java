@@ -27,6 +27,7 @@ record CoreMetrics(
     StoreStatus store,
     long peakUnacknowledgedBytes,
     CopyStatus copies,
+    long watermarkLagMs,
     @Nullable ClusterView view) {
 
   static CoreMetrics captureSnapshot(Node node) {
@@ -39,6 +40,7 @@ record CoreMetrics(
         node.getContext().store().getStatus(),
         node.getRepair().getPeakUnacknowledgedBytes(),
         node.getLastCopyTracker().getStatus(),
+        node.getRepair().getStatus().watermarkLagMillis(),
         node.getTopology().getView());
   }
 
@@ -116,7 +118,11 @@ record CoreMetrics(
         .addGauge(
             "weir_unconfirmed_members",
             "Members that may hold the last copy of a write.",
-            copies.unconfirmedNodeCount());
+            copies.unconfirmedNodeCount())
+        .addGauge(
+            "weir_watermark_lag_seconds",
+            "Age of the oldest watermark, below which expired metadata is collected.",
+            watermarkLagMs / 1e3);
   }
 
   private static double convertAge(@Nullable Long ageMs) {

@@ -103,6 +103,25 @@ class DataLossCheckTest {
   }
 
   @Test
+  void removalOfTheErasedNodeDoesNotDropItsRecord() {
+    SimulatedHost holder = getHost(3);
+    SimulatedHost erased = getHost(4);
+    writeToPair(holder, erased);
+    holder.getLoop().pause();
+    erased.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    driver.runOperation(it -> it.removeNode(erased.getId(), false, false));
+    cluster.runFor(Duration.ofSeconds(30));
+    assertRefused(holder, "possible loss");
+
+    holder.getLoop().resume();
+    driver.waitUntilDeleted(erased);
+    driver.verifyKeys(1, "value");
+  }
+
+  @Test
   void acceptsOneDestroyedNodeAfterARestartAndAJoin() {
     driver.writeKeys(1, "value");
     SimulatedHost destroyed = getHost(0);

@@ -11,8 +11,10 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,26 +27,34 @@ class RestartSafetyTest {
   private SimulatedCluster cluster;
 
   private void startCluster(int nodeCount) {
-    driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
+    driver =
+        new ClusterDriver(
+            SimulatedCluster.builder()
+                .nodeCount(nodeCount)
+                .partitionCount(8)
+                .setting("tombstone.grace_ms", "5000"));
     cluster = driver.cluster;
     driver.writeKeys(KEY_COUNT, "first");
     assertThat(listCodes()).isEmpty();
   }
 
-  private List<HealthCode> listCodes() {
-    return cluster
-        .callNode(cluster.getHost(0), node -> node.getAdmin().getClusterStatus())
-        .health()
-        .stream()
-        .map(ClusterStatus.HealthCheck::code)
-        .toList();
+  private ClusterStatus getStatus() {
+    return cluster.callNode(cluster.getHost(0), node -> node.getAdmin().getClusterStatus());
   }
 
-  private void assertThreeCopiesAtFirstHealthyStatus(String expectedValue) {
-    for (int pollCount = 0; !listCodes().isEmpty(); pollCount++) {
+  private List<HealthCode> listCodes() {
+    return getStatus().health().stream().map(ClusterStatus.HealthCheck::code).toList();
+  }
+
+  private void waitForStatus(Predicate<ClusterStatus> condition) {
+    for (int pollCount = 0; !condition.test(getStatus()); pollCount++) {
       assertThat(pollCount).isLessThan(3_000);
       cluster.runFor(Duration.ofMillis(10));
     }
+  }
+
+  private void assertThreeCopiesAtFirstHealthyStatus(String expectedValue) {
+    waitForStatus(status -> status.health().isEmpty());
     for (int index = 0; index < KEY_COUNT; index++) {
       for (SimulatedHost replica : cluster.getReplicas("key" + index)) {
         assertThat(replica.isRunning()).isTrue();
@@ -91,6 +101,36 @@ class RestartSafetyTest {
     absent.start();
 
     assertThreeCopiesAtFirstHealthyStatus("second");
+  }
+
+  @Test
+  void absentMemberStallsTheWatermark() {
+    startCluster(3);
+    cluster.getHost(2).crash();
+    cluster.runFor(Duration.ofMinutes(3));
+    assertThat(listCodes()).containsExactly(HealthCode.NODE_DOWN);
+    cluster.runFor(Duration.ofSeconds(70));
+    assertThat(listCodes()).containsExactly(HealthCode.NODE_DOWN, HealthCode.WATERMARK_STALLED);
+
+    cluster.getHost(2).start();
+    cluster.runFor(Duration.ofSeconds(40));
+    assertThat(listCodes()).isEmpty();
+  }
+
+  @Test
+  void destroyedNodeCanBeRemovedAsSoonAsAllNodesAreHealthyAfterAnEarlierLoss() {
+    startCluster(6);
+    cluster.getHost(1).replaceDisk(new DiskImage());
+    cluster.getHost(1).start();
+    for (SimulatedHost destroyed : cluster.getHosts().subList(2, 4)) {
+      waitForStatus(
+          status ->
+              status.nodes().stream()
+                  .allMatch(row -> row.state() == ClusterStatus.NodeState.HEALTHY));
+      destroyed.crash();
+      driver.runOperation(it -> it.removeNode(destroyed.getId(), true, false));
+    }
+    assertThreeCopiesAtFirstHealthyStatus("first");
   }
 
   @Test
