@@ -39,6 +39,10 @@ class TlsIT {
       assertThat(untrusted.exitStatus()).isNotZero();
       assertThat(untrusted.stderr()).contains("SSLHandshakeException");
       assertThat(runWeir("absent.pem", "status").stderr()).contains("--trust-file");
+      List<String> plaintextCommand = List.of("" + Programs.LAUNCHER, "status", "--host", address);
+      assertThat(Programs.runProgram(Map.of(), plaintextCommand).stderr())
+          .contains("if the node uses TLS");
+      assertThat(runWeir("absent.pem", "bench").stderr()).contains("cannot read", "absent.pem");
     }
   }
 

@@ -43,12 +43,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
   private final SendWindow window;
+  private final Authentication authentication;
   private final OverdueDetector overdueDetector;
   private final Channel channel;
   private final WriteBatcher batcher;
   private final long openNanos;
   private long handshakeStartNanos;
-  private int handshakeReplyCount;
+  private int handshakeReplyCount = 1;
   private boolean pingPending;
   private boolean closed;
 
@@ -61,7 +62,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     overdueDetector =
         new OverdueDetector(node.address, inFlight, dispatcher.config.overdueListener());
     ping.done = true;
-    handshakeReplyCount = dispatcher.config.password() == null ? 1 : 2;
+    authentication = new Authentication(dispatcher.config.credentials(), nowNanos);
     ChannelFuture connecting =
         Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
     channel = connecting.channel();
@@ -161,6 +162,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     while ((expired = unsentOperations.pollExpired(maxWaitNanos, nowNanos)) != null) {
       dispatcher.refuseUnsent(expired, node.overloadRefusal);
     }
+    Operation<String> renewal = isReady() && !closed ? authentication.pollRenewal(nowNanos) : null;
+    if (renewal != null) {
+      writeRequest(renewal, false, nowNanos);
+    }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
     overdueDetector.runTick(nowNanos);
@@ -180,9 +185,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   public void channelActive(ChannelHandlerContext context) {
     handshakeStartNanos = System.nanoTime();
     ByteBuf output = context.alloc().ioBuffer();
-    String password = dispatcher.config.password();
-    if (password != null) {
-      QueryCommand.create(Replies::getText, "AUTH", password).encode(output);
+    Command<String> authCommand = authentication.pollCommand();
+    if (authCommand != null) {
+      authCommand.encode(output);
+      handshakeReplyCount++;
     }
     UNORDERED.encode(output);
     context.writeAndFlush(output, context.voidPromise());
@@ -246,12 +252,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       node.health.recordPingReply(latencyNanos, nowNanos);
     } else if (!operation.done) {
       dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
+    } else {
+      authentication.handleReply(operation, node, reply, nowNanos);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    boolean mayLackTls = !isReady() && dispatcher.config.sslContext() == null;
+    boolean mayLackTls = !isReady() && dispatcher.config.credentials().getSslContext() == null;
     close(
         "connection closed by the peer" + (mayLackTls ? "; if it uses TLS, set a trust file" : ""));
   }

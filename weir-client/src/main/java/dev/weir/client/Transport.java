@@ -44,7 +44,7 @@ final class Transport {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                SslContext sslContext = config.sslContext();
+                SslContext sslContext = config.credentials().getSslContext();
                 if (sslContext != null) {
                   channel
                       .pipeline()

@@ -47,12 +47,14 @@ public final class WeirClient implements AutoCloseable {
 
   private final Counters counters = new Counters();
   private final Admission admission;
+  private final ClientCredentials credentials;
   private final TopologyRefresher refresher;
   final EventLoopGroup eventLoops;
   private final Dispatcher[] dispatchers;
 
   private WeirClient(ClientConfig config) {
     admission = new Admission(config);
+    credentials = config.credentials();
     dispatchers = new Dispatcher[config.eventLoopThreadCount()];
     refresher = new TopologyRefresher(config.seeds(), this::submitToTargets, this::installTopology);
     eventLoops = Transport.createEventLoops(dispatchers.length);
@@ -77,6 +79,7 @@ public final class WeirClient implements AutoCloseable {
     WeirClient client = new WeirClient(config);
     try {
       client.refresher.start();
+      client.credentials.startReloading();
       return client;
     } catch (RuntimeException failure) {
       client.close();
@@ -214,6 +217,7 @@ public final class WeirClient implements AutoCloseable {
       return;
     }
     refresher.close();
+    credentials.close();
     admission.closeAndWait();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }

@@ -1,13 +1,10 @@
 package dev.weir.client;
 
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link WeirClient}. Only the seeds are required. Not thread-safe. */
@@ -16,6 +13,7 @@ public final class WeirClientBuilder {
 
   private List<InetSocketAddress> seeds = List.of();
   private @Nullable String password;
+  private @Nullable Path passwordFile;
   private @Nullable Path trustFile;
   // Leaves 100 ms for timer granularity and pauses, so that the caller has a result within 2 s.
   private Duration timeout = Duration.ofMillis(1900);
@@ -46,8 +44,18 @@ public final class WeirClientBuilder {
   }
 
   /**
+   * Takes the password from the first non-blank line of {@code passwordFile}, without surrounding
+   * whitespace, in preference to {@link #password}. The client follows changes of the file, and
+   * authenticates its open connections again.
+   */
+  public WeirClientBuilder passwordFile(@Nullable Path passwordFile) {
+    this.passwordFile = passwordFile;
+    return this;
+  }
+
+  /**
    * Enables TLS with host name verification, trusting the PEM certificates in {@code trustFile}. By
-   * default, and for null, TLS is off.
+   * default, and for null, TLS is off. New connections follow changes of the file.
    */
   public WeirClientBuilder trustFile(@Nullable Path trustFile) {
     this.trustFile = trustFile;
@@ -112,7 +120,7 @@ public final class WeirClientBuilder {
    * Connects and blocks until the topology is known.
    *
    * @throws WeirException if no seed returns the topology within the timeout
-   * @throws IllegalArgumentException if the settings conflict or the trust file is unusable
+   * @throws IllegalArgumentException if the settings conflict or a file is unusable
    */
   public WeirClient build() {
     checkArgument(!seeds.isEmpty(), "seeds must name at least one node", seeds);
@@ -123,25 +131,13 @@ public final class WeirClientBuilder {
     return WeirClient.connect(
         new ClientConfig(
             seeds,
-            password,
-            trustFile == null ? null : createSslContext(trustFile),
+            new ClientCredentials(password, passwordFile, trustFile),
             timeout.toNanos(),
             eventLoopThreadCount,
             maxBatchDelay.toNanos(),
             maxPendingRequestCount,
             maxPendingBytes,
             overdueListener));
-  }
-
-  private static SslContext createSslContext(Path trustFile) {
-    try {
-      return SslContextBuilder.forClient()
-          .trustManager(trustFile.toFile())
-          .endpointIdentificationAlgorithm("HTTPS")
-          .build();
-    } catch (SSLException failure) {
-      throw new IllegalArgumentException("cannot use trustFile=" + trustFile, failure);
-    }
   }
 
   private static InetSocketAddress parseSeed(String seed) {

@@ -7,7 +7,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
-import dev.weir.server.config.Configuration;
+import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
 import dev.weir.server.http.Access;
 import dev.weir.server.http.DataRoutes;
@@ -40,7 +40,7 @@ final class NodeServices {
 
   NodeServices(
       NodeContext context,
-      Configuration configuration,
+      CredentialStore credentials,
       NettyEventLoop loop,
       PeerNetwork network,
       DiskFaults diskFaults,
@@ -51,7 +51,8 @@ final class NodeServices {
     respServer =
         new RespServer(
             context.self(),
-            configuration,
+            context.settings(),
+            credentials.getAuthenticator(),
             loop,
             service,
             node.getTopology(),
@@ -67,7 +68,7 @@ final class NodeServices {
             "GET",
             "/metrics",
             Access.OPERATOR,
-            new MetricsRoute(node, loop, network, respServer, service))
+            new MetricsRoute(node, loop, network, respServer, service, credentials))
         .addRoute(
             "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()))
         .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))

@@ -2,9 +2,10 @@ package dev.weir.server;
 
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.ConfigurationException;
-import dev.weir.server.config.Credentials;
+import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -51,27 +52,38 @@ public final class ServerOptions {
     return new NodeDescriptor(new NodeId(name), advertisedHost, listen.port(), zone);
   }
 
-  Configuration loadConfiguration() {
-    return Configuration.load(ServerSettings.ALL, configFile, overrides, environment);
+  Settings loadSettings() {
+    return Configuration.loadSettings(ServerSettings.ALL, configFile, overrides);
   }
 
-  /** Returns the address to bind, if it is safe and other nodes can be told how to reach it. */
-  InetAddress resolveListenAddress(Credentials credentials) {
-    InetAddress address;
+  InetAddress resolveListenAddress() {
     try {
-      address = InetAddress.getByName(listen.host());
+      return InetAddress.getByName(listen.host());
     } catch (UnknownHostException e) {
       throw new ConfigurationException("cannot resolve the host of --listen " + listen, e);
     }
-    if (!address.isLoopbackAddress()) {
-      credentials.checkForRemoteAccess(listen);
-    }
+  }
+
+  /** Returns credentials with which it is safe to bind {@code listenAddress}. */
+  CredentialStore loadCredentials(Settings settings, InetAddress listenAddress) {
+    return new CredentialStore(
+        settings,
+        environment,
+        advertisedHost,
+        credentials -> {
+          if (!listenAddress.isLoopbackAddress()) {
+            credentials.checkForRemoteAccess(listen);
+          }
+          checkAdvertisedHost(); // Before the certificate is compared with that host.
+        });
+  }
+
+  private void checkAdvertisedHost() {
     InetAddress advertised = NetUtil.createInetAddressFromIpAddressString(advertisedHost);
     if (advertised != null && advertised.isAnyLocalAddress()) {
       throw new ConfigurationException(
           "clients and peers cannot connect to " + advertisedHost + "; set --advertise HOST");
     }
-    return address;
   }
 
   /** Names appear in logs, replies and file contents, so they are kept to plain characters. */

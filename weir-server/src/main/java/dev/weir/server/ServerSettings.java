@@ -11,7 +11,6 @@ import dev.weir.server.process.CompilerPriority;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.StorageSettings;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.event.Level;
 
@@ -37,6 +36,6 @@ public final class ServerSettings {
 
   /** Throws {@link dev.weir.server.config.ConfigurationException} for a bad {@code --set}. */
   public static void validateOverrides(List<String> overrides) {
-    Configuration.load(ALL, null, overrides, Map.of());
+    Configuration.loadSettings(ALL, null, overrides);
   }
 }

@@ -8,8 +8,8 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
-import dev.weir.server.config.Configuration;
 import dev.weir.server.config.ConfigurationException;
+import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Tls;
 import dev.weir.server.http.HttpServer;
@@ -67,9 +67,9 @@ public final class WeirServer implements AutoCloseable {
 
   private WeirServer(ServerOptions options, Deque<AutoCloseable> resources) throws IOException {
     this.resources = resources;
-    Configuration configuration = options.loadConfiguration();
-    InetAddress address = options.resolveListenAddress(configuration.credentials());
-    Settings settings = configuration.settings();
+    Settings settings = options.loadSettings();
+    InetAddress address = options.resolveListenAddress();
+    CredentialStore credentials = options.loadCredentials(settings, address);
     DirectMemoryLimits.of(settings); // Fails before the store fills its caches.
     NodeDescriptor self = options.getDescriptor();
     LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
@@ -78,9 +78,10 @@ public final class WeirServer implements AutoCloseable {
     }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
-    var tls = new Tls(settings, startHandshakeThread(self.id() + "-tls-peer"));
-    Tls clientTls = tls.withHandshakeExecutor(startHandshakeThread(self.id() + "-tls-client"));
-    Tls httpTls = tls.withHandshakeExecutor(startHandshakeThread(self.id() + "-tls-http"));
+    resources.push(credentials.startReloading(self.id() + "-credentials"));
+    Tls tls = credentials.createTls(startHandshakeThread(self.id() + "-tls-peer"));
+    Tls clientTls = credentials.createTls(startHandshakeThread(self.id() + "-tls-client"));
+    Tls httpTls = credentials.createTls(startHandshakeThread(self.id() + "-tls-http"));
     CompletableFuture<Void> preload = ClassPreloader.startLoading();
 
     DataDirectory directory =
@@ -105,23 +106,21 @@ public final class WeirServer implements AutoCloseable {
     var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls);
     var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls);
 
-    var network =
-        new PeerNetwork(
-            self, settings, loop, configuration.credentials().peerSecret(), tls, resolver);
+    var network = new PeerNetwork(self, settings, loop, credentials::getPeerSecret, tls, resolver);
     services =
         callOnLoop(
             () -> {
               var context =
                   NodeContext.create(self, settings, loop, network, store, blobs, lineage);
               var started =
-                  new NodeServices(context, configuration, loop, network, diskFaults, worker);
+                  new NodeServices(context, credentials, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);
               started.node.start();
               return started;
             });
     NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
-    var guard = new RequestGuard(configuration.credentials(), self.host());
+    var guard = new RequestGuard(credentials.getAuthenticator(), self.host());
     peerListener.startAccepting(network::acceptChannel);
     clientListener.startAccepting(services.respServer::acceptChannel);
     httpListener.startAccepting(

@@ -9,15 +9,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,18 +79,66 @@ class SecurityTest {
       assertThat(http.get("/metrics", operatorHeader).status()).isEqualTo(200);
       assertThat(http.get("/v1/kv/k", operatorHeader).status()).isEqualTo(401);
       assertThat(http.get("/v1/kv/k", clientHeader).getOutcome()).isEqualTo("503 UNAVAILABLE");
+      assertThat(http.get("/metrics", operatorHeader).getBody())
+          .contains("weir_auth_failures_total{protocol=\"resp\"} 4.0")
+          .contains("weir_auth_failures_total{protocol=\"http\"} 2.0");
     }
   }
 
   @Test
+  void readOnlyPasswordPermitsOnlyReadsAndOnlyUntilItIsRemoved() throws Exception {
+    Path file = Files.writeString(directory.resolve("readers"), "old\nnew\n");
+    try (var cluster =
+        new TestCluster(directory, SECRETS, "auth.read_only_password_file=" + file)) {
+      cluster.formRing(() -> connectWithPassword(cluster, "for-clients"));
+      try (RespTestClient writer = connectWithPassword(cluster, "for-clients");
+          RespTestClient reader = connectWithPassword(cluster, "old")) {
+        var http = new HttpTestClient(cluster.getPort(0));
+        String header = "Authorization: Bearer old";
+        assertThat(writer.call("KV.PUT", "{t}k", "stored")).isEqualTo("+OK");
+        for (String command : List.of("KV.PUT {t}k other", "KV.DEL {t}k")) {
+          assertThat(reader.callForText(command.split(" "))).startsWith("-NOAUTH the read-only");
+        }
+        for (String method : List.of("PUT", "DELETE")) {
+          assertThat(http.send(method + " /v1/kv/%7Bt%7Dk", "", header).getOutcome())
+              .isEqualTo("403 NOAUTH");
+        }
+        for (String command : List.of("GET {t}k", "KV.GET {t}k", "KV.MGET {t}k", "KV.RANGE {t}")) {
+          assertThat(reader.call(command.split(" ")).toString()).contains("stored");
+        }
+        assertThat(http.get("/v1/kv/%7Bt%7Dk", header).status()).isEqualTo(200);
+        assertThat(http.get("/v1/range/t", header).status()).isEqualTo(200);
+        assertThat(http.get("/v1/status", header).status()).isEqualTo(401);
+
+        Files.writeString(file, "new\n");
+        TestSupport.waitUntil(
+            "the open connection is refused",
+            () -> reader.callForText("GET", "{t}k").startsWith("-NOAUTH"));
+        assertThat(http.get("/v1/range/t", header).status()).isEqualTo(401);
+        assertThat(writer.call("GET", "{t}k")).isEqualTo("stored");
+        assertThat(reader.call("AUTH", "new")).isEqualTo("+OK");
+        assertThat(reader.call("GET", "{t}k")).isEqualTo("stored");
+      }
+    }
+  }
+
+  private static RespTestClient connectWithPassword(TestCluster cluster, String password)
+      throws IOException {
+    RespTestClient client = cluster.connect(0);
+    assertThat(client.call("AUTH", password)).isEqualTo("+OK");
+    return client;
+  }
+
+  @Test
   void servesAllThreePortsOverTls() throws Exception {
-    SSLSocketFactory sockets = generateCertificate();
+    var certificate = TestCertificate.generateFiles(directory, "node");
+    SSLSocketFactory sockets = certificate.createSocketFactory();
     try (var cluster =
         new TestCluster(
             directory,
             Map.of("WEIR_PEER_SECRET", "for-peers"),
-            "tls.certificate_file=" + directory.resolve("certificate.pem"),
-            "tls.key_file=" + directory.resolve("key.pem"))) {
+            "tls.certificate_file=" + certificate.certificateFile(),
+            "tls.key_file=" + certificate.keyFile())) {
       int firstPort = cluster.getPort(0);
       cluster.formRing(() -> new RespTestClient(sockets.createSocket("127.0.0.1", firstPort)));
       try (var client = new RespTestClient(sockets.createSocket("127.0.0.1", firstPort));
@@ -111,33 +155,5 @@ class SecurityTest {
         assertThat(client.appendCommand("KV.PUT", "k", "last").readRawToEnd()).isEqualTo("+OK\r\n");
       }
     }
-  }
-
-  /** Writes a self-signed certificate and its key, and returns sockets that trust it. */
-  private SSLSocketFactory generateCertificate() throws Exception {
-    Path storeFile = directory.resolve("store.p12");
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    command.addAll(List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=node"));
-    command.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", "password", "-keystore"));
-    command.add(storeFile.toString());
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-
-    char[] password = "password".toCharArray();
-    KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
-    writePem("certificate.pem", "CERTIFICATE", store.getCertificate("node").getEncoded());
-    writePem("key.pem", "PRIVATE KEY", store.getKey("node", password).getEncoded());
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(store);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return context.getSocketFactory();
-  }
-
-  private void writePem(String fileName, String label, byte[] der) throws IOException {
-    String body = Base64.getMimeEncoder().encodeToString(der);
-    Files.writeString(
-        directory.resolve(fileName),
-        "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
   }
 }

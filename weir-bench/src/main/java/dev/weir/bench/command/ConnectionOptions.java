@@ -5,8 +5,6 @@ import dev.weir.bench.Store;
 import dev.weir.bench.WeirStore;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,10 @@ final class ConnectionOptions {
       description = "File whose first line is the password; replaces WEIR_PASSWORD.")
   @Nullable Path passwordFile;
 
-  @Option(names = "--trust-file", description = "PEM certificates to trust; enables TLS.")
+  @Option(
+      names = "--trust-file",
+      defaultValue = "${env:WEIR_TRUST_FILE}",
+      description = "PEM certificates to trust; enables TLS. Default: WEIR_TRUST_FILE.")
   @Nullable Path trustFile;
 
   @Option(names = "--client-threads", description = "I/O threads. 0: the client's default.")
@@ -31,33 +32,22 @@ final class ConnectionOptions {
   @Option(names = "--batch-delay-ms", description = "How long the client may wait to batch.")
   double batchDelayMs = 0;
 
-  Store connect() throws IOException {
+  Store connect() {
     BenchConfig.requireRange("--client-threads", clientThreadCount, 0, 256);
     BenchConfig.requireRange("--batch-delay-ms", batchDelayMs, 0, 1000);
     WeirClientBuilder builder =
         WeirClient.builder()
             .seeds(hosts)
+            .passwordFile(passwordFile)
+            .trustFile(trustFile)
             .maxBatchDelay(Duration.ofNanos((long) (batchDelayMs * 1e6)));
-    String password =
-        passwordFile == null ? System.getenv("WEIR_PASSWORD") : readPassword(passwordFile);
+    String password = System.getenv("WEIR_PASSWORD");
     if (password != null && !password.isEmpty()) {
       builder.password(password);
-    }
-    if (trustFile != null) {
-      builder.trustFile(trustFile);
     }
     if (clientThreadCount > 0) {
       builder.eventLoopThreadCount(clientThreadCount);
     }
     return WeirStore.connect(builder);
-  }
-
-  static String readPassword(Path file) throws IOException {
-    String password =
-        Files.readString(file).replaceFirst("^\uFEFF", "").lines().findFirst().orElse("");
-    if (password.isEmpty()) {
-      throw new IOException("--password-file %s has an empty first line".formatted(file));
-    }
-    return password;
   }
 }

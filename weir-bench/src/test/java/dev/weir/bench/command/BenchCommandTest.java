@@ -108,12 +108,6 @@ class BenchCommandTest {
     assertThat(store.writeCount).hasValue(0);
   }
 
-  @Test
-  void readsPasswordFileWithByteOrderMarkAndCrlf() throws IOException {
-    Path file = Files.writeString(directory.resolve("password"), "\uFEFFpass word\r\n");
-    assertThat(ConnectionOptions.readPassword(file)).isEqualTo("pass word");
-  }
-
   private Result runCommand(String commandLine) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.protocol.credential.PemFile;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +48,11 @@ public record AdminClient(
           (JdkSslContext)
               SslContextBuilder.forClient()
                   .sslProvider(SslProvider.JDK)
-                  .trustManager(trustFile.toFile())
+                  .trustManager(PemFile.readCertificates(trustFile))
                   .build();
       return new AdminClient(address, timeout, password, context.context().getSocketFactory());
     } catch (IOException | IllegalArgumentException e) {
-      throw new CommandException("cannot read certificates from --trust-file " + trustFile, e);
+      throw new CommandException("--trust-file: " + e.getMessage(), e);
     }
   }
 
@@ -163,8 +166,21 @@ public record AdminClient(
           e);
     } catch (IOException e) {
       throw new CommandException(
-          "cannot reach %s (HTTP port %d): %s".formatted(address, address.getHttpPort(), e), e);
+          "cannot reach %s (HTTP port %d): %s%s"
+              .formatted(address, address.getHttpPort(), e, getTlsHint(e)),
+          e);
     }
+  }
+
+  private String getTlsHint(IOException failure) {
+    if (failure instanceof SSLException) {
+      return "; check that the node uses TLS, that --trust-file holds its CA, and that its"
+          + " certificate names --host";
+    }
+    // A TLS port closes a plaintext connection. Subclasses mean that no connection was made.
+    return tlsSockets == null && failure.getClass() == SocketException.class
+        ? "; if the node uses TLS, pass --trust-file or set WEIR_TRUST_FILE"
+        : "";
   }
 
   private void checkStatus(HttpURLConnection connection) throws IOException {

@@ -2,9 +2,8 @@ package dev.weir.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.CommandException;
-import java.io.IOException;
+import dev.weir.protocol.credential.PasswordFile;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BiConsumer;
@@ -53,13 +52,9 @@ class CommonOptions {
       return password == null || password.isEmpty() ? null : password;
     }
     try {
-      return Files.readString(passwordFile)
-          .replaceFirst("^\uFEFF", "")
-          .lines()
-          .findFirst()
-          .orElseThrow(() -> new CommandException("--password-file " + passwordFile + " is empty"));
-    } catch (IOException e) {
-      throw new CommandException("cannot read --password-file: " + e, e);
+      return PasswordFile.readFirstPassword(passwordFile);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException("--password-file: " + e.getMessage(), e);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.weir.core.metadata;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.weir.core.codec.Codec;
@@ -65,6 +66,7 @@ final class RaftJson {
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .registerModule(
               new SimpleModule()
                   .addAbstractTypeMapping(RaftEndpoint.class, RaftMember.class)

@@ -100,6 +100,15 @@ public final class Messenger {
             });
   }
 
+  /**
+   * Returns the version whose messages {@code destination} understands; see {@link VersionRange}.
+   */
+  public int getProtocolVersion(NodeId destination) {
+    return destination.equals(selfId)
+        ? VersionRange.SUPPORTED.max()
+        : network.getProtocolVersion(destination);
+  }
+
   private int computeChecksum(ByteBuf buffer, int startIndex, int endIndex) {
     checksum.reset();
     checksum.update(buffer.internalNioBuffer(startIndex, endIndex - startIndex));
@@ -118,7 +127,8 @@ public final class Messenger {
   }
 
   /**
-   * Handles one frame, of which it keeps no reference. A malformed frame is counted and dropped.
+   * Handles one frame, of which it keeps no reference. A malformed frame is counted and dropped. An
+   * unknown message type comes from a newer release, and is ignored.
    */
   public void receive(NodeId sender, ByteBuf received) {
     // One copy costs less than reading each field through a slice of a pooled buffer.
@@ -126,9 +136,14 @@ public final class Messenger {
         received.readableBytes() <= smallFrame.capacity()
             ? smallFrame.clear().writeBytes(received)
             : received;
-    Route<?> route = stripChecksum(frame) ? routes[frame.readUnsignedByte()] : null;
+    if (!stripChecksum(frame)) {
+      recordMalformedFrame(sender, "wrong checksum");
+      return;
+    }
+    int typeId = frame.readUnsignedByte();
+    Route<?> route = routes[typeId];
     if (route == null) {
-      recordMalformedFrame(sender, "wrong checksum or unknown message type");
+      LOG.debug("ignored unknown message id={} from node {}", typeId, sender);
       return;
     }
     if (!reportIfForeign(sender, frame.readLong()) && receiveFilter.test(route.type().id())) {

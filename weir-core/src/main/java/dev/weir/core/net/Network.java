@@ -24,6 +24,11 @@ public interface Network {
    */
   boolean send(NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> frameWriter);
 
+  /** Returns the version negotiated with {@code destination}, or the lowest while disconnected. */
+  default int getProtocolVersion(NodeId destination) {
+    return VersionRange.SUPPORTED.min();
+  }
+
   /** Sets or replaces the address at which {@code node} is dialled. */
   void registerAddress(NodeDescriptor node);
 }

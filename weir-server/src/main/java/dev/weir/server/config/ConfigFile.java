@@ -1,8 +1,6 @@
 package dev.weir.server.config;
 
-import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
+import dev.weir.protocol.credential.TextFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,13 +19,12 @@ final class ConfigFile {
       Pattern.compile("\\h*([\\w-]+(?:\\.[\\w-]+)+|[a-z_-]+)\\h*=\\h*(.*?)\\h*");
 
   private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|.*\\s#.*");
-  private static final int MAX_FILE_BYTES = 1024 * 1024;
 
   private ConfigFile() {}
 
   static Map<String, String> readAssignments(Path file) {
     Map<String, String> values = new LinkedHashMap<>();
-    List<String> lines = readText(file).lines().map(String::strip).toList();
+    List<String> lines = TextFile.readText(file).lines().map(String::strip).toList();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
       if (line.isEmpty() || line.startsWith("#")) {
@@ -54,19 +51,5 @@ final class ConfigFile {
           location + ": expected NAME=VALUE, such as client.max_connections=1000");
     }
     return Map.entry(matcher.group(1).toLowerCase(Locale.ROOT), matcher.group(2));
-  }
-
-  /** Returns the UTF-8 text of {@code file} without a byte order mark. */
-  static String readText(Path file) {
-    try {
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new ConfigurationException(file + " is larger than " + MAX_FILE_BYTES + " bytes");
-      }
-      return Files.readString(file).replaceFirst("^\uFEFF", "");
-    } catch (CharacterCodingException e) {
-      throw new ConfigurationException(file + " is not UTF-8; save it in that encoding", e);
-    } catch (IOException e) {
-      throw new ConfigurationException("cannot read " + file + ": " + e, e);
-    }
   }
 }

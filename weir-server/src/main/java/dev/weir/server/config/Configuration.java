@@ -9,21 +9,30 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A node's validated settings and credentials. */
-public record Configuration(Settings settings, Credentials credentials) {
+/** Reads and validates a node's settings. */
+public final class Configuration {
   /** The settings that this package reads. */
   public static final List<Setting<?>> SETTINGS = listSettings();
+
+  private Configuration() {}
 
   /**
    * Reads {@code configFile}, then applies {@code overrides}, each of which is {@code NAME=VALUE}.
    *
    * @throws ConfigurationException for a name outside {@code knownSettings} or an invalid value
    */
-  public static Configuration load(
-      List<Setting<?>> knownSettings,
-      @Nullable Path configFile,
-      List<String> overrides,
-      Map<String, String> environment) {
+  public static Settings loadSettings(
+      List<Setting<?>> knownSettings, @Nullable Path configFile, List<String> overrides) {
+    try {
+      var settings = new Settings(readValues(configFile, overrides));
+      settings.validate(knownSettings);
+      return settings;
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private static Map<String, String> readValues(@Nullable Path configFile, List<String> overrides) {
     Map<String, String> values = new LinkedHashMap<>();
     if (configFile != null) {
       values.putAll(ConfigFile.readAssignments(configFile));
@@ -33,13 +42,7 @@ public record Configuration(Settings settings, Credentials credentials) {
       refuseSecret(assignment.getKey());
       values.put(assignment.getKey(), assignment.getValue());
     }
-    var settings = new Settings(values);
-    try {
-      settings.validate(knownSettings);
-    } catch (IllegalArgumentException e) {
-      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
-    }
-    return new Configuration(settings, Credentials.read(settings, environment));
+    return values;
   }
 
   private static void refuseSecret(String name) {

@@ -1,38 +1,91 @@
 package dev.weir.server.config;
 
 import dev.weir.core.runtime.Settings;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** The three independent secrets of a node. */
-public record Credentials(Secret clientPassword, Secret operatorPassword, Secret peerSecret) {
+/** The independent secrets of a node at one time. */
+public record Credentials(
+    Secret clientPassword, Secret readOnlyPassword, Secret operatorPassword, Secret peerSecret) {
+  /** What a client may do with the data. */
+  public enum Permission {
+    NONE,
+    READ,
+    READ_WRITE
+  }
+
+  public static final Credentials UNSET =
+      new Credentials(new Secret(), new Secret(), new Secret(), new Secret());
+
   static Credentials read(Settings settings, Map<String, String> environment) {
-    return new Credentials(
-        SecretSource.CLIENT_PASSWORD.readSecret(settings, environment),
-        SecretSource.OPERATOR_PASSWORD.readSecret(settings, environment),
-        SecretSource.PEER_SECRET.readSecret(settings, environment));
+    var credentials =
+        new Credentials(
+            SecretSource.CLIENT_PASSWORD.readSecret(settings, environment),
+            SecretSource.READ_ONLY_PASSWORD.readSecret(settings, environment),
+            SecretSource.OPERATOR_PASSWORD.readSecret(settings, environment),
+            SecretSource.PEER_SECRET.readSecret(settings, environment));
+    if (credentials.readOnlyPassword.isSet() && !credentials.clientPassword.isSet()) {
+      throw new ConfigurationException(
+          "a read-only password needs a client password; set "
+              + SecretSource.CLIENT_PASSWORD.describeSources());
+    }
+    credentials.checkDistinct(SecretSource.READ_ONLY_PASSWORD, "");
+    return credentials;
+  }
+
+  public Permission getPermission(byte[] password) {
+    if (!clientPassword.isSet() || clientPassword.matches(password)) {
+      return Permission.READ_WRITE;
+    }
+    return readOnlyPassword.matches(password) ? Permission.READ : Permission.NONE;
+  }
+
+  /** Returns the number of accepted values by setting name. */
+  public Map<String, Integer> getValueCounts() {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    for (SecretSource source : SecretSource.values()) {
+      counts.put(source.getValueSetting().name(), getSecret(source).getValueCount());
+    }
+    return counts;
   }
 
   /** Throws {@link ConfigurationException} unless these protect a node that other hosts reach. */
   public void checkForRemoteAccess(HostPort listen) {
-    List<Secret> secrets = List.of(clientPassword, operatorPassword, peerSecret);
-    List<String> missing = new ArrayList<>();
-    for (SecretSource source : SecretSource.values()) {
-      if (!secrets.get(source.ordinal()).isSet()) {
-        missing.add(source.describeSources());
-      }
-    }
+    List<String> missing =
+        Stream.of(SecretSource.values())
+            .filter(source -> source != SecretSource.READ_ONLY_PASSWORD)
+            .filter(source -> !getSecret(source).isSet())
+            .map(SecretSource::describeSources)
+            .toList();
     String subject = "--listen " + listen + " is not a loopback address, so ";
     if (!missing.isEmpty()) {
       throw new ConfigurationException(
           subject + "it needs credentials; set " + String.join(", and ", missing));
     }
-    if (clientPassword.hasSameValue(operatorPassword)
-        || clientPassword.hasSameValue(peerSecret)
-        || operatorPassword.hasSameValue(peerSecret)) {
-      throw new ConfigurationException(
-          subject + "the client password, operator password and peer secret must all differ");
+    Stream.of(SecretSource.values()).forEach(source -> checkDistinct(source, subject));
+  }
+
+  private void checkDistinct(SecretSource source, String messagePrefix) {
+    for (SecretSource other : SecretSource.values()) {
+      if (other != source && getSecret(source).sharesValueWith(getSecret(other))) {
+        throw new ConfigurationException(
+            "%sthe secrets must all differ, but %s and %s share a value"
+                .formatted(
+                    messagePrefix,
+                    source.getValueSetting().name(),
+                    other.getValueSetting().name()));
+      }
     }
+  }
+
+  private Secret getSecret(SecretSource source) {
+    return switch (source) {
+      case CLIENT_PASSWORD -> clientPassword;
+      case READ_ONLY_PASSWORD -> readOnlyPassword;
+      case OPERATOR_PASSWORD -> operatorPassword;
+      case PEER_SECRET -> peerSecret;
+    };
   }
 }

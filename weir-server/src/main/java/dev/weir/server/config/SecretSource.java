@@ -2,13 +2,17 @@ package dev.weir.server.config;
 
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.credential.PasswordFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The three ways to supply each secret: a setting, a file and an environment variable. */
 enum SecretSource {
   CLIENT_PASSWORD("auth.password", "WEIR_PASSWORD"),
+  READ_ONLY_PASSWORD("auth.read_only_password", "WEIR_READ_ONLY_PASSWORD"),
   OPERATOR_PASSWORD("auth.operator_password", "WEIR_OPERATOR_PASSWORD"),
   PEER_SECRET("auth.peer_secret", "WEIR_PEER_SECRET");
 
@@ -35,28 +39,36 @@ enum SecretSource {
     return variableName + " or " + getFileSetting().name();
   }
 
+  static List<Path> listFiles(Settings settings) {
+    return Stream.of(values())
+        .map(source -> settings.get(source.getFileSetting()))
+        .filter(file -> !file.isEmpty())
+        .map(Path::of)
+        .toList();
+  }
+
   /** Refuses sources that disagree, because either order of precedence would surprise somebody. */
   Secret readSecret(Settings settings, Map<String, String> environment) {
-    Map<String, String> sourceByValue = new LinkedHashMap<>();
-    sourceByValue.put(settings.get(getValueSetting()), settingName);
-    sourceByValue.put(environment.getOrDefault(variableName, ""), variableName);
+    Map<List<String>, String> sourceByValues = new LinkedHashMap<>();
+    sourceByValues.put(List.of(settings.get(getValueSetting())), settingName);
+    sourceByValues.put(List.of(environment.getOrDefault(variableName, "")), variableName);
     String file = settings.get(getFileSetting());
     if (!file.isEmpty()) {
-      String text = ConfigFile.readText(Path.of(file)).strip();
-      if (text.lines().count() != 1) {
-        throw new ConfigurationException(file + " must hold " + settingName + " as its only line");
-      }
-      sourceByValue.put(text, getFileSetting().name());
+      sourceByValues.put(PasswordFile.readPasswords(Path.of(file)), getFileSetting().name());
     }
-    sourceByValue.remove("");
-    if (sourceByValue.size() > 1) {
+    sourceByValues.remove(List.of(""));
+    if (sourceByValues.size() > 1) {
       throw new ConfigurationException(
-          String.join(" and ", sourceByValue.values()) + " differ; set only one of them");
+          String.join(" and ", sourceByValues.values()) + " differ; set only one of them");
     }
-    String value = String.join("", sourceByValue.keySet());
-    if (value.length() > MAX_LENGTH) {
+    String[] values = sourceByValues.keySet().stream().flatMap(List::stream).toArray(String[]::new);
+    if (values.length > Secret.MAX_VALUE_COUNT) {
+      throw new ConfigurationException(
+          file + " has more than " + Secret.MAX_VALUE_COUNT + " values");
+    }
+    if (Stream.of(values).anyMatch(value -> value.length() > MAX_LENGTH)) {
       throw new ConfigurationException(settingName + " exceeds " + MAX_LENGTH + " characters");
     }
-    return new Secret(value);
+    return new Secret(values);
   }
 }

@@ -4,7 +4,7 @@ package dev.weir.server.http;
 public enum Access {
   /** None. Only for replies that reveal nothing about the data or the cluster. */
   PUBLIC,
-  /** The client password. */
+  /** The client password or, for {@code GET}, the read-only password. */
   CLIENT,
   /** The operator password. */
   OPERATOR

@@ -152,7 +152,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     refusal = null;
     try {
       match = resources.router().findRoute(request.method().name(), request.uri());
-      resources.guard().checkAccess(match.access(), request.headers());
+      resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
       if (!resources.slots().tryClassify(context.channel(), match.access())) {
         isKeepAlive = false;
         throw HttpError.of(

@@ -2,44 +2,61 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.Authenticator.Protocol;
 import dev.weir.server.config.Credentials;
+import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.config.Secret;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
+import java.net.SocketAddress;
 import java.util.Base64;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from the headers whether a request may use a route. Thread-safe. */
 public final class RequestGuard {
   private static final Pattern PORT = Pattern.compile(":\\d+$");
   private static final Pattern SPACES = Pattern.compile(" +");
 
-  private final Credentials credentials;
+  private final Authenticator authenticator;
   private final String advertisedHost;
 
-  public RequestGuard(Credentials credentials, String advertisedHost) {
-    this.credentials = credentials;
+  public RequestGuard(Authenticator authenticator, String advertisedHost) {
+    this.authenticator = authenticator;
     this.advertisedHost = advertisedHost;
   }
 
   /** Throws {@link HttpError} if the request is refused. */
-  void checkAccess(Access access, HttpHeaders headers) {
+  void checkAccess(Access access, HttpRequest request, @Nullable SocketAddress remoteAddress) {
     if (access == Access.PUBLIC) {
       return;
     }
+    HttpHeaders headers = request.headers();
     String authority = headers.get(HttpHeaderNames.HOST, "localhost");
     checkOrigin(authority, headers);
+    Credentials credentials = authenticator.getCredentials();
     boolean isClient = access == Access.CLIENT;
     Secret password = isClient ? credentials.clientPassword() : credentials.operatorPassword();
     if (!password.isSet()) {
       checkHost(PORT.matcher(authority).replaceFirst(""));
-    } else if (!password.matches(parsePassword(headers.get(HttpHeaderNames.AUTHORIZATION, "")))) {
-      throw new HttpError(
-          401,
-          "NOAUTH",
-          "the Authorization header must carry the %s password"
-              .formatted(isClient ? "client" : "operator"));
+      return;
+    }
+    byte[] candidate = parsePassword(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+    if (isClient && credentials.getPermission(candidate) == Permission.READ) {
+      if (!request.method().equals(HttpMethod.GET)) {
+        throw new HttpError(403, "NOAUTH", Authenticator.READ_ONLY_MESSAGE);
+      }
+    } else if (!password.matches(candidate)) {
+      String name = isClient ? "client password" : "operator password";
+      // A browser's first request has no password.
+      if (candidate.length > 0) {
+        authenticator.recordRejection(Protocol.HTTP, remoteAddress, "wrong " + name);
+      }
+      throw new HttpError(401, "NOAUTH", "the Authorization header must carry the " + name);
     }
   }
 

@@ -21,7 +21,7 @@ public final class DeduplicatingLog {
 
   public void warn(String message) {
     if (isFirstInPeriod(message)) {
-      log.warn("{}", message);
+      log.warn("{}", message.replaceAll("\\p{Cc}", "?"));
     }
   }
 

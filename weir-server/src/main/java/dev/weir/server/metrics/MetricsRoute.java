@@ -1,7 +1,10 @@
 package dev.weir.server.metrics;
 
 import dev.weir.core.Node;
+import dev.weir.core.admin.CredentialStatus;
 import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpReply;
@@ -13,12 +16,18 @@ import dev.weir.server.resp.RespServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code /metrics}. The event loop only copies status records; the HTTP thread does the rest. */
 public record MetricsRoute(
-    Node node, NettyEventLoop loop, PeerNetwork network, RespServer respServer, DataService service)
+    Node node,
+    NettyEventLoop loop,
+    PeerNetwork network,
+    RespServer respServer,
+    DataService service,
+    CredentialStore credentials)
     implements Route {
 
   @Override
@@ -38,6 +47,7 @@ public record MetricsRoute(
               addLoopMetrics(metrics, loopStatus);
               addNetworkMetrics(metrics, networkStatus);
               addClientMetrics(metrics, clientStatus);
+              addCredentialMetrics(metrics);
               addProcessMetrics(metrics);
               durations.forEach(
                   (operation, latencies) ->
@@ -87,6 +97,10 @@ public record MetricsRoute(
             "Failed dials and refused handshakes.",
             peers.failedHandshakeCount())
         .addCounter(
+            "weir_peer_handshake_failures",
+            "Handshakes refused for their TLS, secret, version, name or cluster.",
+            peers.refusedHandshakeCount())
+        .addCounter(
             "weir_peer_lost_connections", "Connections lost in use.", peers.lostConnectionCount());
   }
 
@@ -107,6 +121,35 @@ public record MetricsRoute(
             "weir_client_shed_requests",
             "Commands shed for lack of CPU.",
             clients.shedRequestCount());
+  }
+
+  private void addCredentialMetrics(MetricSet metrics) {
+    Authenticator authenticator = credentials.getAuthenticator();
+    for (Authenticator.Protocol protocol : Authenticator.Protocol.values()) {
+      metrics.addCounter(
+          "weir_auth_failures",
+          "Rejected passwords.",
+          authenticator.getRejectionCount(protocol),
+          "protocol",
+          protocol.name().toLowerCase(Locale.ROOT));
+    }
+    Map<String, Integer> valueCounts = authenticator.getCredentials().getValueCounts();
+    valueCounts.forEach(
+        (name, count) ->
+            metrics.addGauge(
+                "weir_auth_accepted_values", "Values of a secret.", count, "secret", name));
+    CredentialStatus status = credentials.getStatus();
+    metrics.addGauge(
+        "weir_credential_reload_failed",
+        "1 while a changed secret or TLS file is unusable.",
+        status.reloadErrors().isEmpty() ? 0 : 1);
+    CredentialStatus.Certificate certificate = status.certificate();
+    if (certificate != null) {
+      metrics.addGauge(
+          "weir_tls_certificate_expiry_timestamp_seconds",
+          "Earliest expiry in the node's certificate chain, since the Unix epoch.",
+          certificate.expiryMs() / 1e3);
+    }
   }
 
   private static void addProcessMetrics(MetricSet metrics) {

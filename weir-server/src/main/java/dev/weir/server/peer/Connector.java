@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Connector(
     NettyEventLoop loop,
-    Secret secret,
+    Supplier<Secret> secret,
     Tls tls,
     Executor resolverExecutor,
     long timeoutMs,

@@ -5,10 +5,12 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.VersionRange;
 import io.netty.buffer.ByteBuf;
 
 /**
- * What each side of a peer connection says about itself.
+ * What each side of a peer connection says about itself. Later releases may only append fields,
+ * which this one ignores.
  *
  * @param clusterId 0 until the node has joined a cluster
  * @param processId random, and new at every start
@@ -16,7 +18,12 @@ import io.netty.buffer.ByteBuf;
  * @param nonce the challenge, which makes the proofs of each connection unique
  */
 record Hello(
-    NodeDescriptor node, long clusterId, long processId, TrafficClass trafficClass, byte[] nonce) {
+    NodeDescriptor node,
+    long clusterId,
+    long processId,
+    TrafficClass trafficClass,
+    byte[] nonce,
+    VersionRange versions) {
 
   static final Codec<Hello> CODEC = Codec.of(Hello::encode, Hello::decode);
 
@@ -27,6 +34,7 @@ record Hello(
     Wire.writeString(output, node.zone());
     output.writeLong(clusterId).writeLong(processId).writeByte(trafficClass.ordinal());
     Wire.writeBytes(output, nonce);
+    output.writeShort(versions.min()).writeShort(versions.max());
   }
 
   private static Hello decode(ByteBuf input) {
@@ -37,6 +45,7 @@ record Hello(
         input.readLong(),
         input.readLong(),
         Wire.readEnum(input, TrafficClass.values()),
-        Wire.readBytes(input));
+        Wire.readBytes(input),
+        new VersionRange(input.readUnsignedShort(), input.readUnsignedShort()));
   }
 }

@@ -2,9 +2,11 @@ package dev.weir.server.peer;
 
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
+import dev.weir.server.config.Secret;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.OutputBuffer;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -18,8 +20,9 @@ import java.util.function.Consumer;
  * <p>A frame is a 4-byte length, its complement and that many bytes. The complement exposes a
  * damaged length at once, which the frame's checksum cannot. The length 0 alone is an
  * acknowledgement, sent when input has arrived and nothing else went back for a whole tick; -1 asks
- * for one. Output that stays unanswered therefore means a dead connection, long before TCP would
- * say so. Time is counted in ticks, so a pause of this process expires nothing.
+ * for one; -2 precedes a 1-byte count and that many MACs of a new {@link SecretProofs proof}.
+ * Output that stays unanswered therefore means a dead connection, long before TCP would say so.
+ * Time is counted in ticks, so a pause of this process expires nothing.
  *
  * <p>Thread ownership: the event loop only.
  */
@@ -28,6 +31,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private static final int ACKNOWLEDGEMENT = 0;
   private static final int PING = -1;
+  private static final int PROOF = -2;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final long IDLE_CLOSE_TICK_COUNT = 120_000 / TICK_MS;
 
@@ -37,6 +41,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Hello remote;
   private final byte[] diallerNonce;
+  private final int protocolVersion;
+  private final SecretProofs proofs;
   private final OutputBuffer output;
   private long countedBytes;
   private boolean isClosed;
@@ -56,6 +62,8 @@ final class PeerConnection extends ByteToMessageDecoder {
     channel = handshake.channel();
     remote = handshake.remote();
     diallerNonce = handshake.dialler().nonce();
+    protocolVersion = handshake.protocolVersion();
+    proofs = handshake.proofs();
     output = new OutputBuffer(loop, channel, this::releaseOutput);
   }
 
@@ -120,7 +128,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     unansweredTickCount = 0;
     while (input.isReadable(Integer.BYTES) && !isClosed && channel.isOpen()) {
       int length = input.getInt(input.readerIndex());
-      if (length < PING || length > Network.MAX_FRAME_BYTES) {
+      if (length < PROOF || length > Network.MAX_FRAME_BYTES) {
         counters.corruptLengthCount++;
         close("invalid frame length " + length);
         return;
@@ -129,7 +137,11 @@ final class PeerConnection extends ByteToMessageDecoder {
         isAcknowledgementPending = true;
         idleTickCount = 0;
       }
-      if (length <= 0) {
+      if (length == PROOF) {
+        if (!tryReceiveProof(input)) {
+          return;
+        }
+      } else if (length <= 0) {
         input.skipBytes(Integer.BYTES);
       } else if (input.isReadable(HEADER_BYTES)
           && input.getInt(input.readerIndex() + Integer.BYTES) != ~length) {
@@ -140,6 +152,40 @@ final class PeerConnection extends ByteToMessageDecoder {
       } else {
         return;
       }
+    }
+  }
+
+  /** Returns false if the proof is incomplete. */
+  private boolean tryReceiveProof(ByteBuf input) {
+    int headerBytes = Integer.BYTES + 1;
+    if (!input.isReadable(headerBytes)) {
+      return false;
+    }
+    int proofBytes = input.getUnsignedByte(input.readerIndex() + Integer.BYTES) * Secret.MAC_BYTES;
+    if (!input.isReadable(headerBytes + proofBytes)) {
+      return false;
+    }
+    proofs.setRemoteProof(ByteBufUtil.getBytes(input.skipBytes(headerBytes).readSlice(proofBytes)));
+    checkRemoteProof();
+    return true;
+  }
+
+  private void checkRemoteProof() {
+    if (!proofs.isRemoteProofValid()) {
+      close("the two nodes no longer share a value of the peer secret");
+    }
+  }
+
+  private void renewProof() {
+    checkRemoteProof();
+    if (!isClosed) {
+      byte[] proof = proofs.createLocalProof();
+      output
+          .startMessage()
+          .writeInt(PROOF)
+          .writeByte(proof.length / Secret.MAC_BYTES)
+          .writeBytes(proof);
+      finishOutput();
     }
   }
 
@@ -157,6 +203,9 @@ final class PeerConnection extends ByteToMessageDecoder {
   /** Returns false if output has stayed unanswered for more than {@code timeoutMs}. */
   boolean runTick(long timeoutMs) {
     ageTickCount++;
+    if (proofs.isLocalProofStale()) {
+      renewProof();
+    }
     unacknowledgedTickCount = isAcknowledgementPending ? unacknowledgedTickCount + 1 : 0;
     if (unacknowledgedTickCount > 1) {
       unacknowledgedTickCount = 0;
@@ -186,6 +235,10 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   long getPendingBytes() {
     return output.getPendingBytes();
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
   }
 
   Hello getRemote() {

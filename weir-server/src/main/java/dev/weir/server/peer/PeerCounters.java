@@ -13,5 +13,6 @@ final class PeerCounters {
 
   long receivedBytes;
   long failedHandshakeCount;
+  long refusedHandshakeCount;
   long lostConnectionCount;
 }

@@ -5,6 +5,7 @@ import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class PeerNetwork implements Network {
       long sentBytes,
       long receivedBytes,
       long failedHandshakeCount,
+      long refusedHandshakeCount,
       long lostConnectionCount) {}
 
   private static final class Peer {
@@ -93,7 +96,7 @@ public final class PeerNetwork implements Network {
       NodeDescriptor self,
       Settings settings,
       NettyEventLoop loop,
-      Secret secret,
+      Supplier<Secret> secret,
       Tls tls,
       Executor resolverExecutor) {
     this.self = self;
@@ -109,7 +112,7 @@ public final class PeerNetwork implements Network {
             settings.get(TIMEOUT_MS),
             this::createHello,
             this::validateCluster);
-    secret.computeMac(); // The first use reads the JDK's security policy files.
+    secret.get().computeMacs(new byte[0]); // The first use reads the JDK's security policy files.
   }
 
   /** Starts to deliver frames to {@code receiver} and to dial {@code seeds}. */
@@ -140,6 +143,15 @@ public final class PeerNetwork implements Network {
     }
     counters.droppedFrameCount++;
     return false;
+  }
+
+  @Override
+  public int getProtocolVersion(NodeId destination) {
+    return Stream.ofNullable(peers.get(destination))
+        .flatMap(Peer::streamConnections)
+        .mapToInt(PeerConnection::getProtocolVersion)
+        .findAny()
+        .orElse(VersionRange.SUPPORTED.min());
   }
 
   @Override
@@ -228,6 +240,9 @@ public final class PeerNetwork implements Network {
                 onSuccess.accept(result.channel());
               } else {
                 counters.failedHandshakeCount++;
+                if (cause instanceof Handshake.RefusedException) {
+                  counters.refusedHandshakeCount++;
+                }
                 onFailure.accept(String.valueOf(OperationException.unwrap(cause).getMessage()));
               }
               return null;
@@ -238,7 +253,13 @@ public final class PeerNetwork implements Network {
   private Hello createHello(TrafficClass trafficClass) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
-    return new Hello(self, getMessenger().getClusterId(), processId, trafficClass, nonce);
+    return new Hello(
+        self,
+        getMessenger().getClusterId(),
+        processId,
+        trafficClass,
+        nonce,
+        VersionRange.SUPPORTED);
   }
 
   private void validateCluster(Hello remote) {
@@ -335,6 +356,7 @@ public final class PeerNetwork implements Network {
         counters.sentBytes,
         counters.receivedBytes,
         counters.failedHandshakeCount,
+        counters.refusedHandshakeCount,
         counters.lostConnectionCount);
   }
 }

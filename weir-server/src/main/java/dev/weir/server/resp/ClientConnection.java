@@ -63,7 +63,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final RequestReader reader;
   private final InputQueue input;
   private final ReadBufferSizer readSizer = new ReadBufferSizer(this::isReadSizeLimited);
-  private final long connectedNanos;
+  private long authenticationStartNanos;
   private Request.@Nullable Command waitingBarrier;
   private int turnArgumentCount;
   private boolean isTurnRequested;
@@ -85,7 +85,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     reader = new RequestReader(resources.requestBudget());
     input = new InputQueue(scheduler);
     replies = new ReplyQueue(resources, channel, this::resumeIfWaiting);
-    connectedNanos = scheduler.getNanos();
+    long connectedNanos = scheduler.getNanos();
+    authenticationStartNanos = connectedNanos;
     var sequencer = new KeySequencer(replies::isOutputFull, resources.loop()::executeAfterNextRead);
     session =
         new Session(
@@ -93,6 +94,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             replies,
             sequencer,
             resources.deadlines(),
+            channel.remoteAddress(),
             dispatcher.isPasswordRequired(),
             connectedNanos);
     lastOutputProgressNanos = connectedNanos;
@@ -188,7 +190,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long ageNanos = input.getAgeNanos(nowNanos);
     boolean isExpired = isExpired(nowNanos);
     int skippedCount =
-        isExpired && session.isAuthenticated && !reader.isWithinRequest()
+        isExpired && session.isAuthenticated() && !reader.isWithinRequest()
             ? scheduler.skipDataCommands(chunk.bytes())
             : 0;
     Request request = skippedCount == 0 ? decodeRequest(chunk.bytes(), nowNanos) : null;
@@ -204,7 +206,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       turnArgumentCount++;
       if (request instanceof Request.Refused refused) {
         replies.refuseCommands(
-            session.isAuthenticated || session.isClosing
+            session.isAuthenticated() || session.isClosing
                 ? ReplyWriter.ofError(refused.code(), refused.message())
                 : CommandDispatcher.AUTHENTICATION_REQUIRED,
             1,
@@ -226,7 +228,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** A malformed frame is refused, and closes the connection. */
   private @Nullable Request decodeRequest(ByteBuf bytes, long nowNanos) {
     try {
-      return reader.readRequest(bytes, session.isAuthenticated, nowNanos);
+      return reader.readRequest(bytes, session.isAuthenticated(), nowNanos);
     } catch (RespProtocolException e) {
       session.isClosing = true;
       return new Request.Refused(ErrorCode.ERR, String.valueOf(e.getMessage()));
@@ -309,7 +311,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean hasCapacity(long nowNanos) {
     if (session.isClosing
         || replies.isOutputFull()
-        || (!session.isAuthenticated && replies.hasPendingOutput())) {
+        || (!session.isAuthenticated() && replies.hasPendingOutput())) {
       return false;
     }
     if (replies.isUnordered()) {
@@ -356,6 +358,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Enforces the timeouts, lifts the limits behind a blocked command, and finds expired input. */
   void runTick(long nowNanos, long outputTimeoutNanos) {
+    if (session.isAuthenticated()) {
+      authenticationStartNanos = nowNanos;
+      dispatcher.sessions().refreshPermission(session);
+    }
     if (!replies.hasPendingOutput() || replies.getSentBytes() != lastSentBytes) {
       lastSentBytes = replies.getSentBytes();
       lastOutputProgressNanos = nowNanos;
@@ -363,8 +369,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (nowNanos - lastOutputProgressNanos > outputTimeoutNanos) {
       LOG.warn("closing client {}: it does not read its replies", channel.remoteAddress());
       closeConnection();
-    } else if (!session.isAuthenticated
-        && nowNanos - connectedNanos > AUTHENTICATION_TIMEOUT_NANOS) {
+    } else if (!session.isAuthenticated()
+        && nowNanos - authenticationStartNanos > AUTHENTICATION_TIMEOUT_NANOS) {
       closeConnection();
     } else {
       evictSlowRequest(nowNanos);

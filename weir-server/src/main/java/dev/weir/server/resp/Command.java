@@ -84,6 +84,10 @@ enum Command {
     }
   }
 
+  boolean isWrite() {
+    return kind == Kind.WRITE;
+  }
+
   boolean isBarrier() {
     return kind == Kind.BARRIER;
   }

@@ -3,6 +3,8 @@ package dev.weir.server.resp;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RequestDecoder;
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ record CommandDispatcher(
   private static final int KEY_OPERATION_BYTES = 200;
 
   boolean isPasswordRequired() {
-    return sessions.password().isSet();
+    return sessions.isPasswordRequired();
   }
 
   /** {@code command} is null if {@code arguments[0]} names none. */
@@ -46,7 +48,7 @@ record CommandDispatcher(
       }
       command.checkArgumentCount(arguments);
       reply =
-          session.isAuthenticated || command.isAllowedBeforeAuthentication()
+          session.isAuthenticated() || command.isAllowedBeforeAuthentication()
               ? runCommand(session, call, command, arguments)
               : AUTHENTICATION_REQUIRED;
     } catch (RequestException e) {
@@ -78,6 +80,9 @@ record CommandDispatcher(
   /** Returns null if the command finishes {@code call} itself. */
   private @Nullable ReplyWriter runCommand(
       Session session, Call call, Command command, byte[][] arguments) {
+    if (command.isWrite() && session.permission != Permission.READ_WRITE) {
+      throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
+    }
     // The Java client, which alone is unordered, refreshes its slot table by itself.
     ReplyWriter redirect =
         command.accessesData() && !session.replies.isUnordered()

@@ -5,9 +5,10 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
-import dev.weir.server.config.Configuration;
+import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataService;
 import dev.weir.server.loop.DescriptorLimits;
@@ -64,7 +65,8 @@ public final class RespServer {
    */
   public RespServer(
       NodeDescriptor self,
-      Configuration configuration,
+      Settings settings,
+      Authenticator authenticator,
       NettyEventLoop loop,
       DataService service,
       Topology topology,
@@ -72,30 +74,22 @@ public final class RespServer {
       BooleanSupplier hasDeparted,
       Executor worker) {
     this.loop = loop;
-    var limits = DirectMemoryLimits.of(configuration.settings());
+    var limits = DirectMemoryLimits.of(settings);
     scheduler =
         new InputScheduler(loop::getNanos, loop::executeAfterNextRead, limits.getInputBytes());
     var descriptors = DescriptorLimits.ofProcess();
-    maxConnectionCount =
-        descriptors.getClientConnectionCount(configuration.settings(), MAX_CONNECTIONS);
+    maxConnectionCount = descriptors.getClientConnectionCount(settings, MAX_CONNECTIONS);
     refusedChannels = new EvictingChannelSet(descriptors.getReserveCount());
-    budget =
-        new ReplyBudget(configuration.settings().get(MAX_REPLY_BYTES), maxConnectionCount, limits);
-    outputTimeoutNanos =
-        TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(OUTPUT_TIMEOUT_MS));
+    budget = new ReplyBudget(settings.get(MAX_REPLY_BYTES), maxConnectionCount, limits);
+    outputTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(OUTPUT_TIMEOUT_MS));
     var deadlines =
-        new DeadlinePolicy(
-            TimeUnit.MILLISECONDS.toNanos(configuration.settings().get(Coordinator.TIMEOUT_MS)));
+        new DeadlinePolicy(TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS)));
     var dispatcher =
         new CommandDispatcher(
             new DataCommands(loop, service),
-            new SessionCommands(configuration.credentials().clientPassword()),
+            new SessionCommands(authenticator),
             new ClusterCommands(
-                self.id(),
-                topology,
-                isUsable,
-                hasDeparted,
-                Tls.isEnabled(configuration.settings())),
+                self.id(), topology, isUsable, hasDeparted, Tls.isEnabled(settings)),
             new InfoCommand(self, loop, topology, worker, connections::size));
     var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8);
     resources =

@@ -1,6 +1,9 @@
 package dev.weir.server.resp;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.server.config.Credentials.Permission;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The state that one connection's commands share. Thread ownership: the event loop only. */
 final class Session {
@@ -10,7 +13,12 @@ final class Session {
   final DeadlinePolicy deadlines;
   final Progress progress;
   byte[] name = new byte[0];
-  boolean isAuthenticated;
+  final @Nullable SocketAddress remoteAddress;
+
+  /** The last accepted password, from which {@link #permission} is derived again at each tick. */
+  byte[] password = new byte[0];
+
+  Permission permission;
   int failedAuthenticationCount;
 
   /** No further command is read, and the connection closes after the outstanding replies. */
@@ -21,6 +29,7 @@ final class Session {
       ReplyQueue replies,
       KeySequencer sequencer,
       DeadlinePolicy deadlines,
+      @Nullable SocketAddress remoteAddress,
       boolean isPasswordRequired,
       long connectedNanos) {
     this.id = id;
@@ -28,7 +37,12 @@ final class Session {
     this.sequencer = sequencer;
     this.deadlines = deadlines;
     progress = new Progress(connectedNanos);
-    isAuthenticated = !isPasswordRequired;
+    this.remoteAddress = remoteAddress;
+    permission = isPasswordRequired ? Permission.NONE : Permission.READ_WRITE;
+  }
+
+  boolean isAuthenticated() {
+    return permission != Permission.NONE;
   }
 
   /** Records a failed operation in {@code target} if it has delayed the operations behind it. */

@@ -6,29 +6,48 @@ import static dev.weir.server.data.Arguments.quoteArgument;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
-import dev.weir.server.config.Secret;
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.Authenticator.Protocol;
+import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.resp.ReplyWriter.Field;
 import java.util.stream.Stream;
 
 /** The commands with which a client library sets up a connection. */
-record SessionCommands(Secret password) {
+record SessionCommands(Authenticator authenticator) {
   /** Client libraries choose their features by this version. */
   static final String REDIS_VERSION = "7.0.0";
 
   private static final int MAX_FAILED_AUTHENTICATION_COUNT = 3;
   private static final int MAX_NAME_BYTES = 1024;
 
-  /** There is one client identity, so callers ignore the user name. */
+  boolean isPasswordRequired() {
+    return authenticator.getCredentials().clientPassword().isSet();
+  }
+
+  /** Withdraws the permission of an authenticated session whose password was removed. */
+  void refreshPermission(Session session) {
+    session.permission = authenticator.getCredentials().getPermission(session.password);
+    if (!session.isAuthenticated()) {
+      authenticator.recordRejection(
+          Protocol.RESP, session.remoteAddress, "an open connection's password was removed");
+    }
+  }
+
+  /** The password alone selects the permission, so callers ignore the user name. */
   ReplyWriter authenticate(Session session, byte[] candidate) {
-    if (!password.isSet()) {
+    if (!isPasswordRequired()) {
       throw new RequestException("a password was sent, but this node has no client password");
     }
-    if (!password.matches(candidate)) {
+    Permission permission = authenticator.getCredentials().getPermission(candidate);
+    if (permission == Permission.NONE) {
+      authenticator.recordRejection(Protocol.RESP, session.remoteAddress, "wrong client password");
       session.isClosing |= ++session.failedAuthenticationCount >= MAX_FAILED_AUTHENTICATION_COUNT;
       throw new RequestException(ErrorCode.NOAUTH, "invalid password");
     }
-    session.isAuthenticated = true;
+    session.password = candidate;
+    session.permission = permission;
+    session.failedAuthenticationCount = 0;
     return ReplyWriter.OK;
   }
 
@@ -53,7 +72,7 @@ record SessionCommands(Secret password) {
         throw new RequestException("expected HELLO [2|3 [AUTH user password] [SETNAME name]]");
       }
     }
-    if (!session.isAuthenticated) {
+    if (!session.isAuthenticated()) {
       return CommandDispatcher.AUTHENTICATION_REQUIRED;
     }
     setName(session, name);

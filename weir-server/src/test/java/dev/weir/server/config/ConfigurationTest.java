@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.runtime.Settings;
 import dev.weir.server.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,23 +22,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConfigurationTest {
   @TempDir Path directory;
 
-  private Configuration loadText(String text, Map<String, String> environment, String... overrides)
-      throws IOException {
+  private Settings loadSettings(String text, String... overrides) throws IOException {
     Path file = Files.writeString(directory.resolve("weir.conf"), text);
-    return Configuration.load(ServerSettings.ALL, file, List.of(overrides), environment);
+    return Configuration.loadSettings(ServerSettings.ALL, file, List.of(overrides));
+  }
+
+  private Credentials loadText(String text, Map<String, String> environment) throws IOException {
+    return new CredentialStore(loadSettings(text), environment, "localhost", unused -> {})
+        .getAuthenticator()
+        .getCredentials();
   }
 
   @Test
   void readsAFileAsEditorsSaveItAndLetsOverridesWin() throws IOException {
     String text = "\uFEFF# comment\r\n\r\n Request.Timeout_MS = 700 \r\nauth.password=a\\b=#c\r\n";
-    Configuration configuration = loadText(text, Map.of());
+    Credentials credentials = loadText(text, Map.of());
 
-    assertThat(configuration.settings().get(Coordinator.TIMEOUT_MS)).isEqualTo(700);
-    assertThat(configuration.credentials().clientPassword().matches("a\\b=#c".getBytes(UTF_8)))
-        .isTrue();
-    assertThat(configuration.toString()).doesNotContain("#c");
-    Configuration overridden = loadText(text, Map.of(), "REQUEST.timeout_ms=800");
-    assertThat(overridden.settings().get(Coordinator.TIMEOUT_MS)).isEqualTo(800);
+    assertThat(loadSettings(text).get(Coordinator.TIMEOUT_MS)).isEqualTo(700);
+    assertThat(credentials.clientPassword().matches("a\\b=#c".getBytes(UTF_8))).isTrue();
+    assertThat(List.of(credentials, loadSettings(text)).toString()).doesNotContain("#c");
+    Settings overridden = loadSettings(text, "REQUEST.timeout_ms=800");
+    assertThat(overridden.get(Coordinator.TIMEOUT_MS)).isEqualTo(800);
   }
 
   @ParameterizedTest
@@ -73,11 +78,11 @@ class ConfigurationTest {
   void readsASecretFileAndRefusesAnEmptyOrUtf16One() throws IOException {
     Path file = Files.writeString(directory.resolve("secret"), "hunter2\r\n");
     String text = "auth.peer_secret_file=" + file;
-    Secret secret = loadText(text, Map.of()).credentials().peerSecret();
+    Secret secret = loadText(text, Map.of()).peerSecret();
     assertThat(secret.matches("hunter2".getBytes(UTF_8))).isTrue();
 
     Files.writeString(file, "\n");
-    assertThatThrownBy(() -> loadText(text, Map.of())).hasMessageContaining("its only line");
+    assertThatThrownBy(() -> loadText(text, Map.of())).hasMessageContaining("is empty");
     Files.writeString(file, "hunter2", UTF_16);
     assertThatThrownBy(() -> loadText(text, Map.of())).hasMessageContaining("not UTF-8");
   }

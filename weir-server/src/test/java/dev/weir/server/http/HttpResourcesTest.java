@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
-import dev.weir.server.config.Secret;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -64,10 +64,9 @@ class HttpResourcesTest {
                   }
                   return null;
                 });
-    var unset = new Secret("");
     return new HttpResources(
         router,
-        new RequestGuard(new Credentials(unset, unset, unset), "localhost"),
+        new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
         inlineLoop,
         new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
         new BodyBudget(100_000),

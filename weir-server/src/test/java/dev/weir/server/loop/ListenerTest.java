@@ -21,8 +21,7 @@ class ListenerTest {
     var address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), TestSupport.findFreePorts());
     try (var loop = new NettyEventLoop("test", Settings.DEFAULTS)) {
-      var listener =
-          new Listener("test", address, loop.getGroup(), new Tls(Settings.DEFAULTS, Runnable::run));
+      var listener = new Listener("test", address, loop.getGroup(), Tls.DISABLED);
       for (int index = 0; index < CONNECTION_COUNT; index++) {
         new Socket(address.getAddress(), address.getPort()).close();
       }

@@ -11,6 +11,7 @@ import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.VersionRange;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.TestSupport;
 import dev.weir.server.config.Secret;
@@ -50,7 +51,7 @@ class PeerFuzzTest {
       channel =
           new EmbeddedChannel(
               new Handshake(
-                  SECRET,
+                  () -> SECRET,
                   unused -> createHello(isDialler ? "dialler" : "acceptor"),
                   hello -> {},
                   hello -> {},
@@ -78,7 +79,7 @@ class PeerFuzzTest {
 
   private static Hello createHello(String name) {
     var node = new NodeDescriptor(new NodeId(name), "127.0.0.1", 7400, "zone");
-    return new Hello(node, 7, 8, TrafficClass.CONTROL, new byte[16]);
+    return new Hello(node, 7, 8, TrafficClass.CONTROL, new byte[16], VersionRange.SUPPORTED);
   }
 
   @ParameterizedTest
@@ -180,7 +181,14 @@ class PeerFuzzTest {
 
   private static EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
     var channel = new EmbeddedChannel();
-    var handshake = new Handshake.Result(channel, createHello("peer"), createHello("peer"));
+    var proofs = new SecretProofs(() -> SECRET, true, new byte[0], new byte[0]);
+    var handshake =
+        new Handshake.Result(
+            channel,
+            createHello("peer"),
+            createHello("peer"),
+            VersionRange.SUPPORTED.max(),
+            proofs);
     channel.pipeline().addLast(new PeerConnection(loop, messenger, new PeerCounters(), handshake));
     return channel;
   }

@@ -54,6 +54,7 @@ class PeerNetworkTest {
     final Messenger messenger;
     final List<String> received = new CopyOnWriteArrayList<>();
     final List<String> events = new CopyOnWriteArrayList<>();
+    volatile Secret secret;
 
     TestNode(String name) {
       this(describeNode(name, findFreePorts()), "secret", 0, List.of());
@@ -62,8 +63,9 @@ class PeerNetworkTest {
     TestNode(NodeDescriptor self, String secret, long clusterId, List<HostPort> seeds) {
       this.self = self;
       loop = new NettyEventLoop(self.id().name(), settings);
-      var tls = new Tls(settings, THREAD_PER_TASK);
-      network = new PeerNetwork(self, settings, loop, new Secret(secret), tls, THREAD_PER_TASK);
+      Tls tls = Tls.DISABLED;
+      this.secret = new Secret(secret);
+      network = new PeerNetwork(self, settings, loop, () -> this.secret, tls, THREAD_PER_TASK);
       messenger = new Messenger(self.id(), loop, network);
       messenger.setClusterId(clusterId);
       messenger.register(TEXT, (sender, text) -> received.add(text));
@@ -122,6 +124,46 @@ class PeerNetworkTest {
     assertThat(b.callOnLoop(b.network::getStatus).connectionCount()).isEqualTo(1);
     assertThat(a.events).containsExactly("identified b");
     assertThat(b.events).containsExactly("identified a");
+  }
+
+  @Test
+  void keepsAConnectionExactlyWhileTheNodesShareASecret() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    a.secret = new Secret("new", "secret");
+    a.registerAddress(b.self);
+    a.sendUntilReceived(b, "before");
+
+    long sentBytes = b.callOnLoop(b.network::getStatus).sentBytes();
+    b.secret = new Secret("new");
+    waitUntil(
+        "b has sent its new proof",
+        () -> b.callOnLoop(b.network::getStatus).sentBytes() > sentBytes + Secret.MAC_BYTES);
+    b.sendUntilReceived(a, "after");
+    assertThat(a.events).containsExactly("identified b");
+
+    b.secret = new Secret("other");
+    waitUntil("the connection closes", () -> a.events.contains("unreachable b"));
+    waitUntil(
+        "b refuses a handshake",
+        () -> {
+          a.sendText("b", "refused");
+          return b.callOnLoop(b.network::getStatus).refusedHandshakeCount() > 0;
+        });
+    assertThat(b.received).doesNotContain("refused");
+  }
+
+  @Test
+  void ignoresAMessageTypeOfANewerRelease() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    a.registerAddress(b.self);
+    var unknownType = new MessageType<>(255, TEXT.trafficClass(), TEXT.codec());
+    assertThat(a.callOnLoop(() -> a.messenger.send(b.self.id(), unknownType, "unknown"))).isTrue();
+    a.sendUntilReceived(b, "known");
+
+    assertThat(b.events).containsExactly("identified a");
+    assertThat(b.callOnLoop(b.network::getStatus).corruptFrameCount()).isZero();
   }
 
   @Test

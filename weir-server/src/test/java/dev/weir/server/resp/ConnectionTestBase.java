@@ -5,7 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.TestSupport;
-import dev.weir.server.config.Secret;
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.Credentials;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
@@ -55,7 +56,9 @@ abstract class ConnectionTestBase {
     var channel = new EmbeddedChannel(precedingHandlers);
     var replyBudget = new ReplyBudget(8 << 20, 100, new DirectMemoryLimits(1 << 30));
     var info = new InfoCommand(null, loop, null, task -> {}, () -> 0);
-    var dispatcher = new CommandDispatcher(null, new SessionCommands(new Secret("")), null, info);
+    var dispatcher =
+        new CommandDispatcher(
+            null, new SessionCommands(new Authenticator(() -> Credentials.UNSET)), null, info);
     var deadlines = new DeadlinePolicy(MILLISECONDS.toNanos(1_500));
     var resources =
         new ConnectionResources(

@@ -1,0 +1,36 @@
+package dev.weir.protocol.credential;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The format of a password file, for nodes and clients: one password per line, without surrounding
+ * whitespace. Blank lines are ignored. A node accepts every password, and a client sends the first.
+ */
+public final class PasswordFile {
+  private PasswordFile() {}
+
+  /**
+   * Returns at least one password.
+   *
+   * @throws IllegalArgumentException with a message that contains no password
+   */
+  public static List<String> readPasswords(Path file) {
+    List<String> passwords =
+        TextFile.readText(file).lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
+    if (passwords.isEmpty()) {
+      throw new IllegalArgumentException(file + " is empty; expected one password per line");
+    }
+    // A comment would become a guessable password.
+    if (passwords.size() > 1 && passwords.stream().anyMatch(it -> it.startsWith("#"))) {
+      throw new IllegalArgumentException(
+          file + " has a line that starts with '#'; a password file cannot have comments");
+    }
+    return passwords;
+  }
+
+  /** Returns the password that a client sends. */
+  public static String readFirstPassword(Path file) {
+    return readPasswords(file).get(0);
+  }
+}
