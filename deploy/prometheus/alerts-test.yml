@@ -18,6 +18,8 @@ tests:
       - {series: 'weir_cluster_failed_checks{code="TRANSFER_STALLED"}', values: 0x39 1 0x20}
       - {series: weir_hints, values: 9000-100x60}
       - {series: weir_store_failing, values: 0x60}
+      - {series: weir_credential_reload_failed, values: 0x39 1 0x20}
+      - {series: weir_auth_failures_total, values: 0x39 3x20}
       - {series: 'weir_cluster_failed_checks{code="WRITES_FAILING"}', values: 0x39 1 0x20}
       - {series: 'weir_cluster_failed_checks{code="COPIES_MISSING"}', values: 0x42 1 1 0x16}
       - {series: weir_store_corruptions_total, values: 2x60}
@@ -47,6 +49,11 @@ tests:
       - {series: 'weir_cluster_node_state{node="n2",state="slow"}', values: 1x60}
       - {series: weir_hints, values: 1+100x60}
       - {series: weir_store_failing, values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="CERTIFICATE_EXPIRED"}', values: 1x60}
+      - {series: 'weir_cluster_failed_checks{code="CERTIFICATE_EXPIRING"}', values: 1x60}
+      - {series: weir_credential_reload_failed, values: 1x60}
+      - {series: weir_auth_failures_total, values: 0+5x60}
+      - {series: weir_peer_handshake_failures_total, values: 0+5x60}
       - {series: 'weir_cluster_failed_checks{code="WATERMARK_STALLED"}', values: 1x60}
       - {series: weir_store_read_errors_total, values: 0x50 1x9}
       - {series: 'weir_cluster_failed_checks{code="WRITES_FAILING"}', values: 1x60}
@@ -78,6 +85,11 @@ tests:
           - {labels: '{alertname="WeirHintsAccumulating"}', value: 1}
           - {labels: '{alertname="WeirHealthCheckFailing"}', value: 1}
           - {labels: '{alertname="WeirScrapeFailing"}', value: 1}
+          - {labels: '{alertname="WeirCertificateExpired"}', value: 1}
+          - {labels: '{alertname="WeirCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="WeirReloadFailed"}', value: 1}
+          - {labels: '{alertname="WeirPasswordsRejected"}', value: 1}
+          - {labels: '{alertname="WeirPeerHandshakesFailing"}', value: 1}
 
   - name: the absence of the health checks fires an alert
     interval: 1m

@@ -125,6 +125,40 @@ groups:
         annotations:
           summary: "The hint backlog does not shrink."
           runbook: docs/runbook.md#lost-node
+      - alert: WeirCertificateExpired
+        expr: max(weir_cluster_failed_checks{code="CERTIFICATE_EXPIRED"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A node's certificate has expired, so new connections to it fail."
+          runbook: docs/security.md#rotation
+      - alert: WeirCertificateExpiring
+        expr: max(weir_cluster_failed_checks{code="CERTIFICATE_EXPIRING"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node's certificate expires soon."
+          runbook: docs/security.md#rotation
+      - alert: WeirReloadFailed
+        expr: weir_credential_reload_failed > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a changed secret or TLS file."
+          runbook: docs/security.md#reloading
+      - alert: WeirPasswordsRejected
+        expr: rate(weir_auth_failures_total[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting passwords. Its log names the hosts."
+          runbook: docs/security.md#monitoring
+      - alert: WeirPeerHandshakesFailing
+        expr: rate(weir_peer_handshake_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses peer handshakes. Its log has the cause."
+          runbook: docs/security.md#monitoring
       - alert: WeirHealthCheckFailing
         expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|HANDOFF_FAILING|CLOCK_SKEW"}) > 0
         for: 5m

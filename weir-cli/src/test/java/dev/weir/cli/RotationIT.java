@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.local.ClusterOptions;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows the rotation steps of docs/security.md on three nodes under load. */
 class RotationIT {
   private static final int NODE_COUNT = 3;
-  private static final int PORT_STRIDE = 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final List<String> SECRET_NAMES =
       List.of("password", "read_only_password", "operator_password", "peer_secret");
@@ -190,7 +190,7 @@ class RotationIT {
   }
 
   private NodeAddress getAddress(int index) {
-    return new NodeAddress("127.0.0.1", basePort + index * PORT_STRIDE);
+    return new NodeAddress("127.0.0.1", basePort + index * ClusterOptions.PORT_STRIDE);
   }
 
   private WeirClientBuilder configureClient(String secretName) {

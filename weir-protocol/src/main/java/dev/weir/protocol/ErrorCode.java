@@ -14,7 +14,7 @@ public enum ErrorCode {
   TOOLARGE,
   /** The context is damaged or belongs to another key. Nothing was stored. */
   BADCONTEXT,
-  /** The credentials are missing or wrong. Nothing was stored. */
+  /** The credentials are missing, wrong, or do not permit the request. Nothing was stored. */
   NOAUTH,
   /** Bad syntax. Nothing was stored. */
   ERR

@@ -60,6 +60,7 @@ final class NodeServices {
             this::hasDeparted,
             worker);
     node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
+    node.getAdmin().setCredentialSource(credentials::getStatus);
     DataRoutes.register(router, service);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
     DashboardRoutes.registerRoutes(router);

@@ -110,6 +110,16 @@ class SecurityTest {
         assertThat(http.get("/v1/range/t", header).status()).isEqualTo(200);
         assertThat(http.get("/v1/status", header).status()).isEqualTo(401);
 
+        Files.writeString(file, "");
+        String operatorHeader = "Authorization: Bearer for-operators";
+        TestSupport.waitUntil(
+            "the status shows the failed reload",
+            () ->
+                http.get("/v1/status", operatorHeader).getBody().contains("n0 keeps its previous"));
+        assertThat(http.get("/metrics", operatorHeader).getBody())
+            .contains("\nweir_credential_reload_failed 1.0");
+        assertThat(reader.call("AUTH", "old")).isEqualTo("+OK");
+
         Files.writeString(file, "new\n");
         TestSupport.waitUntil(
             "the open connection is refused",

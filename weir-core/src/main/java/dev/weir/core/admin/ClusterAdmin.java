@@ -19,6 +19,7 @@ import dev.weir.core.ring.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,6 +173,11 @@ public final class ClusterAdmin {
 
   public NodeReport getNodeReport() {
     return inspector.createReport();
+  }
+
+  /** {@code source} runs on the event loop, for each report. */
+  public void setCredentialSource(Supplier<CredentialStatus> source) {
+    inspector.setCredentialSource(source);
   }
 
   public CompletableFuture<ClusterStatus> getClusterStatus() {

@@ -17,13 +17,9 @@ public record CredentialStatus(@Nullable Certificate certificate, List<String> r
   public record Certificate(long expiryMs, long lifetimeMs, long remainingMs) {
     private static final long MAX_WARNING_MS = TimeUnit.DAYS.toMillis(14);
 
-    boolean hasExpired() {
-      return remainingMs < 0;
-    }
-
     /** Automatic renewal usually leaves a third of the lifetime, which must not be reported. */
-    boolean expiresSoon() {
-      return !hasExpired() && remainingMs < Math.min(MAX_WARNING_MS, lifetimeMs / 4);
+    boolean needsRenewal() {
+      return remainingMs < Math.min(MAX_WARNING_MS, lifetimeMs / 4);
     }
   }
 }

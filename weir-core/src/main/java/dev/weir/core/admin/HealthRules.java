@@ -95,6 +95,7 @@ final class HealthRules {
     checkTransfers(transfers);
     checkWatermarks();
     rows.forEach(this::checkHandoff);
+    reports.values().forEach(report -> checks.addAll(CredentialChecks.listFailedChecks(report)));
     checks.addAll(RequestChecks.listFailedChecks(reports.values()));
 
     checks.addAll(new CopyChecks(reports.values()).listFailedChecks(view, hasImpairedNode));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Reads this node's condition from its components.
@@ -39,6 +40,8 @@ final class NodeInspector {
   /** Twice the normal maximum of {@link RepairStatus#watermarkLagMillis}. */
   private final long maxWatermarkLagMs;
 
+  private Supplier<CredentialStatus> credentialSource = () -> CredentialStatus.NONE;
+
   NodeInspector(
       NodeContext context,
       Membership membership,
@@ -56,6 +59,10 @@ final class NodeInspector {
     this.repair = repair;
     this.maxWatermarkLagMs =
         context.settings().get(StampClock.GRACE) / 2 + TimeUnit.MINUTES.toMillis(4);
+  }
+
+  void setCredentialSource(Supplier<CredentialStatus> source) {
+    credentialSource = source;
   }
 
   NodeReport createReport() {
@@ -85,6 +92,7 @@ final class NodeInspector {
         repairStatus.watermarkLagMillis() > maxWatermarkLagMs,
         activity.getActivity(),
         lastCopies.getStatus(),
+        credentialSource.get(),
         RELEASE_VERSION);
   }
 

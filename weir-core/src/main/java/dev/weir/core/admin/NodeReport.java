@@ -35,4 +35,5 @@ public record NodeReport(
     boolean watermarkStalled,
     NodeActivity activity,
     CopyStatus copies,
+    CredentialStatus credentials,
     String version) {}

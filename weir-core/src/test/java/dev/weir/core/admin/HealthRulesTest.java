@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class HealthRulesTest {
   private final List<TransferStatus> transfers = new ArrayList<>();
   private final List<HandoffStatus.Failure> handoffFailures = new ArrayList<>();
   private final List<NodeId> unreachablePeers = new ArrayList<>();
+  private CredentialStatus credentialsOfB = CredentialStatus.NONE;
   private boolean hasQuorum = true;
 
   @BeforeEach
@@ -62,6 +64,7 @@ class HealthRulesTest {
             false,
             new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
             new CopyStatus(0L, 0L, false, 0),
+            name.equals("b") ? credentialsOfB : CredentialStatus.NONE,
             "1.0"));
   }
 
@@ -96,6 +99,28 @@ class HealthRulesTest {
   private void stopNode(int index) {
     reports.remove(NODES.get(index));
     unreachablePeers.add(NODES.get(index));
+  }
+
+  private void setCertificateOfB(long lifetimeDays, long remainingDays, String... reloadErrors) {
+    var certificate =
+        new CredentialStatus.Certificate(
+            0, TimeUnit.DAYS.toMillis(lifetimeDays), TimeUnit.DAYS.toMillis(remainingDays));
+    credentialsOfB = new CredentialStatus(certificate, List.of(reloadErrors));
+    addHealthyReports();
+  }
+
+  @Test
+  void reportsACertificateNearItsExpiryAndAFailedReload() {
+    setCertificateOfB(365, 15);
+    assertThat(evaluateStatus().health()).isEmpty();
+    setCertificateOfB(3, 1);
+    assertThat(evaluateStatus().health()).isEmpty();
+    setCertificateOfB(365, 13);
+    assertOnlyCheck(HealthCode.CERTIFICATE_EXPIRING, NodeState.HEALTHY, "of b", "expires at 1970");
+    setCertificateOfB(365, -1);
+    assertOnlyCheck(HealthCode.CERTIFICATE_EXPIRED, NodeState.HEALTHY, "of b", "expired at 1970");
+    setCertificateOfB(365, 300, "ca.pem is truncated");
+    assertOnlyCheck(HealthCode.RELOAD_FAILED, NodeState.HEALTHY, "b keeps", "ca.pem is truncated");
   }
 
   @Test

@@ -182,6 +182,9 @@ class PeerFuzzTest {
   private static EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
     var channel = new EmbeddedChannel();
     var proofs = new SecretProofs(() -> SECRET, true, new byte[0], new byte[0]);
+    proofs.createLocalProof();
+    proofs.setRemoteProof(
+        new SecretProofs(() -> SECRET, false, new byte[0], new byte[0]).createLocalProof());
     var handshake =
         new Handshake.Result(
             channel,
