@@ -79,6 +79,19 @@ class ClockSkewTest {
     assertThat(paused.getNode().getContext().clock().isSkewed()).isFalse();
   }
 
+  @Test
+  void samplesOfUnreachablePeersDoNotOverruleCorrectedClocks() {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(6).build();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getHosts().subList(2, 6).forEach(cluster::isolateHost);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(cluster.getHost(0).getNode().getContext().clock().getExpiryCutoffMillis())
+        .isEqualTo(cluster.getSimulator().getWallClockMillis());
+  }
+
   private static void restartWithSkew(SimulatedHost host, long skewMs) {
     host.crash();
     host.setClockSkewMs(skewMs);

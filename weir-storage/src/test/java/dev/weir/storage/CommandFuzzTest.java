@@ -8,6 +8,7 @@ import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
@@ -64,7 +65,9 @@ class CommandFuzzTest extends StoreTestBase {
     fixture.setWatermarkMs(nowMs);
     KeyState resolution =
         Writes.createDelete(
-            Writes.createDot("last", 1), nowMs, ReadContext.createContext(state, nowMs, nowMs));
+            Writes.createDot("last", 1),
+            nowMs,
+            ReadContext.createContext(state, nowMs, ReadTime.ofWallTime(nowMs)));
     emptyCaches();
     assertThat(fixture.apply(KEY, resolution)).isEqualTo(ApplyResult.DURABLE);
     assertThat(fixture.read(0, KEY).countLiveVersions(nowMs)).isZero();
@@ -75,7 +78,9 @@ class CommandFuzzTest extends StoreTestBase {
 
   private KeyState createCommand(KeyState seen) {
     VersionVector context =
-        random.nextInt(50) == 0 ? ReadContext.createContext(seen, 0, nowMs) : VersionVector.EMPTY;
+        random.nextInt(50) == 0
+            ? ReadContext.createContext(seen, 0, ReadTime.ofWallTime(nowMs))
+            : VersionVector.EMPTY;
     long ttlMs = random.nextInt(8) == 0 ? Version.NEVER_EXPIRES : random.nextInt(4) * 1000L;
     if (random.nextInt(4) == 0) {
       generator = new DotGenerator(random);

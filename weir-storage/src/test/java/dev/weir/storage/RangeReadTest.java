@@ -10,6 +10,7 @@ import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -69,7 +70,9 @@ class RangeReadTest extends StoreTestBase {
     Key lastKey = null;
     do {
       KeyPage page =
-          readPage(range.startAfter(lastKey), new PageLimit(keyLimit, keyLimit, 1 << 20, 0));
+          readPage(
+              range.startAfter(lastKey),
+              new PageLimit(keyLimit, keyLimit, 1 << 20, ReadTime.ofWallTime(0)));
       assertThat(page.entries()).hasSizeLessThanOrEqualTo(keyLimit);
       page.entries().forEach(entry -> StoreFixture.verifyValues(entry.state()));
       entries.addAll(page.entries());
@@ -131,14 +134,19 @@ class RangeReadTest extends StoreTestBase {
     writeTaggedKeys(50, 60, createPut(1, nowMs + 1, 4000));
     writeTaggedKeys(60, 62, createPut(1, nowMs + 1, 60_000));
 
-    assertThat(readPage(TAG_RANGE, new PageLimit(30, 2, 50_000, nowMs)).entries())
+    assertThat(
+            readPage(TAG_RANGE, new PageLimit(30, 2, 50_000, ReadTime.ofWallTime(nowMs))).entries())
         .hasSize(30)
         .allMatch(entry -> entry.state().versions().get(0).value() == null);
-    assertThat(readPage(TAG_RANGE, new PageLimit(99, 2, 50_000, nowMs)).lastKey())
+    assertThat(
+            readPage(TAG_RANGE, new PageLimit(99, 2, 50_000, ReadTime.ofWallTime(nowMs))).lastKey())
         .isEqualTo(getTaggedKey(51));
-    assertThat(readPage(TAG_RANGE, new PageLimit(99, 99, 14_000, nowMs)).lastKey())
+    assertThat(
+            readPage(TAG_RANGE, new PageLimit(99, 99, 14_000, ReadTime.ofWallTime(nowMs)))
+                .lastKey())
         .isEqualTo(getTaggedKey(52));
-    KeyPage oversized = readPage(TAG_RANGE, new PageLimit(99, 99, 50_000, nowMs));
+    KeyPage oversized =
+        readPage(TAG_RANGE, new PageLimit(99, 99, 50_000, ReadTime.ofWallTime(nowMs)));
     assertThat(oversized.lastKey()).isEqualTo(getTaggedKey(60));
     assertThat(oversized.entries().get(59).state().versions().get(0).value()).hasSize(4000);
     assertThat(oversized.entries().get(60).state().versions().get(0).value()).isNull();

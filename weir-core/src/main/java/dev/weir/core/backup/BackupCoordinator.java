@@ -62,6 +62,8 @@ public final class BackupCoordinator {
           new OperationException(context.describeUnconfirmedClock()));
     }
     WriteTime time = context.stamps().getWriteTime();
+    // A restored value keeps its expiry time, which its new stamp does not show.
+    context.stamps().recordDiscontinuity(time.stampMs() + 1);
     long graceMs = context.settings().get(StampClock.GRACE);
     List<KeyEntry> stamped =
         entries.stream()

@@ -4,8 +4,11 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Version;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Wall time for display and expiry: the host's clock, or the median of this host and its peers'
@@ -27,6 +30,9 @@ public final class ClusterClock {
 
   /** Peer wall time minus local monotonic time, oldest sample first. */
   private final Map<NodeId, Long> peerOffsetsMs = new LinkedHashMap<>();
+
+  /** The peers that did not answer their latest request. Their clocks may have been set since. */
+  private final Set<NodeId> stalePeers = new HashSet<>();
 
   private Map<NodeId, String> hostsByPeer = Map.of();
 
@@ -105,13 +111,21 @@ public final class ClusterClock {
       firstSampleMonotonicMs = getMonotonicMillis();
     }
     peerOffsetsMs.put(peer, offsetMs);
+    stalePeers.remove(peer);
     sortOffsets();
+  }
+
+  public void recordMissedSample(NodeId peer) {
+    if (peerOffsetsMs.containsKey(peer) && stalePeers.add(peer)) {
+      sortOffsets();
+    }
   }
 
   /** Selects the peers whose samples count. Those with the same host count as one. */
   public void setPeerHosts(Map<NodeId, String> newHostsByPeer) {
     hostsByPeer = newHostsByPeer;
     peerOffsetsMs.keySet().retainAll(hostsByPeer.keySet());
+    stalePeers.retainAll(hostsByPeer.keySet());
     sortOffsets();
   }
 
@@ -126,22 +140,42 @@ public final class ClusterClock {
     localOffsetMs = localMs - getMonotonicMillis();
     if (localOffsetMs - previousOffsetMs >= MIN_STEP_MS) {
       suspectSuspension();
+    } else if (previousOffsetMs - localOffsetMs >= MIN_STEP_MS) {
+      sortOffsets();
     }
     return localMs;
   }
 
   private boolean hasConfirmingSamples() {
     return sortedOffsetsMs.length >= 2
-        || (sortedOffsetsMs.length == 1
-            && Math.abs(sortedOffsetsMs[0] - localOffsetMs) <= Version.MAX_CLOCK_SKEW_MS);
+        || (sortedOffsetsMs.length == 1 && isNear(sortedOffsetsMs[0], localOffsetMs));
   }
 
+  /** A stale sample can support this host or its only answering peer, and overrules neither. */
   private void sortOffsets() {
+    long[] freshMs = selectOffsets((peer, offsetMs) -> !stalePeers.contains(peer));
+    sortedOffsetsMs =
+        freshMs.length >= 2
+            ? freshMs
+            : selectOffsets(
+                (peer, offsetMs) ->
+                    isNear(offsetMs, localOffsetMs)
+                        || (freshMs.length == 1 && isNear(offsetMs, freshMs[0])));
+  }
+
+  private long[] selectOffsets(BiPredicate<NodeId, Long> filter) {
     Map<String, Long> offsetsByHost = new HashMap<>();
-    if (!mayHaveBeenSuspended) {
-      peerOffsetsMs.forEach((peer, offsetMs) -> offsetsByHost.put(hostsByPeer.get(peer), offsetMs));
-    }
-    sortedOffsetsMs = offsetsByHost.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    peerOffsetsMs.forEach(
+        (peer, offsetMs) -> {
+          if (!mayHaveBeenSuspended && filter.test(peer, offsetMs)) {
+            offsetsByHost.put(hostsByPeer.get(peer), offsetMs);
+          }
+        });
+    return offsetsByHost.values().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  private static boolean isNear(long leftMs, long rightMs) {
+    return Math.abs(leftMs - rightMs) <= Version.MAX_CLOCK_SKEW_MS;
   }
 
   private long computeCorrectionMs() {

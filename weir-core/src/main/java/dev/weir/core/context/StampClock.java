@@ -6,6 +6,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ public final class StampClock {
   /** Exceeds a write's deadline, so that a floor refuses no write that is merely in flight. */
   public static final long FLOOR_LAG_MS = 2_500;
 
+  /** Exceeds the interval between two saves, by which a restart can set the clock back. */
+  private static final long MAX_UNSAVED_MS = 15_000;
+
   private static final String BLOB_NAME = "stamp-clock";
 
   private final EventLoop loop;
@@ -43,6 +47,10 @@ public final class StampClock {
   private long stampFloorMs;
   private long horizonFloorMs;
   private long wallOffsetMs;
+  private long continuousSinceMs;
+
+  /** Whether the clock resumed from disk, and has not been compared with all members since. */
+  private boolean mayHaveStopped;
 
   /** The clock after this process first heard from a peer. Only all members together pass it. */
   private long firstContactMs = Long.MAX_VALUE;
@@ -58,6 +66,8 @@ public final class StampClock {
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     wallOffsetMs = saved.wallOffsetMs();
+    continuousSinceMs = saved.continuousSinceMs();
+    mayHaveStopped = isStarted();
   }
 
   public boolean isStarted() {
@@ -81,8 +91,19 @@ public final class StampClock {
     return new WriteTime(stampMs, horizonMs, Math.max(stampMs, wallMs + wallOffsetMs), wallMs);
   }
 
+  /** With an unconfirmed wall clock, no value counts as expired. */
+  public ReadTime getReadTime() {
+    detectOutage();
+    return new ReadTime(wallClock.getExpiryCutoffMillis(), getMillis(), continuousSinceMs);
+  }
+
+  /** Records that a version stamped below {@code stampMs} may be older than its stamp says. */
+  public void recordDiscontinuity(long stampMs) {
+    continuousSinceMs = Math.max(continuousSinceMs, stampMs);
+  }
+
   public StampState getState() {
-    return new StampState(getMillis(), horizonMs, horizonFloorMs, wallOffsetMs);
+    return new StampState(getMillis(), horizonMs, horizonFloorMs, wallOffsetMs, continuousSinceMs);
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
@@ -108,6 +129,7 @@ public final class StampClock {
     }
     raiseClock(state.stampMs());
     firstContactMs = Math.min(firstContactMs, getMillis());
+    recordDiscontinuity(state.continuousSinceMs());
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
   }
@@ -117,6 +139,8 @@ public final class StampClock {
     if (timeMs > horizonMs) {
       horizonMs = timeMs;
       if (timeMs > firstContactMs && wallClock.isConfirmed()) {
+        detectOutage();
+        mayHaveStopped = false;
         wallOffsetMs = getMillis() - wallClock.getMillis();
       }
     }
@@ -132,6 +156,16 @@ public final class StampClock {
     StampState state = getState();
     stampFloorMs = state.stampMs() - FLOOR_LAG_MS;
     return blobs.put(BLOB_NAME, StampState.CODEC.toBytes(state)).thenApply(durable -> state);
+  }
+
+  /** The clock has missed time if it still lags although it has adopted a peer's. */
+  private void detectOutage() {
+    if (mayHaveStopped
+        && hasHeardFromPeer()
+        && wallClock.isConfirmed()
+        && wallClock.getMillis() + wallOffsetMs - getMillis() > Version.MAX_CLOCK_SKEW_MS) {
+      recordDiscontinuity(firstContactMs + MAX_UNSAVED_MS);
+    }
   }
 
   private void raiseClock(long timeMs) {

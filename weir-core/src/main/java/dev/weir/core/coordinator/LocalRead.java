@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +85,8 @@ final class LocalRead {
     }
     ReadResult result;
     try {
-      long nowMs = context.clock().getExpiryCutoffMillis();
-      result = ReadResult.of(clusterId, key, state, /* watermarkMs= */ 0, nowMs, ReadSource.LOCAL);
+      ReadTime time = context.stamps().getReadTime();
+      result = ReadResult.of(clusterId, key, state, /* watermarkMs= */ 0, time, ReadSource.LOCAL);
     } catch (RuntimeException e) {
       context.loop().reportRequestFailure("local read", e);
       callback.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);

@@ -6,6 +6,7 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -81,17 +82,17 @@ final class LocalSequenceReader {
         .readMetadata(partitionIndex, keyIndexes.stream().map(keys::get).toList())
         .thenAccept(
             states -> {
-              long nowMs = context.clock().getExpiryCutoffMillis();
+              ReadTime time = context.stamps().getReadTime();
               for (int i = 0; i < states.size(); i++) {
-                sequences[keyIndexes.get(i)] = findHighestSequence(states.get(i), nowMs);
+                sequences[keyIndexes.get(i)] = findHighestSequence(states.get(i), time);
               }
             });
   }
 
-  private static long findHighestSequence(KeyState state, long nowMs) {
+  private static long findHighestSequence(KeyState state, ReadTime time) {
     long sequence = -1;
     for (Version version : state.versions()) {
-      if (version.isLive(nowMs) && version.dot().actor().isWriter()) {
+      if (time.isLive(version) && version.dot().actor().isWriter()) {
         sequence = Math.max(sequence, version.dot().sequence());
       }
     }

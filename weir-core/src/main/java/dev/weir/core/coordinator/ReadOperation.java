@@ -12,6 +12,7 @@ import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -335,9 +336,9 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {
-    long nowMs = dispatcher.context.clock().getExpiryCutoffMillis();
+    ReadTime time = dispatcher.context.stamps().getReadTime();
     try {
-      succeed(ReadResult.of(view.getClusterId(), key, state, watermarkMs, nowMs, source));
+      succeed(ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, source));
     } catch (RuntimeException e) {
       failWithInternalError(e);
     }

@@ -4,6 +4,7 @@ import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
@@ -21,12 +22,12 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
   public static ReadResult of(
-      long clusterId, Key key, KeyState state, long watermarkMs, long nowMs, ReadSource source) {
+      long clusterId, Key key, KeyState state, long watermarkMs, ReadTime time, ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.versions());
-    siblings.removeIf(version -> !version.isLive(nowMs));
+    siblings.removeIf(version -> !time.isLive(version));
     siblings.sort(NEWEST_FIRST);
     return new ReadResult(
-        ContextToken.encode(clusterId, key, ReadContext.createContext(state, watermarkMs, nowMs)),
+        ContextToken.encode(clusterId, key, ReadContext.createContext(state, watermarkMs, time)),
         siblings,
         source);
   }

@@ -180,7 +180,9 @@ public final class ClockSampler {
                       && !format1Guard.checkPeerWatermark(sample.get().format1WatermarkMs())) {
                     return;
                   }
-                  sample.ifPresent(it -> recordSample(source, it, sentNanos, sentWallClockMs));
+                  sample.ifPresentOrElse(
+                      it -> recordSample(source, it, sentNanos, sentWallClockMs),
+                      () -> context.clock().recordMissedSample(source));
                   if (hadView && !context.stamps().isStarted()) {
                     answersBySource.put(source, sample.isPresent());
                     startFirstStampClock();
@@ -215,7 +217,9 @@ public final class ClockSampler {
     long graceMs = context.settings().get(StampClock.GRACE);
     long stampMs = Math.max(wallMs, watermarkMs + graceMs);
     long horizonMs = watermarkMs == 0 ? 0 : stampMs - graceMs;
-    context.stamps().adoptState(new StampState(stampMs, horizonMs, horizonMs, stampMs - wallMs));
+    context
+        .stamps()
+        .adoptState(new StampState(stampMs, horizonMs, horizonMs, stampMs - wallMs, stampMs));
   }
 
   private boolean isReplica(NodeId node) {

@@ -9,6 +9,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -38,7 +39,7 @@ final class RangeOperation {
   private final long receivedNanos;
   private final long timeoutNanos;
   private final boolean isClockConfirmed;
-  private final long nowMs;
+  private final ReadTime time;
   private final PageLimit.Counter counter;
   private final List<RangeResult.Entry> entries = new ArrayList<>();
   private int scanCount;
@@ -59,10 +60,10 @@ final class RangeOperation {
     this.timeoutNanos = timeoutNanos;
     tag = query.tagKey().getTag();
     isClockConfirmed = context.clock().isConfirmed();
-    nowMs = context.clock().getExpiryCutoffMillis();
+    time = context.stamps().getReadTime();
     counter =
         new PageLimit.Counter(
-            new PageLimit(query.maxKeyCount(), query.maxKeyCount(), MAX_PAGE_BYTES, nowMs));
+            new PageLimit(query.maxKeyCount(), query.maxKeyCount(), MAX_PAGE_BYTES, time));
   }
 
   CompletableFuture<RangeResult> readPage() {
@@ -73,7 +74,7 @@ final class RangeOperation {
     scanCount++;
     var limit =
         new PageLimit(
-            MAX_SCANNED_KEY_COUNT, query.maxKeyCount() - entries.size(), MAX_PAGE_BYTES, nowMs);
+            MAX_SCANNED_KEY_COUNT, query.maxKeyCount() - entries.size(), MAX_PAGE_BYTES, time);
     int partitionIndex = view.getPartitionIndex(query.tagKey().getSlot());
     return new QuorumScan(
             dependencies,
@@ -110,13 +111,13 @@ final class RangeOperation {
             .anyMatch(version -> version.expiresAtMs() != Version.NEVER_EXPIRES)) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
-    if (state.countLiveVersions(nowMs) > 0 && hasQueriedTag(key)) {
+    if (time.hasLiveVersion(state) && hasQueriedTag(key)) {
       counter.addKey(key, state);
       entries.add(
           new RangeResult.Entry(
               key,
               ReadResult.of(
-                  view.getClusterId(), key, state, watermarkMs, nowMs, ReadSource.QUORUM)));
+                  view.getClusterId(), key, state, watermarkMs, time, ReadSource.QUORUM)));
     }
   }
 

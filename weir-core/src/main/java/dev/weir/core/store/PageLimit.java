@@ -3,6 +3,7 @@ package dev.weir.core.store;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.Map;
@@ -12,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Ends a page with the key that reaches any of three limits, so a page has room for at least one.
  *
  * @param keyCount counts deleted and expired keys too
- * @param liveKeyCount counts the keys that have a live value at {@code nowMs}
+ * @param liveKeyCount counts the keys that have a live value at {@code time}
  * @param byteCount counts keys, live values and an estimate of the metadata
  */
-public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowMs) {
+public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime time) {
   public static final Codec<PageLimit> CODEC =
       Codec.of(
           (limit, output) ->
@@ -23,9 +24,15 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowM
                   .writeInt(limit.keyCount)
                   .writeInt(limit.liveKeyCount)
                   .writeInt(limit.byteCount)
-                  .writeLong(limit.nowMs),
+                  .writeLong(limit.time.wallMs())
+                  .writeLong(limit.time.stampMs())
+                  .writeLong(limit.time.continuousSinceMs()),
           input ->
-              new PageLimit(input.readInt(), input.readInt(), input.readInt(), input.readLong()));
+              new PageLimit(
+                  input.readInt(),
+                  input.readInt(),
+                  input.readInt(),
+                  new ReadTime(input.readLong(), input.readLong(), input.readLong())));
 
   private static final int METADATA_BYTES_PER_ACTOR = 64;
 
@@ -42,7 +49,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowM
 
     public void addKey(Key key, KeyState state) {
       keyCount++;
-      liveKeyCount += state.countLiveVersions(limit.nowMs) > 0 ? 1 : 0;
+      liveKeyCount += limit.time.hasLiveVersion(state) ? 1 : 0;
       byteCount +=
           key.getBytes().length
               + limit.countLiveBytes(state)
@@ -58,7 +65,8 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowM
   }
 
   public static PageLimit ofKeyCount(int keyCount) {
-    return new PageLimit(keyCount, Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+    return new PageLimit(
+        keyCount, Integer.MAX_VALUE, Integer.MAX_VALUE, ReadTime.ofWallTime(Long.MAX_VALUE));
   }
 
   /**
@@ -86,11 +94,11 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowM
     return countLiveBytes(state) > byteCount;
   }
 
-  /** Returns {@code state} without the values that a read at {@code nowMs} does not show. */
+  /** Returns {@code state} without the values that a read at {@code time} does not show. */
   public KeyState dropExpiredValues(KeyState state) {
     return state.mapVersions(
         version ->
-            version.kind() == Version.Kind.VALUE && !version.isLive(nowMs)
+            version.kind() == Version.Kind.VALUE && !time.isLive(version)
                 ? version.toExpired()
                 : version);
   }
@@ -98,7 +106,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, long nowM
   private long countLiveBytes(KeyState state) {
     long liveBytes = 0;
     for (Version version : state.versions()) {
-      liveBytes += version.isLive(nowMs) ? version.valueLength() : 0;
+      liveBytes += time.isLive(version) ? version.valueLength() : 0;
     }
     return liveBytes;
   }

@@ -25,12 +25,12 @@ public final class ReadContext {
    *
    * @param watermarkMs {@code state} reflects every acknowledged write below this horizon
    */
-  public static VersionVector createContext(KeyState state, long watermarkMs, long wallTimeMs) {
-    KeyState collected = state.collect(watermarkMs, wallTimeMs);
+  public static VersionVector createContext(KeyState state, long watermarkMs, ReadTime time) {
+    KeyState collected = state.collect(watermarkMs, time.wallMs());
     List<Version> hidden =
         collected.versions().stream()
             .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
-            .filter(version -> !version.isLive(wallTimeMs))
+            .filter(version -> !time.isLive(version))
             .toList();
     long maxFloorMs = hidden.stream().mapToLong(Floors::getTimeMs).reduce(watermarkMs, Math::min);
     return raiseFloors(removeVersions(collected.vector(), hidden), maxFloorMs);

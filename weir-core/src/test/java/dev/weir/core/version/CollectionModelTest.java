@@ -87,8 +87,9 @@ class CollectionModelTest {
           watermarkMs = nowMs;
           contexts.add(
               new Context(
-                  ReadContext.createContext(replicas.get(index), watermarkMs, nowMs),
-                  ReadContext.createContext(reference, 0, nowMs)));
+                  ReadContext.createContext(
+                      replicas.get(index), watermarkMs, ReadTime.ofWallTime(nowMs)),
+                  ReadContext.createContext(reference, 0, ReadTime.ofWallTime(nowMs))));
         }
         case 7, 8 -> replicas.set(index, replicas.get(index).collect(watermarkMs, nowMs));
         case 9 -> snapshots.add(replicas.get(index));

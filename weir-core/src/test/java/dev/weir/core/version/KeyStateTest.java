@@ -227,7 +227,8 @@ class KeyStateTest {
             ContextToken.encode(
                 1,
                 KEY,
-                ReadContext.createContext(seen, timestampMs - WATERMARK_LAG_MS, timestampMs)),
+                ReadContext.createContext(
+                    seen, timestampMs - WATERMARK_LAG_MS, ReadTime.ofWallTime(timestampMs))),
             timestampMs));
   }
 

@@ -30,14 +30,41 @@ class StampClockTest extends SingleKeyScenario {
   }
 
   @Test
-  void fastClocksOnAllHostsFreeNoLiveValue() {
+  void fastClocksOnAllHostsNeitherHideNorFreeLiveValue() {
     putSequence(first, 1, 600).getResult();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
     fixture.runSeconds(40);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
     fixture.runSeconds(3);
 
     assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void valueWrittenUnderSlowClocksLastsForItsTtlAfterTheCorrection() {
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(-HOUR_MS));
+    fixture.runSeconds(10);
+    putSequence(first, 1, 30).getResult();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(27);
+    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
+    fixture.runSeconds(3);
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void valueExpiresWhileAllNodesAreDown(int restartedHostCount) {
+    putSequence(first, 1, 30).getResult();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    fixture.runSeconds(30);
+    (restartedHostCount == 3 ? replicas : cluster.getHosts()).forEach(SimulatedHost::start);
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(cluster.readValues(first, KEY)).isEmpty();
+      fixture.runSeconds(1);
+    }
   }
 
   @Test
