@@ -236,7 +236,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void expire() {
-    if (refusal != null && refusal.status() != ApplyResult.Status.SUPERSEDED) {
+    if (refusal != null
+        && (refusal.status() == ApplyResult.Status.TOO_MANY_SIBLINGS
+            || refusal.status() == ApplyResult.Status.TOO_MUCH_METADATA)) {
       failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
     } else if (refusal != null) {
       failAsRefused(

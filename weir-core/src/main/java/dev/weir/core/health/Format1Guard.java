@@ -71,7 +71,8 @@ final class Format1Guard {
         .loop()
         .fail(
             new IllegalStateException(
-                ("the data directory of node %s is a copy from %d s before the upgrade to format 2, and may hold deleted values; start the node with an empty directory")
+                ("the data directory of node %s is a copy from %d s before the upgrade to format 2,"
+                        + " and may hold deleted values; start the node with an empty directory")
                     .formatted(context.selfId(), lagMs / 1_000)));
     return false;
   }
