@@ -39,6 +39,15 @@ class DataLossCheckTest {
     cluster.runFor(Duration.ofSeconds(3));
   }
 
+  private void leaveLastCopyOnPausedHolder(SimulatedHost holder, SimulatedHost erased) {
+    writeToPair(holder, erased);
+    holder.getLoop().pause();
+    erased.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
   private void assertRefused(SimulatedHost holder, String expectedReason) {
     NodeId spare = cluster.addHost().getId();
     cluster.runFor(Duration.ofSeconds(15));
@@ -61,12 +70,7 @@ class DataLossCheckTest {
       int holderIndex, int erasedIndex, String expectedReason) {
     SimulatedHost holder = getHost(holderIndex);
     SimulatedHost erased = getHost(erasedIndex);
-    writeToPair(holder, erased);
-    holder.getLoop().pause();
-    erased.replaceDisk(new DiskImage());
-    cluster.getNetwork().heal();
-    erased.start();
-    cluster.runFor(Duration.ofSeconds(10));
+    leaveLastCopyOnPausedHolder(holder, erased);
     // The loss must be remembered across a restart with an intact disk.
     erased.crash();
     erased.start();
@@ -106,12 +110,7 @@ class DataLossCheckTest {
   void removalOfTheErasedNodeDoesNotDropItsRecord() {
     SimulatedHost holder = getHost(3);
     SimulatedHost erased = getHost(4);
-    writeToPair(holder, erased);
-    holder.getLoop().pause();
-    erased.replaceDisk(new DiskImage());
-    cluster.getNetwork().heal();
-    erased.start();
-    cluster.runFor(Duration.ofSeconds(10));
+    leaveLastCopyOnPausedHolder(holder, erased);
     driver.runOperation(it -> it.removeNode(erased.getId(), false, false));
     cluster.runFor(Duration.ofSeconds(30));
     assertRefused(holder, "possible loss");
