@@ -71,6 +71,11 @@ public final class RequestDecoder {
     return MEMORY_REFUSAL;
   }
 
+  /** Returns the declared argument count of the request that is being buffered, or 0. */
+  public int getArgumentCount() {
+    return arguments.length;
+  }
+
   /** Returns whether the input so far ends inside a request. */
   public boolean isWithinRequest() {
     return remainingArgumentCount > 0 || line.isWithinLine();

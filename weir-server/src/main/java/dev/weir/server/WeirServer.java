@@ -77,6 +77,7 @@ public final class WeirServer implements AutoCloseable {
       CompilerPriority.setIdlePolicy();
     }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
+    Executor serializer = startThreadPool(self.id() + "-serializer", 1);
     Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
     resources.push(credentials.startReloading(self.id() + "-credentials"));
     Tls tls = credentials.createTls(startHandshakeThread(self.id() + "-tls-peer"));
@@ -124,7 +125,7 @@ public final class WeirServer implements AutoCloseable {
     peerListener.startAccepting(network::acceptChannel);
     clientListener.startAccepting(services.respServer::acceptChannel);
     httpListener.startAccepting(
-        new HttpServer(settings, services.router, guard, loop)::acceptChannel);
+        new HttpServer(settings, services.router, guard, loop, serializer)::acceptChannel);
     resources.push(() -> drainRequests(clientListener));
     LOG.info(
         "node {} is listening on {} (HTTP port {}, peer port {}, TLS {})",

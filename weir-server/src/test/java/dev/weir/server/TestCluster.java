@@ -1,5 +1,8 @@
 package dev.weir.server;
 
+import dev.weir.core.Node;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,8 +73,7 @@ final class TestCluster implements AutoCloseable {
         .get(60, TimeUnit.SECONDS);
     for (WeirServer server : servers) {
       TestSupport.waitUntil(
-          "the node has a view",
-          () -> server.queryNode(node -> node.getTopology().getDurableView() != null));
+          "the node has caught up", () -> server.queryNode(TestCluster::isCaughtUp));
     }
     try (RespTestClient client = connector.call()) {
       for (int index = 0; index < 16 * PARTITION_COUNT; index++) {
@@ -79,6 +81,15 @@ final class TestCluster implements AutoCloseable {
         TestSupport.waitUntil(key + " is readable", () -> client.call("GET", key) == null);
       }
     }
+  }
+
+  /** Until then, a write is {@code HINTED} whenever one of the other two replicas is slow. */
+  private static boolean isCaughtUp(Node node) {
+    ClusterView view = node.getTopology().getDurableView();
+    return view != null
+        && IntStream.range(0, view.getPartitionCount())
+            .filter(index -> view.getPlacement(index).isReplica(node.getContext().selfId()))
+            .allMatch(index -> node.getReplica().getQuorumEpoch(index) != ReplicaProtocol.NO_EPOCH);
   }
 
   WeirServer getServer(int index) {

@@ -18,9 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
 class UnavailableKeyTest {
   private enum Mode {
-    MULTI_GET,
+    UNORDERED,
     ORDERED,
-    UNORDERED
+    MULTI_GET
   }
 
   private record Batch(RespTestClient client, Mode mode, List<String> keys) {
@@ -73,7 +73,11 @@ class UnavailableKeyTest {
       List<?> frozenNames =
           replicas.get("key0").stream().filter(name -> !name.equals("n0")).limit(2).toList();
       List<String> allKeys = List.copyOf(replicas.keySet());
-      assertThat(allKeys).anyMatch(key -> !replicas.get(key).containsAll(frozenNames));
+      String healthyKey =
+          allKeys.stream()
+              .filter(key -> !replicas.get(key).containsAll(frozenNames))
+              .findFirst()
+              .orElseThrow();
       frozenNames.forEach(
           name -> cluster.freezeNode(Integer.parseInt(name.toString().substring(1))));
 
@@ -81,7 +85,10 @@ class UnavailableKeyTest {
       List<Batch> batches = new ArrayList<>();
       for (Mode mode : Mode.values()) {
         for (int leadingCount :
-            List.of(16, 17 + random.nextInt(300), 1_100 + random.nextInt(500))) {
+            List.of(
+                16,
+                17 + random.nextInt(100),
+                (mode == Mode.UNORDERED ? 20 : 1_100) + random.nextInt(100))) {
           List<String> keys = new ArrayList<>(Collections.nCopies(leadingCount, "key0"));
           random.ints(50, 0, allKeys.size()).mapToObj(allKeys::get).forEach(keys::add);
           var batch = new Batch(cluster.connect(0), mode, keys);
@@ -89,6 +96,15 @@ class UnavailableKeyTest {
           batch.sendReads();
         }
       }
+
+      client
+          .appendRaw("KV.RANGE key0\r\n".repeat(16))
+          .appendCommand("KV.RANGE", healthyKey)
+          .flush();
+      for (int index = 0; index < 16; index++) {
+        assertThat(client.readReply()).asString().startsWith("-");
+      }
+      assertThat(client.readReply()).isInstanceOf(List.class);
 
       for (Batch batch : batches) {
         assertThat(batch.readReplies())

@@ -60,6 +60,7 @@ final class ReadOperation extends Operation<ReadResult> {
   private int roundCount;
   private boolean isRetryUseful;
   private int checkCount;
+  private long nextCheckNanos;
   private boolean isStalled;
 
   ReadOperation(
@@ -102,7 +103,9 @@ final class ReadOperation extends Operation<ReadResult> {
     try {
       if (isStalled && resources.stalled().isFull()) {
         expire();
-      } else {
+      } else if (!isStalled || nowNanos - nextCheckNanos >= 0) {
+        // Checking thousands of stalled reads on every tick would take much of the loop's time.
+        nextCheckNanos = nowNanos + (nowNanos - startNanos) / 16;
         advanceRound(nowNanos);
       }
     } catch (RuntimeException e) {
@@ -304,6 +307,7 @@ final class ReadOperation extends Operation<ReadResult> {
     isRetryUseful = false;
     roundStartNanos = nowNanos;
     roundCount++;
+    nextCheckNanos = nowNanos;
     advance(nowNanos);
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Bounds the bodies of one kind that all HTTP connections hold. Thread-safe. */
 final class BodyBudget {
   /** Small bodies always pass, so that large ones cannot lock them out. */
-  private static final long GUARANTEED_BYTES = 8192;
+  static final long GUARANTEED_BYTES = 8192;
 
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();

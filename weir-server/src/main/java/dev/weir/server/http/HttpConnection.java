@@ -195,7 +195,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       CompletableFuture.completedFuture(call)
           .thenComposeAsync(route::handle, nodeLoop)
           .thenApply(this::reserveReply)
-          .thenApplyAsync(HttpConnection::serializeBody, context.executor())
+          .thenCompose(reply -> serializeBody(context, reply))
           .exceptionallyAsync(this::describeFailure, context.executor())
           .thenAcceptAsync(reply -> sendReply(context, reply), context.executor());
     }
@@ -209,8 +209,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return reply;
   }
 
-  private static HttpReply serializeBody(HttpReply reply) {
-    return HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get());
+  private CompletableFuture<HttpReply> serializeBody(
+      ChannelHandlerContext context, HttpReply reply) {
+    return CompletableFuture.supplyAsync(
+        () -> HttpReply.ofBytes(reply.status(), reply.contentType(), reply.body().get()),
+        reply.valueBytes() > BodyBudget.GUARANTEED_BYTES
+            ? resources.serializer()
+            : context.executor());
   }
 
   private HttpReply describeFailure(Throwable failure) {

@@ -6,6 +6,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.server.loop.DescriptorLimits;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** The connections of the HTTP port. Thread ownership: the HTTP thread only. */
 public final class HttpServer {
@@ -15,7 +16,12 @@ public final class HttpServer {
 
   private final HttpResources resources;
 
-  public HttpServer(Settings settings, Router router, RequestGuard guard, EventLoop nodeLoop) {
+  public HttpServer(
+      Settings settings,
+      Router router,
+      RequestGuard guard,
+      EventLoop nodeLoop,
+      Executor serializer) {
     var descriptors = DescriptorLimits.ofProcess();
     var slots =
         new ConnectionSlots(
@@ -27,6 +33,7 @@ public final class HttpServer {
             router,
             guard,
             nodeLoop,
+            serializer,
             slots,
             new BodyBudget(heapBytes / 16),
             new BodyBudget(heapBytes / 8),

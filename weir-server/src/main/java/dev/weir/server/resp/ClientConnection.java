@@ -84,10 +84,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     dispatcher = resources.dispatcher();
     reader = new RequestReader(resources.requestBudget());
     input = new InputQueue(scheduler);
-    replies = new ReplyQueue(resources, channel, this::resumeIfWaiting);
+    replies = new ReplyQueue(resources, channel, this::resumeIfWaiting, this::requestTurn);
     long connectedNanos = scheduler.getNanos();
     authenticationStartNanos = connectedNanos;
-    var sequencer = new KeySequencer(replies::isOutputFull, resources.loop()::executeAfterNextRead);
+    var sequencer = new KeySequencer(replies::isOutputFull, this::requestTurn);
     session =
         new Session(
             id,
@@ -135,8 +135,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     isTurnRequested = false;
     isWaiting = false;
     long readyNanos = turnRequestNanos;
-    replies.writeReadyReplies();
-    session.sequencer.startReadyOperations();
+    replies.startTurn();
+    session.sequencer.startTurn();
     processInput(/* isExpiredOnly= */ false, readyNanos, nowNanos);
     if (session.isClosing) {
       endInput();
@@ -161,12 +161,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** In expired input, commands other than data commands still run. */
   private void processInput(boolean isExpiredOnly, long readyNanos, long nowNanos) {
     turnArgumentCount = 0;
+    boolean wasWriter = session.isWriter();
     boolean hasRequest = true;
     while (hasRequest
         && turnArgumentCount < MAX_ARGUMENTS_PER_TURN
         && (!isExpiredOnly || isExpired(nowNanos))
         && hasCapacity(nowNanos)) {
       hasRequest = processRequest(readyNanos, nowNanos);
+      if (wasWriter && !session.isWriter() && !isExpiredOnly) {
+        turnArgumentCount = MAX_ARGUMENTS_PER_TURN; // It continues in the other rotation.
+      }
     }
   }
 
@@ -204,6 +208,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
           parsed, isExpired, createReceipt(chunk, ageNanos, readyNanos, nowNanos), nowNanos);
     } else {
       turnArgumentCount++;
+      session.recordIncompleteCommand(reader.getIncompleteArgumentCount());
       if (request instanceof Request.Refused refused) {
         replies.refuseCommands(
             session.isAuthenticated() || session.isClosing
@@ -228,7 +233,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** A malformed frame is refused, and closes the connection. */
   private @Nullable Request decodeRequest(ByteBuf bytes, long nowNanos) {
     try {
-      return reader.readRequest(bytes, session.isAuthenticated(), nowNanos);
+      return reader.readRequest(bytes, session, nowNanos);
     } catch (RespProtocolException e) {
       session.isClosing = true;
       return new Request.Refused(ErrorCode.ERR, String.valueOf(e.getMessage()));
@@ -249,6 +254,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     turnArgumentCount += 1 + arguments.length;
+    session.recordCommand(command != null && command.isWrite(), arguments.length);
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
       reader.setCountedBytes(CommandDispatcher.estimateRequestBytes(command, arguments));
@@ -275,7 +281,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private boolean isExpired(long nowNanos) {
     return session.deadlines.isExpired(
-        input.getAgeNanos(nowNanos), replies.isUnordered(), scheduler.isContended(nowNanos));
+        input.getAgeNanos(nowNanos), replies.isUnordered(), scheduler.isContended(this, nowNanos));
   }
 
   /** {@code readyNanos} is when the connection asked for this turn. */
@@ -289,7 +295,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             ageNanos,
             readyNanos,
             session.isStalled(nowNanos),
-            scheduler.isContended(nowNanos));
+            scheduler.isContended(this, nowNanos));
     return session.deadlines.createOrderedReceipt(wait, nowNanos);
   }
 
@@ -350,6 +356,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       turnRequestNanos = scheduler.getNanos();
       scheduler.requestTurn(this);
     }
+  }
+
+  boolean isWriter() {
+    return session.isWriter();
   }
 
   long getTurnRequestNanos() {

@@ -27,7 +27,7 @@ enum Command {
   AUTH(Kind.BARRIER, 1, 2),
   HELLO(Kind.BARRIER, 0, 6),
   QUIT(Kind.BARRIER, 0, 0),
-  INFO(Kind.OTHER, 0, Integer.MAX_VALUE),
+  INFO(Kind.OTHER, 0, 32),
   COMMAND(Kind.OTHER, 0, Integer.MAX_VALUE),
   CLIENT(Kind.OTHER, 1, Integer.MAX_VALUE),
   CLUSTER(Kind.OTHER, 1, 2),

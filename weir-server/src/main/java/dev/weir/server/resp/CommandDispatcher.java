@@ -72,7 +72,8 @@ record CommandDispatcher(
   /** The coordinator's admission bounds such writes, so other commands cannot displace them. */
   private static boolean isImmediateWrite(
       Session session, @Nullable Command command, byte[][] arguments) {
-    return (command == Command.KV_PUT || command == Command.KV_DEL)
+    return command != null
+        && command.isWrite()
         && arguments.length > 1
         && session.sequencer.canStartWrite(new Key(arguments[1]).getHash());
   }

@@ -313,6 +313,7 @@ final class DataCommands {
     @Override
     public void onStalled() {
       window.releaseRead(readIndex);
+      progress.recordSuccess(startedNanos, loop.getNanos()); // The later keys need not wait.
       super.onStalled();
     }
 
@@ -326,7 +327,9 @@ final class DataCommands {
     @Override
     public void onFailure(ErrorCode code, String message) {
       window.releaseRead(readIndex);
-      session.recordFailure(progress, code, startedNanos, loop.getNanos());
+      if (!isStalled()) {
+        session.recordFailure(progress, code, startedNanos, loop.getNanos());
+      }
       super.onFailure(code, message);
     }
   }

@@ -41,7 +41,7 @@ record DeadlinePolicy(long timeoutNanos) {
       boolean isStalled,
       boolean isContended) {}
 
-  private long getStallNanos() {
+  long getStallNanos() {
     return timeoutNanos / 5;
   }
 

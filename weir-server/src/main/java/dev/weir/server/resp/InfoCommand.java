@@ -4,6 +4,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.protocol.RespWriter;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.process.ProcessSampler;
 import java.util.ArrayList;
@@ -64,7 +65,10 @@ final class InfoCommand {
   @Nullable ReplyWriter startInfo(Session session, Call call, byte[][] arguments) {
     waiters.add(
         sections ->
-            session.replies.finishCall(call, ReplyWriter.ofText(formatText(sections, arguments))));
+            session.replies.finishCall(
+                call,
+                (output, version) ->
+                    RespWriter.writeBulkString(output, formatText(sections, arguments))));
     if (waiters.size() == 1) {
       worker.execute(
           () -> {

@@ -14,6 +14,8 @@ import java.util.function.LongSupplier;
  * short of CPU therefore admits less instead of missing every deadline, whatever its speed. See
  * journal/network-batching.md.
  *
+ * <p>Connections that write have their own rotation and time, so no number of others delays them.
+ *
  * <p>Input that has waited too long is shed outside the rotation, which can take seconds.
  *
  * <p>Thread ownership: the event loop only.
@@ -37,7 +39,8 @@ final class InputScheduler {
   /** Past this total, a connection reads again only when it has no unparsed input. */
   private final long maxInputBytes;
 
-  private final ArrayDeque<ClientConnection> readyConnections = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> readyWriters = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> readyReaders = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> expiredConnections = new ArrayDeque<>();
   private final CommandSkipper skipper = new CommandSkipper(Command::isDataCommand);
   private final Runnable runTask = this::runTurns;
@@ -59,8 +62,12 @@ final class InputScheduler {
 
   /** Queues one call of {@link ClientConnection#runTurn}. */
   void requestTurn(ClientConnection connection) {
-    readyConnections.add(connection);
+    getRotation(connection).add(connection);
     scheduleTurns();
+  }
+
+  private ArrayDeque<ClientConnection> getRotation(ClientConnection connection) {
+    return connection.isWriter() ? readyWriters : readyReaders;
   }
 
   /** Queues one call of {@link ClientConnection#shedExpiredInput}. */
@@ -70,7 +77,8 @@ final class InputScheduler {
   }
 
   private void scheduleTurns() {
-    if (!isScheduled && !(readyConnections.isEmpty() && expiredConnections.isEmpty())) {
+    if (!isScheduled
+        && !(readyWriters.isEmpty() && readyReaders.isEmpty() && expiredConnections.isEmpty())) {
       isScheduled = true;
       lastRunEndNanos = getNanos();
       passExecutor.execute(runTask);
@@ -81,13 +89,21 @@ final class InputScheduler {
     long startNanos = shedExpiredInput();
     long shareNanos = (startNanos - lastRunEndNanos) / WAIT_TO_BUDGET_RATIO;
     long budgetNanos = Math.max(PASS_BUDGET_NANOS, Math.min(MAX_PASS_BUDGET_NANOS, shareNanos));
-    long nowNanos = startNanos;
-    while (!readyConnections.isEmpty() && nowNanos - startNanos < budgetNanos) {
-      readyConnections.remove().runTurn(nowNanos);
-      nowNanos = getNanos();
-    }
+    long writersEndNanos = runRotation(readyWriters, startNanos, budgetNanos);
+    runRotation(readyReaders, writersEndNanos, budgetNanos);
     isScheduled = false;
     scheduleTurns();
+  }
+
+  /** Returns the time at its end. */
+  private long runRotation(
+      ArrayDeque<ClientConnection> rotation, long startNanos, long budgetNanos) {
+    long nowNanos = startNanos;
+    while (!rotation.isEmpty() && nowNanos - startNanos < budgetNanos) {
+      rotation.remove().runTurn(nowNanos);
+      nowNanos = getNanos();
+    }
+    return nowNanos;
   }
 
   /** Takes up to half of the loop's time, however long a pass is. Returns the time at its end. */
@@ -124,10 +140,14 @@ final class InputScheduler {
     return inputBytes < maxInputBytes + maxInputBytes / 2;
   }
 
-  /** Returns whether many connections wait for a turn, and the first of them has for long. */
-  boolean isContended(long nowNanos) {
-    return readyConnections.size() >= CONTENDED_CONNECTION_COUNT
-        && nowNanos - readyConnections.element().getTurnRequestNanos() > CONTENDED_WAIT_NANOS;
+  /**
+   * Returns whether many connections wait in the rotation of {@code connection}, the first for
+   * long.
+   */
+  boolean isContended(ClientConnection connection, long nowNanos) {
+    ArrayDeque<ClientConnection> rotation = getRotation(connection);
+    return rotation.size() >= CONTENDED_CONNECTION_COUNT
+        && nowNanos - rotation.element().getTurnRequestNanos() > CONTENDED_WAIT_NANOS;
   }
 
   void recordShedRequests(int count) {

@@ -3,7 +3,6 @@ package dev.weir.server.resp;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,10 @@ final class KeySequencer {
     }
 
     abstract void start();
+
+    final boolean isStalled() {
+      return isStalled;
+    }
 
     /** A read may return false while another read of its command is running. */
     boolean canStart() {
@@ -62,11 +65,14 @@ final class KeySequencer {
   private static final int MAX_READ_WINDOW = 1024;
   private static final long INITIAL_RESULT_BYTES = READ_WINDOW_BYTES / 16;
 
-  /** Reads that fail or stall at once never fill the window, so this bounds their loop time. */
-  private static final int MAX_READ_STARTS_PER_PASS = 256;
+  /** The node runs few range reads at once, and would refuse the rest of a long pipeline. */
+  private static final int MAX_ORDERED_RANGE_COUNT = 16;
+
+  /** Without this, each result would start the next read, outside the scheduler's time limits. */
+  private static final int MAX_READ_STARTS_PER_TURN = 256;
 
   private final BooleanSupplier isOutputFull;
-  private final Executor passExecutor;
+  private final Runnable turnRequester;
   private final Long2ObjectOpenHashMap<KeyLock> locks = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
   private final ReadWindow keyWindow = new ReadWindow();
@@ -76,13 +82,13 @@ final class KeySequencer {
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
   private int stalledReadCount;
   private int operationCount;
-  private boolean isReadStartDeferred;
+  private int turnReadStartCount;
   private boolean isStarting;
   private boolean doReadsHoldLocks = true;
 
-  /** {@code passExecutor} runs a task once the sockets have been read again. */
-  KeySequencer(BooleanSupplier isOutputFull, Executor passExecutor) {
-    this.passExecutor = passExecutor;
+  /** {@code turnRequester} schedules a call of {@link #startTurn}. */
+  KeySequencer(BooleanSupplier isOutputFull, Runnable turnRequester) {
+    this.turnRequester = turnRequester;
     this.isOutputFull = isOutputFull;
   }
 
@@ -194,23 +200,23 @@ final class KeySequencer {
   }
 
   /** Iterates, so that operations that finish at once do not recurse. */
-  void startReadyOperations() {
+  private void startReadyOperations() {
     if (isStarting) {
       return;
     }
     isStarting = true;
     try {
-      int readStartCount = 0;
       while (!readyWrites.isEmpty() || canStartRead(keyWindow) || canStartRead(rangeWindow)) {
         if (!readyWrites.isEmpty()) {
           readyWrites.remove().start();
-        } else if (readStartCount++ < MAX_READ_STARTS_PER_PASS) {
+        } else if (turnReadStartCount < MAX_READ_STARTS_PER_TURN) {
+          turnReadStartCount++;
           ReadWindow window = canStartRead(rangeWindow) ? rangeWindow : keyWindow;
           window.runningCount++;
           window.readyReads.remove().start();
         } else {
-          isReadStartDeferred = true;
-          passExecutor.execute(this::resumeReads);
+          turnRequester.run();
+          break;
         }
       }
     } finally {
@@ -218,8 +224,8 @@ final class KeySequencer {
     }
   }
 
-  private void resumeReads() {
-    isReadStartDeferred = false;
+  void startTurn() {
+    turnReadStartCount = 0;
     startReadyOperations();
   }
 
@@ -229,7 +235,9 @@ final class KeySequencer {
 
   private boolean canStartRead(ReadWindow window) {
     return !window.readyReads.isEmpty()
-        && !isReadStartDeferred
+        && (window == keyWindow
+            || !doReadsHoldLocks
+            || window.runningCount < MAX_ORDERED_RANGE_COUNT)
         && hasCapacityForRead(window.runningCount)
         && window.readyReads.element().canStart();
   }

@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
@@ -22,6 +23,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
   private final Session session;
   private final Call call;
   private final RangeQuery query;
+  private Cancellable stallTimer = () -> {};
 
   RangeRead(EventLoop loop, DataService service, Session session, Call call, RangeQuery query) {
     super(query.tagKey().getHash(), false);
@@ -43,6 +45,9 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
   void start() {
     if (session.replies.isOpen()) {
       call.startedNanos = loop.getNanos();
+      stallTimer =
+          loop.schedule(
+              session.deadlines.getStallNanos(), () -> session.sequencer.recordStall(this));
       service.readRange(
           query, call.receipt.receivedNanos(), session.getDeadlineStartNanos(call), this);
     } else {
@@ -72,6 +77,7 @@ final class RangeRead extends KeySequencer.Operation implements ResultCallback<R
   }
 
   private void finishRead(ReplyWriter reply) {
+    stallTimer.cancel();
     session.replies.finishCall(call, reply);
     session.sequencer.finishOperation(this);
   }

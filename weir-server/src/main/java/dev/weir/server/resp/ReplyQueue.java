@@ -30,6 +30,11 @@ final class ReplyQueue {
   /** A connection with little output must not hold a buffer sized for its earlier replies. */
   private static final int MAX_INITIAL_BUFFER_BYTES = 8192;
 
+  private static final long MAX_ENCODED_BYTES_PER_TURN = 256 << 10;
+
+  /** The replies to writes, errors included, are smaller and never wait for a turn. */
+  private static final int MAX_CHEAP_REPLY_BYTES = 512;
+
   /** Approximates a call with its operation or its error message. */
   private static final long CALL_OVERHEAD_BYTES = 256;
 
@@ -45,6 +50,7 @@ final class ReplyQueue {
   private final ReplyBudget budget;
   private final RequestBudget requestBudget;
   private final Runnable progressListener;
+  private final Runnable turnRequester;
   private final OutputBuffer output;
 
   /** In ordered mode every unanswered call; in unordered mode only the completed ones. */
@@ -59,8 +65,14 @@ final class ReplyQueue {
 
   /**
    * @param progressListener runs when a limit may have been left, and must not reenter this object
+   * @param turnRequester schedules a call of {@link #startTurn}
    */
-  ReplyQueue(ConnectionResources resources, Channel channel, Runnable progressListener) {
+  ReplyQueue(
+      ConnectionResources resources,
+      Channel channel,
+      Runnable progressListener,
+      Runnable turnRequester) {
+    this.turnRequester = turnRequester;
     loop = resources.loop();
     this.channel = channel;
     budget = resources.replyBudget();
@@ -119,7 +131,7 @@ final class ReplyQueue {
     if (call.unorderedIndex >= 0) {
       queue.add(call);
     }
-    writeReadyReplies();
+    writeReadyReplies(1);
   }
 
   /** Answers commands that do not run. A series of equal refusals takes constant memory. */
@@ -138,14 +150,26 @@ final class ReplyQueue {
     }
   }
 
-  void writeReadyReplies() {
+  void startTurn() {
+    writeReadyReplies(MAX_ENCODED_BYTES_PER_TURN);
+  }
+
+  /** One result can release many later replies. Those past {@code maxBytes} wait for a turn. */
+  private void writeReadyReplies(long maxBytes) {
+    long encodedBytes = 0;
     while (!queue.isEmpty() && !isOutputFull()) {
       Call call = queue.element();
       if (call.reply == null) {
         return;
       }
       if (channel.isOpen()) {
-        writeReply(call, call.reply);
+        if (encodedBytes >= maxBytes) {
+          turnRequester.run();
+          return;
+        }
+        int replyBytes = writeReply(call, call.reply);
+        boolean isCheap = replyBytes <= MAX_CHEAP_REPLY_BYTES || call.reply instanceof Refusal;
+        encodedBytes += isCheap ? 0 : replyBytes;
         if (call.replyCount > 0) {
           continue;
         }
@@ -160,7 +184,7 @@ final class ReplyQueue {
     }
   }
 
-  private void writeReply(Call call, ReplyWriter reply) {
+  private int writeReply(Call call, ReplyWriter reply) {
     ByteBuf buffer = output.startMessage();
     int startIndex = buffer.writerIndex();
     if (call.unorderedIndex >= 0) {
@@ -182,6 +206,7 @@ final class ReplyQueue {
     }
     budget.addBytes(buffer.writerIndex() - startIndex);
     output.finishMessage();
+    return replyBytes;
   }
 
   private void releaseOutput(int byteCount) {

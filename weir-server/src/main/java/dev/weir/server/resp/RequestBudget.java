@@ -20,14 +20,18 @@ final class RequestBudget {
     incompleteBytes += delta;
   }
 
-  /** Returns the size that a request may reach, of which {@code ownBytes} are already counted. */
-  long getAvailableBytes(long ownBytes) {
-    return Math.max(GUARANTEED_BYTES, maxBytes - incompleteBytes + ownBytes);
+  /**
+   * Returns the size that a request may reach, of which {@code ownBytes} are already counted. Half
+   * of the memory is reserved for connections that write.
+   */
+  long getAvailableBytes(long ownBytes, boolean isWriter) {
+    return Math.max(
+        GUARANTEED_BYTES, (isWriter ? maxBytes : maxBytes / 2) - incompleteBytes + ownBytes);
   }
 
   /** Returns whether slow senders must give up their memory, so that others can send. */
   boolean isEvictionDue() {
-    return incompleteBytes > maxBytes / 2;
+    return incompleteBytes > maxBytes / 4;
   }
 
   void addUnansweredBytes(long delta) {

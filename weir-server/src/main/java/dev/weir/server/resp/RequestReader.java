@@ -26,14 +26,17 @@ final class RequestReader {
   }
 
   /** Behaves as {@link RequestDecoder#decode}. */
-  @Nullable Request readRequest(ByteBuf input, boolean isAuthenticated, long nowNanos) {
+  @Nullable Request readRequest(ByteBuf input, Session session, long nowNanos) {
+    boolean isAuthenticated = session.isAuthenticated();
     if (countedBytes <= RequestBudget.GUARANTEED_BYTES) {
       lastSmallNanos = nowNanos;
     }
     decoder.setMaxRequestBytes(
         isAuthenticated ? RequestDecoder.MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_REQUEST_BYTES);
     decoder.setAvailableBytes(
-        isAuthenticated ? budget.getAvailableBytes(countedBytes) : RequestBudget.GUARANTEED_BYTES);
+        isAuthenticated
+            ? budget.getAvailableBytes(countedBytes, session.isWriter())
+            : RequestBudget.GUARANTEED_BYTES);
     Request request = decoder.decode(input);
     setCountedBytes(decoder.getBufferedBytes());
     return request;
@@ -53,6 +56,10 @@ final class RequestReader {
     }
     setCountedBytes(decoder.getBufferedBytes());
     return refusal;
+  }
+
+  int getIncompleteArgumentCount() {
+    return decoder.getArgumentCount();
   }
 
   boolean isWithinRequest() {

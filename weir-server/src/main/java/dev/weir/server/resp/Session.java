@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that one connection's commands share. Thread ownership: the event loop only. */
 final class Session {
+  /** One write offsets this many arguments of other commands, such as 16 {@code KV.GET}s. */
+  private static final int CREDIT_PER_WRITE = 32;
+
+  private static final int MAX_WRITER_CREDIT = 1024;
+
   final long id;
   final ReplyQueue replies;
   final KeySequencer sequencer;
@@ -23,6 +28,9 @@ final class Session {
 
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
+
+  /** The initial value covers a client library's handshake. */
+  private int writerCredit = CREDIT_PER_WRITE;
 
   Session(
       long id,
@@ -43,6 +51,23 @@ final class Session {
 
   boolean isAuthenticated() {
     return permission != Permission.NONE;
+  }
+
+  void recordCommand(boolean isWrite, int argumentCount) {
+    int credit = writerCredit + (isWrite ? CREDIT_PER_WRITE : -argumentCount);
+    writerCredit = Math.max(0, Math.min(MAX_WRITER_CREDIT, credit));
+  }
+
+  /** No write has this many arguments, so the rest is not parsed in the time of the writers. */
+  void recordIncompleteCommand(int argumentCount) {
+    if (argumentCount > MAX_WRITER_CREDIT) {
+      writerCredit = 0;
+    }
+  }
+
+  /** Returns whether writes are a notable part of the recent commands. */
+  boolean isWriter() {
+    return writerCredit > 0;
   }
 
   /** Records a failed operation in {@code target} if it has delayed the operations behind it. */

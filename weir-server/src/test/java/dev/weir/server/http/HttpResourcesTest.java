@@ -68,6 +68,7 @@ class HttpResourcesTest {
         router,
         new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
         inlineLoop,
+        Runnable::run,
         new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
         new BodyBudget(100_000),
         new BodyBudget(100_000),

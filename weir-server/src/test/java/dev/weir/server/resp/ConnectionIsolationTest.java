@@ -9,6 +9,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,16 +67,50 @@ class ConnectionIsolationTest extends ConnectionTestBase {
     assertThat(loop.getFailure()).isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void writerRunsInTheNextPassWhateverOtherConnectionsSend(long seed) {
+    var random = new Random(seed);
+    List<EmbeddedChannel> others =
+        Stream.generate(() -> openConnection()).limit(50 + random.nextInt(50)).toList();
+    others.forEach(channel -> sendBytes(channel, PING.repeat(50)));
+    runAllPasses();
+    others.forEach(channel -> sendBytes(channel, PING.repeat(1 + random.nextInt(500))));
+
+    EmbeddedChannel writer = openConnection();
+    for (int index = 0; index < 30; index++) {
+      sendBytes(writer, PING.repeat(random.nextInt(10)) + "KV.PUT k v\r\n");
+      runTickAndPassAfter(random.nextInt(1_000));
+      assertThat(readReplies(writer)).contains(INTERNAL_ERROR);
+    }
+  }
+
+  @Test
+  void largeReadRequestsLeaveMemoryForAWrite() {
+    String start = "*2001\r\n$7\r\nKV.MGET\r\n";
+    String keys = ("$1000\r\n" + "k".repeat(1000) + "\r\n").repeat(200);
+    for (int index = 0; index < 50; index++) {
+      EmbeddedChannel reader = openConnection();
+      sendBytes(reader, start);
+      sendBytes(reader, keys);
+      runAllPasses();
+    }
+    EmbeddedChannel writer = openConnection();
+    sendBytes(writer, encodeCommand("KV.PUT", "k", LARGE_VALUE));
+    runAllPasses();
+    assertThat(readReplies(writer)).startsWith(INTERNAL_ERROR);
+  }
+
   @Test
   void evictedRequestIsRefusedAndItsConnectionStaysUsable() {
     String request = encodeCommand("ECHO", LARGE_VALUE);
     List<EmbeddedChannel> channels = new ArrayList<>();
-    for (int index = 0; index < 9; index++) {
+    for (int index = 0; index < 5; index++) {
       channels.add(openConnection());
       sendBytes(channels.get(index), request.substring(0, 100));
       runAllPasses();
       runTickAfter(2_000);
-      assertThat(readReplies(channels.get(0)).startsWith("-OVERLOADED")).isEqualTo(index == 7);
+      assertThat(readReplies(channels.get(0)).startsWith("-OVERLOADED")).isEqualTo(index == 3);
     }
     sendBytes(channels.get(0), request.substring(100) + PING);
     runAllPasses();
@@ -105,7 +140,7 @@ class ConnectionIsolationTest extends ConnectionTestBase {
     }
     runAllPasses();
     assertThat(requestBudget.isExhausted()).isTrue();
-    assertThat(requestBudget.getAvailableBytes(0)).isLessThan(LARGE_VALUE.length() + 50);
+    assertThat(requestBudget.getAvailableBytes(0, true)).isLessThan(LARGE_VALUE.length() + 50);
     runTickAfter(2_000);
 
     EmbeddedChannel writer = openConnection();

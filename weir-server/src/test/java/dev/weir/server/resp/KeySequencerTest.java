@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 class KeySequencerTest {
   private final List<TestOperation> running = new ArrayList<>();
   private final List<TestOperation> unfinished = new ArrayList<>();
-  private final List<Runnable> deferredTasks = new ArrayList<>();
-  private final KeySequencer sequencer = new KeySequencer(() -> false, deferredTasks::add);
+  private boolean isTurnRequested;
+  private final KeySequencer sequencer =
+      new KeySequencer(() -> false, () -> isTurnRequested = true);
   private boolean mayWritesPassReads;
 
   private final class TestOperation extends KeySequencer.Operation {
@@ -47,6 +48,13 @@ class KeySequencerTest {
     sequencer.finishOperation(operation);
   }
 
+  private void runRequestedTurns() {
+    while (isTurnRequested) {
+      isTurnRequested = false;
+      sequencer.startTurn();
+    }
+  }
+
   @Property(tries = 200)
   void startsAWriteExactlyWhenNoEarlierReadOfItsKeyIsUnfinished(@ForAll long seed) {
     var random = new Random(seed);
@@ -56,6 +64,7 @@ class KeySequencerTest {
       } else {
         finishOperation(random.nextInt(running.size()), 0);
       }
+      runRequestedTurns();
       assertThat(unfinished)
           .filteredOn(operation -> operation.isWrite && !operation.isBlocked())
           .allMatch(running::contains);
@@ -101,7 +110,7 @@ class KeySequencerTest {
   }
 
   @Test
-  void spreadsReadsThatFinishAtOnceOverSeveralPasses() {
+  void spreadsReadsThatFinishAtOnceOverSeveralTurns() {
     for (int index = 0; index < 16; index++) {
       sequencer.submitOperation(new TestOperation(index, false));
     }
@@ -115,10 +124,8 @@ class KeySequencerTest {
           });
     }
     finishOperation(0, 0);
-    assertThat(sequencer.getOperationCount()).isEqualTo(15 + 1_000 - 256);
-    while (!deferredTasks.isEmpty()) {
-      deferredTasks.remove(0).run();
-    }
+    assertThat(sequencer.getOperationCount()).isEqualTo(15 + 1_000 - (256 - 16));
+    runRequestedTurns();
     assertThat(sequencer.getOperationCount()).isEqualTo(15);
   }
 
@@ -134,6 +141,7 @@ class KeySequencerTest {
     for (int count = 0; count < 100; count++) {
       finishOperation(0, 1024);
     }
+    runRequestedTurns();
     assertThat(running).hasSize(1024);
   }
 }

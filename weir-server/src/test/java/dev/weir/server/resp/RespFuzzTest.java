@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 class RespFuzzTest {
   @Test
   void damagedRequestIsConsumedOrRefusedWithinTheLimits() {
+    // Loads the classes, which would otherwise count towards the first input's allocation limit.
+    assertThat(new RequestDecoder().decode(Unpooled.copiedBuffer("PING\r\n", US_ASCII)))
+        .isNotNull();
     Fuzzer.fuzzParser(
         Stream.of(
                 "*3\r\n$6\r\nKV.PUT\r\n$1\r\nk\r\n$5\r\nvalue\r\n*1\r\n$4\r\nPING\r\n",
