@@ -159,10 +159,16 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
+    String likelyCause =
+        proofs == null
+            ? "a different TLS setting, or a release with peer protocol version 3, whose nodes"
+                + " must all be stopped for the upgrade"
+            : "a different peer secret";
     result.completeExceptionally(
         new OperationException(
             "the remote side closed the connection during the handshake; its log has the cause,"
-                + " such as a different peer secret, peer protocol version or TLS setting"));
+                + " such as "
+                + likelyCause));
   }
 
   @Override
