@@ -43,3 +43,10 @@ certificates of one day forever, and `weir status --wait` would never succeed.
 and a hello may grow at its end. The first release closes the connection on that header without a reply, so the newer node can
 name the version only when the older one dials. Unknown JSON fields and message types are ignored. A new enum constant or a
 changed binary layout is not, so a sender must check the negotiated version for those.
+
+## Result
+
+Three server processes on one busy machine served `weir bench --rate 3000` over TLS for 40 s, while all four secrets, the
+certificates and the CA changed, one node at a time. The new CA had the old one's name, and each certificate was copied 2 s before
+its key, which showed `RELOAD_FAILED` in between. In that one run, none of 119,998 writes and 40,231 reads failed, no write was
+hinted, and the slowest request took 76 ms. `RotationIT` repeats the steps with writes that the client does not retry.
