@@ -31,5 +31,6 @@ load average of 30 to 55 on 32 cores, and each figure is from one run.
 | 100 connections of `COMMAND INFO` and `INFO` with 9,990 arguments | 1,384 | 415 | 33 |
 | 100 connections of `KV.MGET` with 10,000 values of 1 KB | 96 | 42 | 102 cold, 24 warm |
 
-One write still timed out beside the long `INFO` commands, so `INFO` now takes at most 32 sections. Fair queueing by CPU time was
+One write still timed out beside the long `INFO` commands, so `INFO` now takes at most 32 sections. The arrival of 500 or 6,000 connections
+still got one write shed, so new connections have a third rotation. Fair queueing by CPU time was
 rejected without a trial: beside 500 readers, a gateway with all the writes would get one share of 501.

@@ -125,14 +125,15 @@ final class MockNode {
               ? replyGate
               : new CompletableFuture<Void>()
                   .completeOnTimeout(null, replyDelayMs, TimeUnit.MILLISECONDS);
-      ByteBuf dataOutput = gate.isDone() ? output : Unpooled.buffer();
+      boolean isGateOpen = gate.isDone();
+      ByteBuf dataOutput = isGateOpen ? output : Unpooled.buffer();
       Request request;
       while ((request = decoder.decode(input)) != null) {
         handleCommand(((Request.Command) request).arguments(), output, dataOutput);
       }
       input.release();
       context.writeAndFlush(output);
-      if (dataOutput != output) {
+      if (!isGateOpen) {
         gate.thenRun(() -> context.writeAndFlush(dataOutput));
       }
     }

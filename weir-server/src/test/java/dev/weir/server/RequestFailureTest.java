@@ -50,7 +50,7 @@ class RequestFailureTest extends SharedCluster {
         }
       };
 
-  private static <T> T throwBug() {
+  private static boolean throwBug() {
     throw new IllegalStateException("injected bug");
   }
 
@@ -78,7 +78,10 @@ class RequestFailureTest extends SharedCluster {
     runOnNode(
         0,
         node -> {
-          node.getContext().rpc().registerQuery(THROWING, (sender, request) -> throwBug());
+          node.getContext()
+              .rpc()
+              .registerQuery(
+                  THROWING, (sender, request) -> CompletableFuture.completedFuture(throwBug()));
           for (var method : List.of(UNDECODABLE, UNENCODABLE)) {
             node.getContext()
                 .rpc()

@@ -30,19 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-  /** An ordered pipeline that makes progress gains nothing from more depth. */
-  private static final int MAX_CALL_COUNT = 1024;
-
-  private static final long MAX_REQUEST_BYTES = 8 << 20;
-
-  /** Behind a blocked command, later ones are read so that their deadlines run concurrently. */
-  private static final int MAX_BLOCKED_CALL_COUNT = 16 * MAX_CALL_COUNT;
-
-  /** Replaces both limits while the node's requests hold too much memory. */
-  private static final int GUARANTEED_CALL_COUNT = 128;
-
-  private static final long MAX_STALLED_REQUEST_BYTES = 64 << 20;
-
   private static final int MAX_ARGUMENTS_PER_TURN = 128;
   private static final int ORDERED_READ_AHEAD_BYTES = 256 << 10;
 
@@ -58,6 +45,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final InputScheduler scheduler;
   private final Session session;
+  private final PipelineLimits limits;
   private final CommandDispatcher dispatcher;
   private final ReplyQueue replies;
   private final RequestReader reader;
@@ -97,6 +85,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             channel.remoteAddress(),
             dispatcher.isPasswordRequired(),
             connectedNanos);
+    limits = new PipelineLimits(resources, session);
     lastOutputProgressNanos = connectedNanos;
   }
 
@@ -161,15 +150,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** In expired input, commands other than data commands still run. */
   private void processInput(boolean isExpiredOnly, long readyNanos, long nowNanos) {
     turnArgumentCount = 0;
-    boolean wasWriter = session.isWriter();
+    boolean wasReader = session.isReader();
     boolean hasRequest = true;
     while (hasRequest
         && turnArgumentCount < MAX_ARGUMENTS_PER_TURN
         && (!isExpiredOnly || isExpired(nowNanos))
-        && hasCapacity(nowNanos)) {
+        && limits.hasCapacity(nowNanos)) {
       hasRequest = processRequest(readyNanos, nowNanos);
-      if (wasWriter && !session.isWriter() && !isExpiredOnly) {
-        turnArgumentCount = MAX_ARGUMENTS_PER_TURN; // It continues in the other rotation.
+      if (!wasReader && session.isReader() && !isExpiredOnly) {
+        turnArgumentCount = MAX_ARGUMENTS_PER_TURN; // It continues in the readers' rotation.
       }
     }
   }
@@ -258,7 +247,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
       reader.setCountedBytes(CommandDispatcher.estimateRequestBytes(command, arguments));
-    } else if (accessesData && !isWithinStalledLimits(1) && session.isWithoutQuorum(nowNanos)) {
+    } else if (accessesData && limits.isOverflowing(nowNanos)) {
       replies.refuseCommands(DataCommands.QUEUE_FULL, 1, nowNanos);
     } else {
       dispatcher.dispatchCommand(session, command, arguments, receipt);
@@ -299,42 +288,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return session.deadlines.createOrderedReceipt(wait, nowNanos);
   }
 
-  private int getMaxCallCount(boolean isBlocked) {
-    if (resources.requestBudget().isExhausted()) {
-      return GUARANTEED_CALL_COUNT;
-    }
-    return isBlocked ? MAX_BLOCKED_CALL_COUNT : MAX_CALL_COUNT;
-  }
-
-  /**
-   * Past these limits, a connection without any quorum is refused. At twice them, reading stops.
-   */
-  private boolean isWithinStalledLimits(int factor) {
-    return replies.getCallCount() < factor * getMaxCallCount(/* isBlocked= */ true)
-        && replies.getRequestBytes() < factor * MAX_STALLED_REQUEST_BYTES;
-  }
-
-  private boolean hasCapacity(long nowNanos) {
-    if (session.isClosing
-        || replies.isOutputFull()
-        || (!session.isAuthenticated() && replies.hasPendingOutput())) {
-      return false;
-    }
-    if (replies.isUnordered()) {
-      return true;
-    }
-    if (session.isStalled(nowNanos)) {
-      return isWithinStalledLimits(2);
-    }
-    Call head = replies.getHead();
-    boolean isBlocked =
-        head != null && session.deadlines.isBlocked(nowNanos - head.receipt.deadlineStartNanos());
-    return replies.getCallCount() < getMaxCallCount(isBlocked)
-        && session.sequencer.getOperationCount()
-            < Math.min(MAX_CALL_COUNT, (resources.admissionLimit().getAsInt() + 1) / 2)
-        && replies.getRequestBytes() < MAX_REQUEST_BYTES;
-  }
-
   private void updateAutoRead() {
     int maxBytes = replies.isUnordered() ? UNORDERED_READ_AHEAD_BYTES : ORDERED_READ_AHEAD_BYTES;
     boolean hasCapacity =
@@ -358,8 +311,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isWriter() {
-    return session.isWriter();
+  Session.Role getRole() {
+    return session.getRole();
   }
 
   long getTurnRequestNanos() {

@@ -14,7 +14,8 @@ import java.util.function.LongSupplier;
  * short of CPU therefore admits less instead of missing every deadline, whatever its speed. See
  * journal/network-batching.md.
  *
- * <p>Connections that write have their own rotation and time, so no number of others delays them.
+ * <p>Each {@link Session.Role} has its own rotation and time, so no number of readers or new
+ * connections delays a writer.
  *
  * <p>Input that has waited too long is shed outside the rotation, which can take seconds.
  *
@@ -40,6 +41,7 @@ final class InputScheduler {
   private final long maxInputBytes;
 
   private final ArrayDeque<ClientConnection> readyWriters = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> readyUnclassified = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> readyReaders = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> expiredConnections = new ArrayDeque<>();
   private final CommandSkipper skipper = new CommandSkipper(Command::isDataCommand);
@@ -67,7 +69,11 @@ final class InputScheduler {
   }
 
   private ArrayDeque<ClientConnection> getRotation(ClientConnection connection) {
-    return connection.isWriter() ? readyWriters : readyReaders;
+    return switch (connection.getRole()) {
+      case WRITER -> readyWriters;
+      case UNCLASSIFIED -> readyUnclassified;
+      case READER -> readyReaders;
+    };
   }
 
   /** Queues one call of {@link ClientConnection#shedExpiredInput}. */
@@ -78,7 +84,10 @@ final class InputScheduler {
 
   private void scheduleTurns() {
     if (!isScheduled
-        && !(readyWriters.isEmpty() && readyReaders.isEmpty() && expiredConnections.isEmpty())) {
+        && !(readyWriters.isEmpty()
+            && readyUnclassified.isEmpty()
+            && readyReaders.isEmpty()
+            && expiredConnections.isEmpty())) {
       isScheduled = true;
       lastRunEndNanos = getNanos();
       passExecutor.execute(runTask);
@@ -89,8 +98,9 @@ final class InputScheduler {
     long startNanos = shedExpiredInput();
     long shareNanos = (startNanos - lastRunEndNanos) / WAIT_TO_BUDGET_RATIO;
     long budgetNanos = Math.max(PASS_BUDGET_NANOS, Math.min(MAX_PASS_BUDGET_NANOS, shareNanos));
-    long writersEndNanos = runRotation(readyWriters, startNanos, budgetNanos);
-    runRotation(readyReaders, writersEndNanos, budgetNanos);
+    long nowNanos = runRotation(readyWriters, startNanos, budgetNanos);
+    nowNanos = runRotation(readyUnclassified, nowNanos, budgetNanos);
+    runRotation(readyReaders, nowNanos, budgetNanos);
     isScheduled = false;
     scheduleTurns();
   }

@@ -35,7 +35,7 @@ final class RequestReader {
         isAuthenticated ? RequestDecoder.MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_REQUEST_BYTES);
     decoder.setAvailableBytes(
         isAuthenticated
-            ? budget.getAvailableBytes(countedBytes, session.isWriter())
+            ? budget.getAvailableBytes(countedBytes, !session.isReader())
             : RequestBudget.GUARANTEED_BYTES);
     Request request = decoder.decode(input);
     setCountedBytes(decoder.getBufferedBytes());

@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that one connection's commands share. Thread ownership: the event loop only. */
 final class Session {
+  enum Role {
+    /** Writes are a notable part of its recent commands. */
+    WRITER,
+    /** It has sent no write and few other commands. */
+    UNCLASSIFIED,
+    READER
+  }
+
   /** One write offsets this many arguments of other commands, such as 16 {@code KV.GET}s. */
   private static final int CREDIT_PER_WRITE = 32;
 
@@ -32,6 +40,8 @@ final class Session {
   /** The initial value covers a client library's handshake. */
   private int writerCredit = CREDIT_PER_WRITE;
 
+  private boolean hasWritten;
+
   Session(
       long id,
       ReplyQueue replies,
@@ -54,6 +64,7 @@ final class Session {
   }
 
   void recordCommand(boolean isWrite, int argumentCount) {
+    hasWritten |= isWrite;
     int credit = writerCredit + (isWrite ? CREDIT_PER_WRITE : -argumentCount);
     writerCredit = Math.max(0, Math.min(MAX_WRITER_CREDIT, credit));
   }
@@ -65,9 +76,15 @@ final class Session {
     }
   }
 
-  /** Returns whether writes are a notable part of the recent commands. */
-  boolean isWriter() {
-    return writerCredit > 0;
+  boolean isReader() {
+    return writerCredit == 0;
+  }
+
+  Role getRole() {
+    if (isReader()) {
+      return Role.READER;
+    }
+    return hasWritten ? Role.WRITER : Role.UNCLASSIFIED;
   }
 
   /** Records a failed operation in {@code target} if it has delayed the operations behind it. */

@@ -78,6 +78,12 @@ class ConnectionIsolationTest extends ConnectionTestBase {
     others.forEach(channel -> sendBytes(channel, PING.repeat(1 + random.nextInt(500))));
 
     EmbeddedChannel writer = openConnection();
+    sendBytes(writer, "KV.PUT k v\r\n");
+    runTickAndPassAfter(0);
+    assertThat(readReplies(writer)).contains(INTERNAL_ERROR);
+    for (int index = 0; index < 100; index++) {
+      sendBytes(openConnection(), PING);
+    }
     for (int index = 0; index < 30; index++) {
       sendBytes(writer, PING.repeat(random.nextInt(10)) + "KV.PUT k v\r\n");
       runTickAndPassAfter(random.nextInt(1_000));
