@@ -110,15 +110,34 @@ final class Checkpointer {
   void startIfLarge() {
     double backlog = getBacklog();
     if (running != null) {
-      isUrgent = backlog > URGENT_BACKLOG;
-    } else if (backlog >= 1) {
+      isUrgent = backlog > URGENT_BACKLOG || !diskSpace.hasQuota(SpaceUse.CLIENT_VALUE);
+    } else if (backlog >= 1
+        || isWorthReclaiming(
+            log.getAppendedBytes() - snapshotLogBytes + index.cache.getDirtyRowBytes())) {
       startCheckpoint();
     }
   }
 
+  /** Frees the segments that the cleaner has emptied, before its next copies need their room. */
+  void startIfSegmentsAreFree() {
+    if (running == null
+        && isWorthReclaiming(
+            listFreeSegments(clientWrites.getReplayStart()).stream()
+                .mapToLong(Segment::fileBytes)
+                .sum())) {
+      startCheckpoint();
+    }
+  }
+
+  private boolean isWorthReclaiming(long garbageBytes) {
+    return diskSpace.isLow() && garbageBytes >= diskSpace.getReclamationBatchBytes();
+  }
+
   void startIfDue() {
-    long timeoutNanos = diskSpace.isLow() ? intervalNanos / 10 : intervalNanos;
-    if (running == null && System.nanoTime() - snapshotNanos >= timeoutNanos && hasChanges()) {
+    boolean isDue =
+        System.nanoTime() - snapshotNanos >= intervalNanos
+            || (diskSpace.isLow() && !listFreeSegments(clientWrites.getReplayStart()).isEmpty());
+    if (running == null && isDue && hasChanges()) {
       startCheckpoint();
     }
     startIfLarge();
@@ -161,6 +180,9 @@ final class Checkpointer {
     var completion = new CompletableFuture<Void>();
     running = completion;
     log.flush();
+    if (diskSpace.isLow()) {
+      log.closeSegmentEarly(diskSpace.getReclamationBatchBytes() / 2);
+    }
     index.valueLog.closeExpiringSegments(expiryTime.wallMs());
     index.valueLog.flush();
     snapshotLogBytes = log.getAppendedBytes();
@@ -286,6 +308,10 @@ final class Checkpointer {
           }
         });
     return future;
+  }
+
+  boolean isRunning() {
+    return running != null;
   }
 
   Manifest getDurableManifest() {

@@ -117,7 +117,7 @@ final class ClientWrites {
 
   private void applyWrite(
       PartitionKey key, KeyState delta, Origin origin, Consumer<ApplyResult> callback) {
-    if (!writer.canAccept(delta, origin)) {
+    if (!writer.canAccept(key, delta, origin)) {
       writer.refuseWrite(callback);
       return;
     }

@@ -4,6 +4,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.CommitLog;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class DeltaWriter {
   /** Bounds the memory that a stalled disk pins, for the log and for the value segments each. */
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
+  private static final int RECORD_OVERHEAD_BYTES = 256;
 
   private final StoreResources resources;
   private final KeyIndex index;
@@ -42,8 +45,28 @@ final class DeltaWriter {
         && !index.cache.isFull();
   }
 
-  boolean canAccept(KeyState delta, Origin origin) {
-    return hasBufferSpace(origin) && diskSpace.hasQuota(origin, delta.getValueBytes());
+  boolean canAccept(PartitionKey key, KeyState delta, Origin origin) {
+    return hasBufferSpace(origin)
+        && (!diskSpace.isLow() || diskSpace.hasQuota(classifyDelta(key, delta, origin)));
+  }
+
+  /** A retry of a delete changes nothing, and a key that the filter may hold counts as stored. */
+  SpaceUse classifyDelta(PartitionKey key, KeyState delta, Origin origin) {
+    if (countValues(delta) > 0) {
+      return origin == Origin.CLIENT ? SpaceUse.CLIENT_VALUE : SpaceUse.BACKGROUND_VALUE;
+    }
+    KeyState current = index.getKnownState(key);
+    if (current == null) {
+      return SpaceUse.DELETION;
+    }
+    KeyState merged = current.merge(delta);
+    return countValues(merged) < countValues(current) || merged.equals(current)
+        ? SpaceUse.DELETION
+        : SpaceUse.METADATA;
+  }
+
+  private static long countValues(KeyState state) {
+    return state.versions().stream().filter(each -> each.kind() == Version.Kind.VALUE).count();
   }
 
   /**
@@ -77,7 +100,9 @@ final class DeltaWriter {
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
-    diskSpace.chargeAppend(delta.getValueBytes());
+    // A value may be copied to a value segment, and each of its frames repeats the key.
+    diskSpace.chargeBytes(
+        2 * delta.getValueBytes() + 3L * key.key().getBytes().length + RECORD_OVERHEAD_BYTES);
     return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
   }
 

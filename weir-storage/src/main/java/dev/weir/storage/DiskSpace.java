@@ -1,100 +1,282 @@
 package dev.weir.storage;
 
-import dev.weir.core.store.Origin;
 import dev.weir.storage.index.IndexDatabase.DiskUsage;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.SegmentTable.Segment;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tracks free disk space, and creates and removes files. Writes are refused while space is left for
- * checkpoints and garbage collection, which are what frees it again. Event loop only.
+ * Admits each use of disk space, and creates and removes files. Event loop only.
+ *
+ * <p>Invariant: after all admitted work has been written, there is room for a checkpoint and for
+ * the copy of any one segment's live values. Those two steps turn garbage into free space. Each
+ * {@link SpaceUse} has a floor that leaves room for the uses after it, and the {@link ReserveFile}
+ * holds the room of the last three against other processes.
  */
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
+  private static final long MAX_RESERVE_GROWTH_BYTES = 8 << 20;
+
+  private record Measurement(long freeBytes, long reserveBytes, DiskUsage indexUsage) {}
+
   private final StoreResources resources;
-  private final FileStore fileStore;
-  private final long reservedBytes;
+  private final KeyIndex index;
+  private final CommitLog log;
   private final long maxSpareCount;
+  private final long minUnitBytes;
+  private Measurement measurement;
 
-  /** The last measurement, less what has been appended since. */
-  private long freeBytes;
+  /** The bytes that may have been written, or will be, since {@link #measurement} began. */
+  private long chargedBytes;
 
-  private DiskUsage indexUsage = new DiskUsage(0, 0);
-  private boolean isRefreshing;
+  private long chargedSinceRefreshBytes;
+
+  /** The most that the cleaner must copy before it frees a segment. The floors are multiples. */
+  private long unitBytes;
+
+  private long runningCompactionBytes;
+  private long extraDeletionBytes;
+  private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private boolean isPrewriting;
 
-  DiskSpace(StoreResources resources) throws IOException {
+  /** Blocks. */
+  DiskSpace(StoreResources resources, KeyIndex index, CommitLog log) throws IOException {
     this.resources = resources;
-    fileStore = Files.getFileStore(resources.directory);
-    freeBytes = fileStore.getUsableSpace();
-    reservedBytes =
-        Math.min(
-            resources.settings.get(StorageSettings.RESERVED_DISK_MIB) << 20,
-            fileStore.getTotalSpace() / 10);
+    this.index = index;
+    this.log = log;
     long checkpointBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
     maxSpareCount = checkpointBytes / resources.segments.getSegmentBytes() + 3;
+    long maxSegmentBytes = (long) resources.settings.get(StorageSettings.SEGMENT_KIB) << 10;
+    minUnitBytes =
+        Math.max(
+                resources.segments.getSegmentBytes(),
+                Math.min(maxSegmentBytes, resources.reservedBytes))
+            / 8;
+    chargedBytes = getUnwrittenBytes();
+    unitBytes = computeUnitBytes();
+    measurement = measureDisk();
   }
 
-  /** Hints and repair stop first, then client values, and deletes last. */
-  boolean hasQuota(Origin origin, long valueBytes) {
-    if (origin != Origin.CLIENT) {
-      return !isLow();
+  boolean hasQuota(SpaceUse use) {
+    // The reserve file's part of a quota can be used only once it is released.
+    return getQuotaBytes(use) >= 0 && getFreeBytes() >= getHeadroomBytes() - unitBytes / 2;
+  }
+
+  /** Returns what {@code use} may still take. It is negative below the floor of {@code use}. */
+  long getQuotaBytes(SpaceUse use) {
+    return getFreeBytes()
+        + measurement.reserveBytes()
+        - index.estimateCheckpointBytes()
+        - getFloorBytes(use);
+  }
+
+  /**
+   * Probes and blobs are never refused, and have the lowest half unit. Deletions leave one unit for
+   * the cleaner's copy, and half a unit for the garbage that waits for a checkpoint.
+   */
+  private long getFloorBytes(SpaceUse use) {
+    return switch (use) {
+      case COMPACTION -> unitBytes / 2 + getCompactionOutputBytes();
+      case CLEANING -> unitBytes / 2 + Math.max(getCompactionOutputBytes(), getMergeBytes());
+      case DELETION ->
+          getFloorBytes(SpaceUse.CLEANING) + Math.max(0, unitBytes * 3 / 2 - extraDeletionBytes);
+      case METADATA -> getIndexRewriteBytes() + getReservedBytes() * 3 / 4;
+      case CLIENT_VALUE -> getIndexRewriteBytes() + getReservedBytes();
+      case BACKGROUND_VALUE -> getIndexRewriteBytes() + 2 * getReservedBytes();
+    };
+  }
+
+  private long getCompactionOutputBytes() {
+    return Math.min(runningCompactionBytes, measurement.indexUsage().compactionBytes());
+  }
+
+  /** Returns the room to merge the last few checkpoints, each of which repeats the summaries. */
+  private long getMergeBytes() {
+    return unitBytes / 2 + 3 * index.estimateSummaryBytes();
+  }
+
+  private long getIndexRewriteBytes() {
+    return measurement.indexUsage().compactionBytes() + index.estimateCheckpointBytes();
+  }
+
+  /** Returns the space in which deletions, cleaning and compaction all make progress. */
+  private long getWorkingBytes() {
+    return 3 * unitBytes + getMergeBytes();
+  }
+
+  private long getReservedBytes() {
+    return Math.max(resources.reservedBytes, getWorkingBytes() * 4 / 3);
+  }
+
+  /**
+   * Returns the index bytes per value byte if the old index rows of moved values would stay,
+   * because the whole index cannot be compacted. Otherwise returns 0.
+   */
+  double getRelocationOverhead() {
+    long indexBytes = measurement.indexUsage().compactionBytes();
+    return getQuotaBytes(SpaceUse.COMPACTION) + getCompactionOutputBytes() >= indexBytes
+        ? 0
+        : (double) indexBytes / Math.max(1, resources.segments.getTotalFileBytes());
+  }
+
+  /**
+   * Returns how much the cleaner may copy now. If another process has taken the room above the
+   * floor, a segment is still cleaned if its whole copy fits and its garbage pays for a checkpoint.
+   */
+  long getCopyLimitBytes(long liveBytes, long garbageBytes) {
+    long checkpointBytes = index.estimateCheckpointBytes();
+    boolean isCertainGain =
+        garbageBytes > 2 * checkpointBytes
+            && getFreeBytes() - getCompactionOutputBytes() - 2 * checkpointBytes
+                > (1 + getRelocationOverhead()) * liveBytes;
+    boolean isWithinQuota =
+        hasQuota(SpaceUse.CLEANING) && getQuotaBytes(SpaceUse.CLEANING) >= liveBytes;
+    return isWithinQuota || isCertainGain ? unitBytes / 8 : 0;
+  }
+
+  /** Returns the free space that the reserve file does not take. */
+  private long getHeadroomBytes() {
+    return index.estimateCheckpointBytes() + getFloorBytes(SpaceUse.COMPACTION) + unitBytes / 4;
+  }
+
+  /**
+   * While nothing is being reclaimed, only more deletes can free space. They then get the cleaner's
+   * room, an eighth of a unit per call.
+   */
+  void adjustDeletionFloor(boolean isReclaiming) {
+    extraDeletionBytes = 0;
+    if (!isReclaiming) {
+      extraDeletionBytes = Math.max(0, unitBytes / 8 - getQuotaBytes(SpaceUse.DELETION));
     }
-    return freeBytes >= getReservedBytes() - (valueBytes == 0 ? reservedBytes / 2 : 0);
   }
 
-  /** Charges an append, whose values may be written twice, until the next measurement. */
-  void chargeAppend(long valueBytes) {
-    freeBytes -= 2 * valueBytes;
+  /** Charges admitted bytes until a measurement includes them. */
+  void chargeBytes(long byteCount) {
+    chargedBytes += byteCount;
+    chargedSinceRefreshBytes += byteCount;
   }
 
   boolean isLow() {
-    return freeBytes < getReservedBytes() + reservedBytes;
+    return !hasQuota(SpaceUse.BACKGROUND_VALUE);
+  }
+
+  /** Returns 0 until the disk is low, and 1 from halfway to the refusal of client values. */
+  double getShortage() {
+    return Math.max(
+        0, Math.min(1, -2.0 * getQuotaBytes(SpaceUse.BACKGROUND_VALUE) / getReservedBytes()));
+  }
+
+  /** Returns the garbage that justifies a checkpoint or a compaction while the disk is low. */
+  long getReclamationBatchBytes() {
+    return Math.max(unitBytes / 4, (getQuotaBytes(SpaceUse.CLIENT_VALUE) + getReservedBytes()) / 8);
   }
 
   long getFreeBytes() {
-    return freeBytes;
-  }
-
-  /** Includes room for a compaction that rewrites the whole index. */
-  long getReservedBytes() {
-    return reservedBytes + indexUsage.compactionBytes();
+    return measurement.freeBytes() - chargedBytes;
   }
 
   long getUsedBytes() {
     return resources.segments.getTotalFileBytes()
         + (long) resources.files.getSpareCount() * resources.segments.getSegmentBytes()
-        + indexUsage.fileBytes();
+        + measurement.reserveBytes()
+        + measurement.indexUsage().fileBytes();
   }
 
-  /** Measures the free space and the index, and adjusts the index's compaction rate. */
+  /** Keeps {@code outputBytes} from all other uses, until {@link #finishCompaction}. */
+  CompletableFuture<Void> reserveForCompaction(long outputBytes) {
+    runningCompactionBytes = outputBytes;
+    long headroomBytes = getHeadroomBytes();
+    return resources.fileThread.run(() -> resources.reserve.releaseWithBackoff(headroomBytes));
+  }
+
+  void finishCompaction() {
+    runningCompactionBytes = 0;
+    refreshUsage();
+  }
+
+  private long getUnwrittenBytes() {
+    return log.getUnsyncedBytes() + index.valueLog.getUnsyncedBytes();
+  }
+
+  private long computeUnitBytes() {
+    return resources.segments.listSegments().stream()
+        .mapToLong(Segment::liveBytes)
+        .reduce(minUnitBytes, Math::max);
+  }
+
+  private Measurement measureDisk() throws IOException {
+    DiskUsage indexUsage = resources.database.measureUsage();
+    // In this order, a concurrent release is never counted twice.
+    long freeBytes = resources.files.getFreeBytes();
+    long reserveBytes = Math.max(0, resources.reserve.getFileBytes() - ReserveFile.START_BYTES);
+    return new Measurement(freeBytes, reserveBytes, indexUsage);
+  }
+
+  /** Provides the headroom even if another process has just taken the last one. */
+  void releaseReserveNow() {
+    resources.reserve.shortenBackoff();
+    refreshUsage();
+  }
+
+  /** Charges are upper bounds, so near a floor they must not accumulate for a whole tick. */
+  void refreshIfStale() {
+    if (chargedSinceRefreshBytes >= unitBytes / 8 && isLow()) {
+      refreshUsage();
+    }
+  }
+
+  /** Resizes the reserve file, measures the disk, and adjusts the index's compaction rate. */
   void refreshUsage() {
-    if (isRefreshing) {
+    if (!refresh.isDone()) {
       return;
     }
-    isRefreshing = true;
-    boolean shouldDeleteSpares = !hasQuota(Origin.CLIENT, 1);
-    resources
-        .fileThread
-        .call(
-            () -> {
-              if (shouldDeleteSpares) {
-                resources.files.deleteSpares();
-              }
-              return fileStore.getUsableSpace();
-            })
-        .thenAccept(usableBytes -> freeBytes = usableBytes)
-        .thenCompose(unused -> resources.fileThread.call(resources.database::adjustCompactionRate))
-        .thenAccept(usage -> indexUsage = usage)
-        .whenComplete((unused, failure) -> isRefreshing = false);
+    unitBytes = computeUnitBytes();
+    chargedSinceRefreshBytes = 0;
+    long unwrittenBytes = getUnwrittenBytes();
+    long headroomBytes = unwrittenBytes + getHeadroomBytes();
+    long growthHeadroomBytes = headroomBytes + unitBytes / 2;
+    // Twice the headroom, because another process may take the first release too.
+    long reserveBytes =
+        Math.min(
+            measurement.reserveBytes() + MAX_RESERVE_GROWTH_BYTES,
+            index.getKeyCount() == 0
+                ? 0
+                : getWorkingBytes()
+                    + 2 * index.estimateCheckpointBytes()
+                    + unitBytes
+                    + unwrittenBytes);
+    long lowBytes = getFreeBytes() - getQuotaBytes(SpaceUse.BACKGROUND_VALUE);
+    refresh =
+        resources
+            .fileThread
+            .call(
+                () -> {
+                  if (resources.files.getFreeBytes() < lowBytes) {
+                    resources.files.deleteSpares();
+                  }
+                  resources.reserve.releaseWithBackoff(headroomBytes);
+                  resources.reserve.claimSpace(
+                      ReserveFile.START_BYTES + reserveBytes, growthHeadroomBytes);
+                  resources.database.adjustCompactionRate();
+                  return measureDisk();
+                })
+            .thenAccept(
+                result -> {
+                  measurement = result;
+                  chargedBytes = unwrittenBytes + chargedSinceRefreshBytes;
+                });
+    refresh.thenRun(this::refreshIfStale);
+  }
+
+  /** Completes after a measurement that began after this call. */
+  CompletableFuture<Void> awaitMeasurement() {
+    return refresh.thenRun(this::refreshUsage).thenCompose(unused -> refresh);
   }
 
   /** Prewrites the next log segment, unless a spare exists. */
@@ -102,11 +284,11 @@ final class DiskSpace {
     int segmentBytes = resources.segments.getSegmentBytes();
     if (isPrewriting
         || resources.files.getSpareCount() > 0
-        || freeBytes - segmentBytes < getReservedBytes() + reservedBytes) {
+        || getQuotaBytes(SpaceUse.BACKGROUND_VALUE) < segmentBytes) {
       return;
     }
     isPrewriting = true;
-    freeBytes -= segmentBytes;
+    chargeBytes(segmentBytes);
     resources
         .fileThread
         .run(() -> resources.files.prewriteSpare(segmentBytes, resources.fileThread::isClosed))
@@ -134,6 +316,12 @@ final class DiskSpace {
                         && segment.fileBytes() >= minSpareBytes
                         && resources.files.getSpareCount() < maxSpareCount
                         && mayRecycle);
+              }
+            })
+        .thenRun(
+            () -> {
+              if (isLow()) {
+                refreshUsage();
               }
             })
         .exceptionally(

@@ -8,6 +8,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.Generation;
+import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.Manifest;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyIndex {
   /** Splits a batch over the reader threads, since a cold lookup waits for the disk. */
   private static final int KEYS_PER_TASK = 64;
+
+  private static final long SUMMARY_ROW_BYTES = HashTree.LEAF_COUNT * Long.BYTES + 2048;
 
   /** A tree under reconstruction. It covers the keys outside {@code remaining}. */
   static final class TreeRebuild {
@@ -106,6 +109,18 @@ final class KeyIndex {
 
   long getKeyCount() {
     return keyCount;
+  }
+
+  /** Returns the disk space that makes the present state durable, or somewhat more. */
+  long estimateCheckpointBytes() {
+    return cache.getDirtyRowBytes()
+        + estimateSummaryBytes()
+        + KeyFilters.estimateImageBytes(keyCount);
+  }
+
+  /** Returns the size of the rows that every checkpoint may repeat. */
+  long estimateSummaryBytes() {
+    return (summaries.size() + 1) * SUMMARY_ROW_BYTES;
   }
 
   @Nullable KeyState getCachedState(PartitionKey key) {

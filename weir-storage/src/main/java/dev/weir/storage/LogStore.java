@@ -50,9 +50,11 @@ public final class LogStore implements Store, AutoCloseable {
   final KeyIndex index;
   private final DataLossTracker dataLoss;
   private final CommitLog log;
-  private final DiskSpace diskSpace;
+  final DiskSpace diskSpace;
+  private final IndexCompactor compactor;
   private final DeltaWriter writer;
   private final ClientWrites clientWrites;
+  private final DeferredDeletes deferredDeletes;
   private final RepairWrites repairWrites;
   private final KeyRemover remover;
   private final ValueReader reader;
@@ -60,6 +62,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final RangeReader rangeReader;
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
+  private final SegmentCleaner cleaner;
   private final Maintenance maintenance;
   private final LogPosition recoveredPosition;
   private final long incarnation;
@@ -72,7 +75,9 @@ public final class LogStore implements Store, AutoCloseable {
     var recovery = new Recovery(resources);
     recovery.recoverState();
     recoveredPosition = recovery.getRecoveredPosition();
+    resources.reserve.releaseSpace(ReserveFile.START_BYTES / 4, 0);
     incarnation = resources.identity.startIncarnation(resources.directory);
+    resources.reserve.claimSpace(ReserveFile.START_BYTES, 0);
     index = recovery.index;
     dataLoss = recovery.dataLoss;
     log =
@@ -85,9 +90,12 @@ public final class LogStore implements Store, AutoCloseable {
             recovery.getLogStart(),
             TimeUnit.MICROSECONDS.toNanos(
                 resources.settings.get(StorageSettings.COMMIT_INTERVAL_US)));
-    diskSpace = new DiskSpace(resources);
+    diskSpace = new DiskSpace(resources, index, log);
+    compactor = new IndexCompactor(resources, diskSpace);
     writer = new DeltaWriter(resources, index, log, diskSpace);
     clientWrites = new ClientWrites(resources, index, log, writer);
+    deferredDeletes =
+        new DeferredDeletes(resources, writer, clientWrites, this::makeRoomForDeletes);
     repairWrites = new RepairWrites(resources, index, writer);
     remover = new KeyRemover(index);
     reader = new ValueReader(resources, index, dataLoss);
@@ -95,15 +103,17 @@ public final class LogStore implements Store, AutoCloseable {
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index, log, clientWrites, checkpointer);
+    cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     maintenance =
         new Maintenance(
             resources.filters,
             checkpointer,
             writer,
+            diskSpace,
             dataLoss,
-            new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss),
+            cleaner,
             collector,
-            new Scrubber(resources, recovery, scanner, reader, checkpointer));
+            new Scrubber(resources, recovery, scanner, reader, checkpointer, diskSpace));
   }
 
   /**
@@ -137,17 +147,30 @@ public final class LogStore implements Store, AutoCloseable {
     clientWrites.submitLookups();
     // A commit can be sealed in the middle of an apply, where the index lags the log.
     resources.mailbox.postWithoutWakeup(checkpointer::startIfLarge);
+    resources.mailbox.postWithoutWakeup(diskSpace::refreshIfStale);
     if (log.needsSpare()) {
       diskSpace.prepareSpare();
     }
+  }
+
+  private void makeRoomForDeletes() {
+    diskSpace.releaseReserveNow();
+    startReclamation();
+  }
+
+  private void startReclamation() {
+    checkpointer.startIfDue();
+    compactor.startIfDue();
+    maintenance.refreshBacklog();
+    diskSpace.adjustDeletionFloor(
+        !diskSpace.isLow() || checkpointer.isRunning() || cleaner.canFreeSegment());
   }
 
   private void runTick() {
     if (!isClosed) {
       diskSpace.refreshUsage();
       checkpointer.removeExpiredSegments();
-      checkpointer.startIfDue();
-      maintenance.refreshBacklog();
+      startReclamation();
       resources.loop.scheduleMillis(
           Math.min(
               TICK_INTERVAL_MS, resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS)),
@@ -187,6 +210,8 @@ public final class LogStore implements Store, AutoCloseable {
     remover.cancelRemoval(owner);
     if (origin == Origin.REPAIR) {
       repairWrites.applyWrite(owner, delta, callback);
+    } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
+      deferredDeletes.applyWrite(owner, delta, callback);
     } else {
       clientWrites.queueWrite(owner, delta, origin, callback);
     }
@@ -240,7 +265,9 @@ public final class LogStore implements Store, AutoCloseable {
   public CompletableFuture<Void> sync() {
     clientWrites.applyQueuedWrites();
     return runAfter(
-        CompletableFuture.allOf(clientWrites.awaitMerged(), repairWrites.awaitLogged()),
+        CompletableFuture.allOf(
+            deferredDeletes.awaitForwarded().thenCompose(unused -> clientWrites.awaitMerged()),
+            repairWrites.awaitLogged()),
         () -> appendDurably(() -> resources.records.appendSync(log)));
   }
 
@@ -345,6 +372,7 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<Long> runMaintenance(long maxBytes) {
     checkpointer.startIfLarge();
+    compactor.startIfDue();
     return runAfter(COMPLETED, () -> maintenance.runStep(maxBytes));
   }
 
@@ -373,7 +401,7 @@ public final class LogStore implements Store, AutoCloseable {
     return new StoreStatus(
         index.getKeyCount(),
         diskSpace.getUsedBytes(),
-        diskSpace.getFreeBytes(),
+        Math.max(0, diskSpace.getFreeBytes()),
         resources.logWriter.getSyncCount(),
         dataLoss.getCorruptionCount(),
         TimeUnit.NANOSECONDS.toMillis(resources.logWriter.getOldestPendingNanos()),
@@ -384,13 +412,16 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   private @Nullable String describeError() {
+    long quotaBytes = diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE);
+    if (!diskSpace.hasQuota(SpaceUse.CLIENT_VALUE)) {
+      return "%s: freeBytes=%d, missingBytes=%d"
+          .formatted(
+              StoreStatus.DISK_FULL_ERROR,
+              Math.max(0, diskSpace.getFreeBytes()),
+              Math.max(0, -quotaBytes));
+    }
     if (writer.getDiskError() != null) {
       return writer.getDiskError();
-    }
-    if (!diskSpace.hasQuota(Origin.CLIENT, 1)) {
-      return "%s: freeBytes=%d, reservedBytes=%d"
-          .formatted(
-              StoreStatus.DISK_FULL_ERROR, diskSpace.getFreeBytes(), diskSpace.getReservedBytes());
     }
     return index.cache.isFull() ? describeFullCache() : null;
   }

@@ -31,6 +31,7 @@ final class Maintenance {
       KeyFilters filters,
       Checkpointer checkpointer,
       DeltaWriter writer,
+      DiskSpace diskSpace,
       DataLossTracker dataLoss,
       SegmentCleaner cleaner,
       TombstoneCollector collector,
@@ -43,7 +44,10 @@ final class Maintenance {
     this.jobs =
         List.of(
             cleaner::runStep,
-            collector::runStep,
+            maxBytes ->
+                diskSpace.hasQuota(SpaceUse.DELETION)
+                    ? collector.runStep(maxBytes)
+                    : CompletableFuture.completedFuture(0L),
             checkpointer::runFilterStep,
             scrubber::runSweepStep,
             scrubber::runScrubStep);

@@ -13,6 +13,7 @@ import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.CommitLog;
+import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
 import dev.weir.storage.log.SegmentTable.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -59,6 +60,9 @@ final class Recovery {
   private final LongSet unmergedAddresses;
   private final LongSet refusedAddresses = new LongOpenHashSet();
 
+  /** The room for copies of staged values. Without it, the index refers to them in the log. */
+  private long stagingQuotaBytes;
+
   private long nextSequence;
   private int lastLogSegmentId;
   private long replayedBytes;
@@ -86,7 +90,11 @@ final class Recovery {
       dataLoss.recordLoss();
     }
     var reader = new SegmentReader(resources.files, resources.format);
-    for (int segmentId : loadSegments()) {
+    IntList replayIds = loadSegments();
+    stagingQuotaBytes =
+        resources.files.getFreeBytes()
+            - Math.max(resources.reservedBytes / 2, 3L * resources.segments.getSegmentBytes());
+    for (int segmentId : replayIds) {
       resources.files.syncSegment(segmentId); // A killed process may have left unsynced commits.
       reader.seek(Math.max(manifest.replayStart().address(), Addresses.of(segmentId, 0)));
       while (reader.nextCommit()) {
@@ -126,6 +134,10 @@ final class Recovery {
             segment.fileBytes());
         dataLoss.recordLoss();
         dataLoss.damagedSegmentIds.add(segment.id());
+      }
+      if (fileBytes > segment.fileBytes() && !Addresses.isLogSegment(segment.id())) {
+        resources.files.truncateSegment(
+            segment.id(), segment.fileBytes()); // Copies without a checkpoint.
       }
       if (exists || segment.liveBytes() > 0) {
         resources.segments.addSegment(segment);
@@ -181,7 +193,7 @@ final class Recovery {
     }
     switch (frame.type()) {
       case RecordFormat.VALUE, RecordFormat.SYNC -> {}
-      case RecordFormat.STAGED_VALUE -> stagedValues.put(address, frame.copyBody());
+      case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         KeyState delta = Rows.decodeState(frame.copyBody());
         PartitionKey key = frame.owner();
@@ -227,6 +239,13 @@ final class Recovery {
     index.pruneState(key, current, pruning.apply(current));
   }
 
+  private void stageValue(Frame frame, long address) {
+    stagingQuotaBytes -= FrameFormat.FRAME_HEADER_BYTES + frame.body().limit();
+    if (stagingQuotaBytes > 0) {
+      stagedValues.put(address, frame.copyBody());
+    }
+  }
+
   private Version attachStagedValue(Version version) {
     byte[] value = stagedValues.remove(version.location());
     return value == null ? version : version.withValue(value);
@@ -262,11 +281,12 @@ final class Recovery {
   }
 
   /** Bounds the memory of values that wait for their value segment. */
-  private void awaitValueWriter() throws IOException {
+  private void awaitValueWriter() {
     resources.mailbox.drain();
     while (resources.valueWriter.getSubmittedBytes() > MAX_UNWRITTEN_VALUE_BYTES) {
       if (resources.valueWriter.getError() != null) {
-        throw new IOException("cannot replay the log: " + resources.valueWriter.getError());
+        stagingQuotaBytes = 0; // The writer retries the earlier copies from memory.
+        return;
       }
       LockSupport.parkNanos(200_000);
       resources.mailbox.drain();

@@ -147,7 +147,7 @@ final class RepairWrites {
   }
 
   private void applyQueuedWrite(Write write, KeyState current) {
-    if (writer.canAccept(write.delta, Origin.REPAIR)) {
+    if (writer.canAccept(write.key, write.delta, Origin.REPAIR)) {
       boolean isNewKey =
           index.isAbsentFromDatabase(write.key) && index.getCachedState(write.key) == null;
       writer.applyDelta(write.key, current, isNewKey, write.delta, Origin.REPAIR, write.callback);

@@ -41,6 +41,7 @@ final class Scrubber {
   private final KeyScanner scanner;
   private final ValueReader reader;
   private final Checkpointer checkpointer;
+  private final DiskSpace diskSpace;
   private final DataLossTracker dataLoss;
   private final SegmentScan scan;
 
@@ -55,7 +56,9 @@ final class Scrubber {
       Recovery recovery,
       KeyScanner scanner,
       ValueReader reader,
-      Checkpointer checkpointer) {
+      Checkpointer checkpointer,
+      DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
     this.resources = resources;
     this.index = recovery.index;
     this.dataLoss = recovery.dataLoss;
@@ -125,7 +128,11 @@ final class Scrubber {
     for (Version version : loaded.versions()) {
       KeyState current = index.getCurrentState(key, state);
       Version live = KeyIndex.findVersionAt(current, version.location());
-      if (isSwept(version) && live != null && version.value() != null) {
+      if (isSwept(version)
+          && live != null
+          && version.value() != null
+          && diskSpace.hasQuota(SpaceUse.DELETION)) {
+        diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(key.key(), live));
         index.relocateValue(
             key, current, live.withValue(version.value()), checkpointer.getExpiryTime());
       }

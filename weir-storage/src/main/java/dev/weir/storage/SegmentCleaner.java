@@ -5,6 +5,8 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.SegmentScan.StoredValue;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable.Segment;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,11 @@ final class SegmentCleaner {
   /** A fuller segment costs more to move than it frees. */
   private static final double MAX_LIVE_FRACTION = 0.8;
 
+  /** A low disk needs all garbage, except the padding that the copy would have too. */
+  private static final double LOW_DISK_MAX_LIVE_FRACTION = 0.99;
+
+  private static final int MAX_PADDING_BYTES = 2 * Addresses.BLOCK_BYTES;
+
   private final StoreResources resources;
   private final KeyIndex index;
   private final Checkpointer checkpointer;
@@ -29,6 +36,10 @@ final class SegmentCleaner {
   private final DataLossTracker dataLoss;
   private final SegmentScan scan;
   private final long allowedGarbageBytes;
+
+  /** Segments whose last step failed. They wait until no other needs cleaning. */
+  private final IntSet failedSegmentIds = new IntOpenHashSet();
+
   private double pressure;
   private long selectionGeneration = -1;
 
@@ -59,20 +70,31 @@ final class SegmentCleaner {
         resources.segments.listReclaimable(checkpointer.getDurableManifest().replayStart()).stream()
             .filter(segment -> !checkpointer.isFree(segment))
             .filter(segment -> !dataLoss.damagedSegmentIds.contains(segment.id()))
+            .filter(segment -> !failedSegmentIds.contains(segment.id()))
             .toList();
     int victimId = 0;
     pressure = 0;
     selectionGeneration = index.cache.getDurableGeneration();
+    if (diskSpace.isLow()) {
+      double copyCost = 1 + diskSpace.getRelocationOverhead();
+      victimId =
+          segments.stream()
+              .filter(
+                  each ->
+                      copyCost * each.liveBytes() + MAX_PADDING_BYTES
+                          < LOW_DISK_MAX_LIVE_FRACTION * getDiskBytes(each))
+              .min(Comparator.comparingDouble(this::getLiveFraction))
+              .map(Segment::id)
+              .orElse(0);
+      pressure = victimId == 0 ? 0 : 1 + diskSpace.getShortage();
+    }
     // Each kind has its own allowance: terabytes of history must not excuse garbage in the log.
     for (boolean isLog : new boolean[] {true, false}) {
       List<Segment> candidates =
           segments.stream().filter(each -> isUnexpiringLog(each) == isLog).toList();
       long liveBytes = candidates.stream().mapToLong(Segment::liveBytes).sum();
       long garbageBytes = candidates.stream().mapToLong(this::getDiskBytes).sum() - liveBytes;
-      double allowedBytes =
-          diskSpace.isLow()
-              ? resources.segments.getSegmentBytes() / 2.0
-              : Math.max(allowedGarbageBytes, isLog ? liveBytes : liveBytes / 2);
+      double allowedBytes = Math.max(allowedGarbageBytes, isLog ? liveBytes : liveBytes / 2);
       Segment emptiest =
           candidates.stream().min(Comparator.comparingDouble(this::getLiveFraction)).orElse(null);
       if (emptiest != null
@@ -82,6 +104,9 @@ final class SegmentCleaner {
         victimId = emptiest.id();
       }
     }
+    if (victimId == 0) {
+      failedSegmentIds.clear();
+    }
     return victimId;
   }
 
@@ -89,18 +114,17 @@ final class SegmentCleaner {
     return Addresses.isLogSegment(segment.id()) && segment.lastExpiryMs() == Version.NEVER_EXPIRES;
   }
 
-  /** A log segment that a restart closed early may still occupy a whole recycled file. */
+  /** A log segment that was closed early may still occupy a whole recycled file. */
   private long getDiskBytes(Segment segment) {
     return Math.max(
-        segment.fileBytes(),
-        Addresses.isLogSegment(segment.id()) ? resources.segments.getSegmentBytes() : 1);
+        Math.max(1, segment.fileBytes()), resources.files.getInitialFileBytes(segment.id()));
   }
 
   private double getLiveFraction(Segment segment) {
     return (double) segment.liveBytes() / getDiskBytes(segment);
   }
 
-  /** Returns the bytes read, or 0 if no segment needs cleaning. */
+  /** Returns the bytes read, or 0 if no segment needs cleaning or its copy has no room yet. */
   CompletableFuture<Long> runStep(long maxBytes) {
     if (resources.segments.getLiveBytes(scan.getSegmentId()) == 0) {
       // A selection visits thousands of segments, so a step repeats it only if it may find one.
@@ -109,10 +133,15 @@ final class SegmentCleaner {
       scan.selectSegment(mayHaveVictim ? selectVictim() : 0);
     }
     int segmentId = scan.getSegmentId();
-    if (segmentId == 0) {
+    diskSpace.refreshIfStale();
+    long sliceBytes = Math.min(maxBytes, getCopyLimitBytes(segmentId));
+    if (segmentId == 0 || sliceBytes == 0) {
+      if (segmentId != 0 && selectVictim() != segmentId) {
+        scan.selectSegment(0); // The copy of an emptier segment may have room.
+      }
       return CompletableFuture.completedFuture(0L);
     }
-    return scan.readSlice(maxBytes, true)
+    return scan.readSlice(sliceBytes, true)
         .thenCompose(
             slice ->
                 index
@@ -127,19 +156,38 @@ final class SegmentCleaner {
                             }
                             scan.selectSegment(0);
                           }
+                          if (resources.segments.getLiveBytes(segmentId) == 0) {
+                            checkpointer.startIfSegmentsAreFree();
+                          }
                           return slice.byteCount();
                         }))
         .whenComplete(
             (unused, failure) -> {
               if (failure != null) {
                 scan.selectSegment(0); // The slice's values were not moved.
+                failedSegmentIds.add(segmentId);
               }
             });
+  }
+
+  private long getCopyLimitBytes(int segmentId) {
+    long liveBytes = resources.segments.getLiveBytes(segmentId);
+    long garbageBytes = resources.segments.getFileBytes(segmentId) - liveBytes;
+    return diskSpace.isLow()
+        ? diskSpace.getCopyLimitBytes(liveBytes, garbageBytes)
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns whether a segment is worth cleaning, and its copy has room. */
+  boolean canFreeSegment() {
+    int victimId = selectVictim();
+    return victimId != 0 && getCopyLimitBytes(victimId) > 0;
   }
 
   private void relocateIfLive(StoredValue stored, KeyState state) {
     Version live = KeyIndex.findVersionAt(state, stored.address());
     if (live != null) {
+      diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(stored.owner().key(), live));
       index.relocateValue(
           stored.owner(), state, live.withValue(stored.value()), checkpointer.getExpiryTime());
     }

@@ -79,6 +79,8 @@ final class SegmentScan {
     var values = new ArrayList<StoredValue>();
     int startOffset = reader.getOffset();
     boolean isLast = false;
+    // A replay on a full disk leaves staged values in the log.
+    boolean mayBeReplayed = resources.files.getInitialSegmentIds().contains(segmentId);
 
     while (!isLast && reader.getOffset() - startOffset < maxBytes) {
       ByteBuffer payload = reader.nextFrame();
@@ -90,7 +92,8 @@ final class SegmentScan {
         isLast = !reader.nextCommit();
         hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
       } else if (needsValues
-          && payload.get(0) == RecordFormat.VALUE
+          && (payload.get(0) == RecordFormat.VALUE
+              || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))
           && !deadFrames.isDead(
               reader.getFrameAddress(), FrameFormat.FRAME_HEADER_BYTES + payload.remaining())) {
         Frame frame = RecordFormat.decodeFrame(payload);

@@ -16,6 +16,7 @@ import dev.weir.storage.log.PageCache;
 import dev.weir.storage.log.SegmentFiles;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import dev.weir.storage.log.SegmentTable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,14 @@ import java.util.function.Consumer;
 final class StoreResources implements AutoCloseable {
   private static final int MAX_PAGE_BYTES = 256 << 10;
 
+  /** Smaller disks get smaller segments, so that the reserved tenth holds 16 of them. */
+  private static final int MIN_SEGMENTS_PER_DISK = 160;
+
+  private static final int MIN_SEGMENT_BYTES = 64 << 10;
+
+  /** RocksDB's native library is unpacked to a temporary directory, which may share the disk. */
+  private static final long NATIVE_LIBRARY_BYTES = 20 << 20;
+
   final Path directory;
   final Settings settings;
   final EventLoop loop;
@@ -36,6 +45,8 @@ final class StoreResources implements AutoCloseable {
   final Mailbox mailbox = new Mailbox();
   final RecordFormat records = new RecordFormat();
   final SegmentFiles files;
+  final ReserveFile reserve;
+  final long reservedBytes;
   final StoreIdentity identity;
   final FrameFormat format;
   final PageCache pages;
@@ -51,6 +62,7 @@ final class StoreResources implements AutoCloseable {
   final IoExecutor repairReaders;
 
   final IoExecutor checkpointThread;
+  final IoExecutor compactionThread;
   final IoExecutor fileThread;
   final IndexDatabase database;
   final KeyFilters filters;
@@ -66,9 +78,24 @@ final class StoreResources implements AutoCloseable {
     Path segmentDirectory = directory.resolve("segments");
     DurableFiles.createDirectories(segmentDirectory);
     files = new SegmentFiles(segmentDirectory, opener, faults);
+    reserve = new ReserveFile(directory, files::getFreeBytes);
+    long capacityBytes = opener.getCapacityBytes(segmentDirectory);
+    reservedBytes =
+        Math.min(settings.get(StorageSettings.RESERVED_DISK_MIB) << 20, capacityBytes / 10);
+    if (files.getFreeBytes() < reservedBytes) {
+      files.deleteSpares();
+    }
+    if (new File(System.getProperty("java.io.tmpdir")).getUsableSpace() < NATIVE_LIBRARY_BYTES) {
+      reserve.releaseSpace(NATIVE_LIBRARY_BYTES, ReserveFile.START_BYTES);
+    }
     identity = StoreIdentity.loadOrCreate(directory, !files.getInitialSegmentIds().isEmpty());
     format = new FrameFormat(identity.salt());
-    int segmentBytes = (settings.get(StorageSettings.SEGMENT_KIB) & -4) << 10;
+    int segmentBytes =
+        (int)
+            Math.min(
+                (settings.get(StorageSettings.SEGMENT_KIB) & -4) << 10,
+                Math.max(
+                    MIN_SEGMENT_BYTES, Long.highestOneBit(capacityBytes / MIN_SEGMENTS_PER_DISK)));
     segments = new SegmentTable(segmentBytes);
     pages =
         new PageCache(
@@ -82,6 +109,7 @@ final class StoreResources implements AutoCloseable {
     backgroundReaders = createExecutor("scan", 4);
     repairReaders = createExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
+    compactionThread = createExecutor("compaction", 1);
     fileThread = createExecutor("files", 2);
     database =
         new IndexDatabase(
@@ -123,6 +151,7 @@ final class StoreResources implements AutoCloseable {
   @Override
   public void close() throws IOException {
     mailbox.detach();
+    database.cancelCompactions();
     for (IoExecutor executor : executors) {
       executor.close();
     }

@@ -87,7 +87,7 @@ class DiskErrorTest extends StoreTestBase {
     long expiresAtMs = System.currentTimeMillis() - 1;
     fixture.writeKeysInBursts(
         0,
-        600,
+        560,
         burstSize,
         number -> Writes.createPut(Writes.createDot("writer", 1), 1, expiresAtMs, 1000));
     fixture.writeCheckpoint();

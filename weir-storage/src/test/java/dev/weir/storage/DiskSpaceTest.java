@@ -1,38 +1,101 @@
 package dev.weir.storage;
 
+import static dev.weir.storage.StoreFixture.getKey;
+import static dev.weir.storage.StoreFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
-import dev.weir.storage.io.DiskFaults;
-import java.nio.file.Path;
-import java.util.Map;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class DiskSpaceTest {
-  @Test
-  void refusesHintsAndRepairBeforeClientValuesAndDeletesLast(@TempDir Path directory)
-      throws Exception {
-    var settings = new Settings(Map.of("storage.reserved_disk_mib", "4"));
-    try (var loop = new ThreadLoop();
-        var resources =
-            new StoreResources(directory, settings, loop, new DiskFaults(), new FaultyDisk(1))) {
-      var space = new DiskSpace(resources);
-      assertThat(space.hasQuota(Origin.HINT, 1)).isTrue();
+class DiskSpaceTest extends StoreTestBase {
+  private static final KeyState PUT = Writes.createPut("writer", 1);
+  private static final KeyState DELETE =
+      Writes.createDelete(Writes.createDot("writer", 2), Writes.START_MS + 2, VersionVector.EMPTY);
 
-      reduceFreeBytes(space, 6 << 20);
-      assertThat(space.hasQuota(Origin.HINT, 1)).isFalse();
-      assertThat(space.hasQuota(Origin.REPAIR, 1)).isFalse();
-      assertThat(space.hasQuota(Origin.CLIENT, 1)).isTrue();
-
-      reduceFreeBytes(space, 3 << 20);
-      assertThat(space.hasQuota(Origin.CLIENT, 1)).isFalse();
-      assertThat(space.hasQuota(Origin.CLIENT, 0)).isTrue();
-    }
+  @BeforeEach
+  void boundDisk() throws IOException {
+    fixture.volume = new BoundedVolume(fixture.directory, 16 << 20);
+    fixture.settings.remove("storage.reserved_disk_mib");
+    fixture.restart();
   }
 
-  private static void reduceFreeBytes(DiskSpace space, long freeBytes) {
-    space.chargeAppend((space.getFreeBytes() - freeBytes) / 2);
+  private boolean isAccepted(int keyNumber, KeyState delta, Origin origin) {
+    return fixture
+        .loop
+        .await(fixture.startApply(0, getKey(keyNumber), delta, origin))
+        .equals(ApplyResult.DURABLE);
+  }
+
+  private void fillUntilRefused(SpaceUse use) {
+    DiskSpace space = fixture.store.diskSpace;
+    waitUntil(
+        () -> {
+          fixture.loop.call(space::awaitMeasurement);
+          long excessBytes = fixture.loop.get(() -> space.getQuotaBytes(use)) + (64 << 10);
+          fixture.volume.writeForeignBytes(Math.max(0, excessBytes));
+          return excessBytes <= 0;
+        });
+  }
+
+  @Test
+  void refusesHintsAndRepairBeforeClientValuesAndDeletesLast() {
+    fixture.writeKeys(0, 3, number -> PUT);
+    assertThat(isAccepted(10, PUT, Origin.HINT)).isTrue();
+
+    fillUntilRefused(SpaceUse.BACKGROUND_VALUE);
+    assertThat(isAccepted(11, PUT, Origin.HINT)).isFalse();
+    assertThat(isAccepted(11, PUT, Origin.REPAIR)).isFalse();
+    assertThat(isAccepted(11, PUT, Origin.CLIENT)).isTrue();
+
+    fillUntilRefused(SpaceUse.CLIENT_VALUE);
+    KeyState emptyPut =
+        Writes.createPut(Writes.createDot("writer", 1), Writes.START_MS, Version.NEVER_EXPIRES, 0);
+    assertThat(isAccepted(12, PUT, Origin.CLIENT)).isFalse();
+    assertThat(isAccepted(12, emptyPut, Origin.CLIENT)).isFalse();
+    assertThat(isAccepted(12, DELETE, Origin.REPAIR)).isTrue();
+    assertThat(fixture.getStatus().hasFullDisk()).isTrue();
+
+    fillUntilRefused(SpaceUse.METADATA);
+    assertThat(isAccepted(13, DELETE, Origin.CLIENT)).as("delete of an absent key").isFalse();
+    assertThat(isAccepted(0, DELETE, Origin.CLIENT)).isTrue();
+    assertThat(isAccepted(0, DELETE, Origin.CLIENT)).as("retry").isTrue();
+    assertThat(isAccepted(1, DELETE, Origin.HINT)).isTrue();
+    assertThat(isAccepted(2, DELETE, Origin.REPAIR)).isTrue();
+  }
+
+  @Test
+  void keepsRoomForDeletesFromProcessThatTakesEveryFreeByte() {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
+      fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    }
+    waitUntil(() -> isAccepted(0, DELETE, Origin.CLIENT));
+  }
+
+  @Test
+  void replaysExpiringValuesWithoutRoomForTheirCopies() throws IOException {
+    KeyState expiring =
+        Writes.createPut(
+            Writes.createDot("writer", 1), Writes.START_MS, Writes.START_MS + 60_000, 1000);
+    fixture.writeKeysInBursts(0, 100, 10, number -> expiring);
+    for (int start = 0; start < 3; start++) {
+      fixture.close();
+      fixture.volume.writeForeignBytes(
+          fixture.volume.capacityBytes / 2 + fixture.volume.getFreeBytes());
+      fixture.restart();
+      fixture.verifyKeys(0, 100, number -> expiring);
+      assertThat(fixture.loop.get(fixture.store.index.valueLog::getUnsyncedBytes)).isZero();
+    }
+    fixture.volume.deleteForeignBytes();
+    waitUntil(() -> isAccepted(100, PUT, Origin.CLIENT));
+    emptyCaches();
+    fixture.verifyKeys(0, 100, number -> expiring);
   }
 }

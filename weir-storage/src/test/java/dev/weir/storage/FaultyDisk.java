@@ -47,11 +47,18 @@ final class FaultyDisk implements ChannelOpener {
   /** For each entry that a failed directory sync dropped, a hard link that identifies its file. */
   private final Map<Path, Path> droppedEntries = new HashMap<>();
 
+  private final BoundedVolume volume;
   private final Random random;
   private final List<UnsyncedWrite> unsyncedWrites = new ArrayList<>();
   private int syncsUntilPowerLoss = Integer.MAX_VALUE;
 
   FaultyDisk(long seed) {
+    this(seed, null);
+  }
+
+  /** A null {@code volume} stands for the whole file system. */
+  FaultyDisk(long seed, BoundedVolume volume) {
+    this.volume = volume;
     random = new Random(seed);
   }
 
@@ -80,7 +87,7 @@ final class FaultyDisk implements ChannelOpener {
     double lossProbability = new double[] {0, 0.05, 0.5, 1}[random.nextInt(4)];
     try (var file = new RandomAccessFile(write.channel().file.toFile(), "rw")) {
       for (int offset = 0; offset < write.oldBytes().length; offset += SECTOR_BYTES) {
-        if (random.nextDouble() < lossProbability) {
+        if (random.nextDouble() < lossProbability && write.position() + offset < file.length()) {
           file.seek(write.position() + offset);
           file.write(write.oldBytes(), offset, SECTOR_BYTES);
         }
@@ -97,7 +104,8 @@ final class FaultyDisk implements ChannelOpener {
   private synchronized int writeBytes(FaultyChannel channel, ByteBuffer source, long position)
       throws IOException {
     checkPower();
-    if (isFull) {
+    long growthBytes = position + source.remaining() - channel.delegate.size();
+    if (isFull || (volume != null && growthBytes > volume.getFreeBytes())) {
       throw new IOException("No space left on device");
     }
     ByteBuffer oldBytes = ByteBuffer.allocate(source.remaining());
@@ -127,6 +135,16 @@ final class FaultyDisk implements ChannelOpener {
     var readableOptions = new HashSet<>(options);
     readableOptions.add(StandardOpenOption.READ);
     return new FaultyChannel(file, FileChannel.open(file, readableOptions));
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return volume == null ? ChannelOpener.super.getFreeBytes(directory) : volume.getFreeBytes();
+  }
+
+  @Override
+  public long getCapacityBytes(Path directory) {
+    return volume == null ? ChannelOpener.super.getCapacityBytes(directory) : volume.capacityBytes;
   }
 
   /** As on Linux, a sync after a failed one does not write the same entries again. */
@@ -223,8 +241,9 @@ final class FaultyDisk implements ChannelOpener {
     }
 
     @Override
-    public FileChannel truncate(long size) {
-      throw new UnsupportedOperationException();
+    public FileChannel truncate(long size) throws IOException {
+      delegate.truncate(size);
+      return this;
     }
 
     @Override

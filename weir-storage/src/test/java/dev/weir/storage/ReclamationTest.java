@@ -133,6 +133,7 @@ class ReclamationTest extends StoreTestBase {
   @ValueSource(booleans = {false, true})
   void keepsRestartedSequenceThatIsAcknowledgedBeforeItsLookup(boolean isCollected)
       throws IOException {
+    fixture.settings.put("storage.lookup_timeout_ms", "1");
     writeOldTombstone();
     var release = blockThreads(fixture.store.resources.lookupThread);
     assertThat(fixture.apply(KEY, createRestartedPut())).isEqualTo(ApplyResult.DURABLE);

@@ -50,6 +50,7 @@ final class StoreFixture implements AutoCloseable {
               "storage.value_cache_mib", "0",
               "storage.reserved_disk_mib", "0"));
   ThreadLoop loop;
+  BoundedVolume volume;
   FaultyDisk disk;
   LogStore store;
   private long seed;
@@ -68,7 +69,7 @@ final class StoreFixture implements AutoCloseable {
     close();
     loop = new ThreadLoop();
     FaultyDisk previousDisk = disk;
-    disk = new FaultyDisk(seed++);
+    disk = new FaultyDisk(seed++, volume);
     if (previousDisk != null) {
       disk.badSectorOffsets.putAll(previousDisk.badSectorOffsets);
     }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * frozen; then it is immutable, and the checkpoint thread reads it too.
  */
 public final class Generation {
+  /** A state row's prefix and framing, and its key's share of the filters and write-time rows. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
   /** The entry differs from the database. */
   public static final int DIRTY = 1;
 
@@ -40,6 +43,10 @@ public final class Generation {
   public final long number;
   final List<Chunk> chunks = new ArrayList<>();
   long byteCount;
+
+  /** What the dirty entries take in a checkpoint file. */
+  long rowBytes;
+
   private final Int2ObjectMap<DirtyList> dirtyLists = new Int2ObjectOpenHashMap<>();
 
   /** Keeps the JIT compiler from removing the loads of a prefetch. */
@@ -56,6 +63,7 @@ public final class Generation {
     int oldFlags = chunk.getFlags(offset);
     chunk.setFlags(offset, oldFlags | flags);
     if (oldFlags == 0) {
+      rowBytes += chunk.getEntryBytes(offset) + key.getBytes().length + ROW_OVERHEAD_BYTES;
       list.keys.addKey(key, Chunk.toReference(chunk.indexInGeneration, offset));
     }
     for (int i = 0; i < state.versions().size(); i++) {

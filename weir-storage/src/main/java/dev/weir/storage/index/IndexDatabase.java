@@ -15,11 +15,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
@@ -31,12 +34,15 @@ import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The RocksDB database behind the cache. It has no WAL and no memtable traffic: each checkpoint is
  * one sorted file, ingested atomically. Blocking and thread-safe.
  */
 public final class IndexDatabase implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexDatabase.class);
   private static final Pattern MISSING_TABLE = Pattern.compile("/([0-9]+\\.sst): ");
   private static final Pattern FAILED_READ =
       Pattern.compile("While pread offset ([0-9]+) len ([0-9]+): (.+?\\.sst): ");
@@ -99,7 +105,8 @@ public final class IndexDatabase implements AutoCloseable {
   // Checkpoint thread only.
   private final ByteBuffer keyBuffer = ByteBuffer.allocateDirect(ROW_BUFFER_BYTES);
   private final ByteBuffer valueBuffer = ByteBuffer.allocateDirect(ROW_BUFFER_BYTES);
-  private boolean hasIngestionFailed;
+  private boolean needsReopening;
+  private final AtomicLong ingestedBytes = new AtomicLong();
 
   public IndexDatabase(Path directory, long blockCacheBytes, ReadErrors readErrors)
       throws IOException {
@@ -119,17 +126,53 @@ public final class IndexDatabase implements AutoCloseable {
 
   /** Opens the database anew, which clears the error state that a failed write leaves. */
   private void reopen() throws IOException {
+    cancelCompactions();
     lock.writeLock().lock();
     try {
       closeDatabase();
       if (!isClosed) {
         database = openDatabase();
         Files.deleteIfExists(getIngestionLink());
+        needsReopening = false;
       }
     } catch (RocksDBException e) {
-      throw translateException(e);
+      openForReading(translateException(e));
     } finally {
       lock.writeLock().unlock();
+    }
+  }
+
+  /** Opening for writing creates files, and reads must not depend on free space. */
+  private void openForReading(IOException failure) throws IOException {
+    if (failure instanceof CorruptIndexException) {
+      throw failure;
+    }
+    needsReopening = true;
+    for (Path file : DurableFiles.listFiles(directory)) {
+      if (file.getFileName().toString().startsWith("MANIFEST")) {
+        try (FileChannel channel = FileChannel.open(file)) {
+          channel.force(true); // A killed process may have left an unsynced record.
+        }
+      }
+    }
+    try {
+      database = RocksDB.openReadOnly(options.getNativeOptions(), directory.toString());
+    } catch (RocksDBException e) {
+      failure.addSuppressed(e);
+      throw failure;
+    }
+    LOG.warn("the index is read-only until the next checkpoint: {}", failure.getMessage());
+  }
+
+  /** Ends {@link #compactRuns}, which holds the read lock. The database must be closed next. */
+  public void cancelCompactions() {
+    lock.readLock().lock();
+    try {
+      if (database != null) {
+        database.cancelAllBackgroundWork(false);
+      }
+    } finally {
+      lock.readLock().unlock();
     }
   }
 
@@ -338,12 +381,17 @@ public final class IndexDatabase implements AutoCloseable {
       beforeSync.run();
       writer.finish();
     } catch (RocksDBException e) {
+      Files.deleteIfExists(file); // The log may need its space.
       throw translateException(e);
     }
-    if (hasIngestionFailed) {
+    if (needsReopening) {
       reopen(); // Only now that the disk accepts writes: until then, the old instance serves reads.
+      if (needsReopening) {
+        throw new IOException("the index in " + directory + " is read-only");
+      }
     }
-    hasIngestionFailed = true;
+    needsReopening = true;
+    long fileBytes = Files.size(file);
     // RocksDB syncs this directory before it writes the MANIFEST record.
     Files.createLink(getIngestionLink(), file);
     try (var ingestion = new IngestExternalFileOptions()) {
@@ -355,18 +403,48 @@ public final class IndexDatabase implements AutoCloseable {
           });
     }
     Files.delete(getIngestionLink());
-    hasIngestionFailed = false;
+    needsReopening = false;
+    ingestedBytes.addAndGet(fileBytes);
   }
 
-  /** Adapts the compaction rate to the backlog, and measures the index. */
-  public DiskUsage adjustCompactionRate() throws IOException {
-    long liveBytes =
-        runOperation(
-            db -> {
-              options.adjustCompactionRate(
-                  Long.parseLong(db.getProperty("rocksdb.num-files-at-level0")));
-              return db.getLongProperty("rocksdb.live-sst-files-size");
-            });
+  /** Returns the size of all files that this object has ingested. */
+  public long getIngestedBytes() {
+    return ingestedBytes.get();
+  }
+
+  /** Switches RocksDB's own compactions, and aborts a running one. Checkpoint thread only. */
+  public void setAutomaticCompaction(boolean isEnabled) throws IOException {
+    options.getNativeOptions().setDisableAutoCompactions(!isEnabled);
+    reopen();
+  }
+
+  public SortedRuns selectNewestRuns(long maxBytes) throws IOException {
+    return runOperation(db -> SortedRuns.selectNewest(db.getColumnFamilyMetaData(), maxBytes));
+  }
+
+  /** Merges {@code runs} into one, which takes at most their size in free space. */
+  public void compactRuns(SortedRuns runs) throws IOException {
+    if (runs.newerBytes() == 0) {
+      return;
+    }
+    try (var compaction = new CompactionOptions()) {
+      compaction.setCompression(CompressionType.NO_COMPRESSION);
+      if (runs.outputLevel() > 0) {
+        compaction.setOutputFileSizeLimit(options.getNativeOptions().targetFileSizeBase());
+      }
+      runOperation(
+          db -> db.compactFiles(compaction, runs.fileNames(), runs.outputLevel(), 0, null));
+    }
+  }
+
+  /** Adapts the compaction rate to the backlog. */
+  public void adjustCompactionRate() throws IOException {
+    options.adjustCompactionRate(
+        Long.parseLong(runOperation(db -> db.getProperty("rocksdb.num-files-at-level0"))));
+  }
+
+  public DiskUsage measureUsage() throws IOException {
+    long liveBytes = runOperation(db -> db.getLongProperty("rocksdb.live-sst-files-size"));
     // File.length is 0 for a file that a compaction has just deleted.
     long fileBytes =
         DurableFiles.listFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum();
@@ -375,6 +453,7 @@ public final class IndexDatabase implements AutoCloseable {
 
   @Override
   public void close() {
+    cancelCompactions();
     lock.writeLock().lock();
     try {
       isClosed = true;

@@ -25,6 +25,9 @@ final class IndexOptions implements AutoCloseable {
   private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
   private static final long RATE_REFILL_MICROS = 5_000;
 
+  /** On a full disk, writes wait for the compaction: it runs at 256 MiB/s. */
+  private static final int FULL_DISK_BACKLOG = 4;
+
   /** Deleted rows cost disk, Bloom filter memory and scan time until a full compaction. */
   private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 50;
 
@@ -56,6 +59,7 @@ final class IndexOptions implements AutoCloseable {
             .setRateLimiter(compactionLimiter)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)
+            .setMaxLogFileSize(1 << 20)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
             .setAvoidUnnecessaryBlockingIO(true)
@@ -94,6 +98,9 @@ final class IndexOptions implements AutoCloseable {
   /** Doubles the compaction rate for each uncompacted checkpoint. */
   void adjustCompactionRate(long level0FileCount) {
     long backlog = level0FileCount - COMPACTION_TRIGGER_FILE_COUNT;
+    if (options.disableAutoCompactions()) {
+      backlog = Math.max(backlog, FULL_DISK_BACKLOG);
+    }
     compactionLimiter.setBytesPerSecond(
         BASE_COMPACTION_BYTES_PER_SECOND << Math.max(0, Math.min(backlog, 8)));
   }

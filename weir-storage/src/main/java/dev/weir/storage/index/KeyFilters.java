@@ -74,6 +74,11 @@ public final class KeyFilters implements AutoCloseable {
     this.budgetBytes = budgetBytes;
   }
 
+  /** Returns about the most that one checkpoint writes of the filters' words. */
+  public static long estimateImageBytes(long keyCount) {
+    return Math.min(MAX_OPTIONAL_IMAGE_BYTES, MAX_BYTES_PER_KEY * keyCount);
+  }
+
   /** Declares, before any other call, that the database holds keys of this partition. */
   public void addStoredPartition(int partitionIndex, long keyCount) {
     var partition = new Partition(partitionIndex);

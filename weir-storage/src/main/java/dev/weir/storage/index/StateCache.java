@@ -223,6 +223,11 @@ public final class StateCache {
     return evictedGeneration <= generation;
   }
 
+  /** Returns about the size of the rows that checkpoints have yet to make durable. */
+  public long getDirtyRowBytes() {
+    return active.rowBytes + (frozen == null ? 0 : frozen.rowBytes);
+  }
+
   public long getActiveBytes() {
     return active.byteCount;
   }

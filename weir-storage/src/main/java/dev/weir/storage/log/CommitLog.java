@@ -72,11 +72,7 @@ public final class CommitLog {
    */
   public void beginRecord(long byteCount) {
     if (appender.getSegmentBytes() > 0 && appender.getSegmentBytes() + byteCount > segmentBytes) {
-      flush();
-      appender.close();
-      stagingPolicy.startSegment(appender.getSegmentBytes());
-      segments.closeSegment(appender.getSegmentId());
-      appender = openSegment(appender.getSegmentId() + Addresses.ID_STEP);
+      startSegment();
     }
     if (recordCount++ == 0) {
       writer.reserveSequence();
@@ -86,6 +82,21 @@ public final class CommitLog {
     if (needsCheck && !isFlushQueued && writer.getSubmittedBytes() == 0) {
       isFlushQueued = true;
       loop.execute(flushTask);
+    }
+  }
+
+  private void startSegment() {
+    flush();
+    appender.close();
+    stagingPolicy.startSegment(appender.getSegmentBytes());
+    segments.closeSegment(appender.getSegmentId());
+    appender = openSegment(appender.getSegmentId() + Addresses.ID_STEP);
+  }
+
+  /** Closes the open segment if it has {@code minBytes}, so that its garbage can be reclaimed. */
+  public void closeSegmentEarly(long minBytes) {
+    if (appender.getSegmentBytes() >= minBytes) {
+      startSegment();
     }
   }
 

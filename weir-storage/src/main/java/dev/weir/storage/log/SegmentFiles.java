@@ -41,12 +41,20 @@ public final class SegmentFiles implements AutoCloseable {
   private static final int READ_BUFFER_BYTES = 64 << 10;
   private static final int CONTROL_SEGMENT_COUNT = 3;
 
-  /** Opens a file. Tests substitute channels that fail or that lose unsynced writes. */
+  /** Opens files. Tests substitute a disk that fails, fills up or loses unsynced writes. */
   public interface ChannelOpener {
     FileChannel open(Path file, Set<OpenOption> options) throws IOException;
 
     default void syncDirectory(Path directory) throws IOException {
       DurableFiles.syncDirectory(directory);
+    }
+
+    default long getFreeBytes(Path directory) {
+      return directory.toFile().getUsableSpace();
+    }
+
+    default long getCapacityBytes(Path directory) {
+      return directory.toFile().getTotalSpace();
     }
   }
 
@@ -54,6 +62,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final ChannelOpener opener;
   private final DiskFaults faults;
   private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> initialFileBytes = new ConcurrentHashMap<>();
   private final Queue<Path> spareFiles = new ConcurrentLinkedQueue<>();
   private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
   private final IntList initialSegmentIds = new IntArrayList();
@@ -70,7 +79,11 @@ public final class SegmentFiles implements AutoCloseable {
       String name = file.getFileName().toString();
       Matcher matcher = SEGMENT_NAME.matcher(name);
       if (matcher.matches()) {
-        initialSegmentIds.add(Integer.parseInt(matcher.group(1)));
+        int segmentId = Integer.parseInt(matcher.group(1));
+        initialSegmentIds.add(segmentId);
+        if (Addresses.isLogSegment(segmentId)) {
+          initialFileBytes.put(segmentId, Files.size(file));
+        }
       } else if (name.endsWith(SPARE_SUFFIX)) {
         spareFiles.add(file);
       }
@@ -98,6 +111,20 @@ public final class SegmentFiles implements AutoCloseable {
 
   public int getSpareCount() {
     return spareFiles.size();
+  }
+
+  /** Returns the file system's free space. */
+  public long getFreeBytes() {
+    return opener.getFreeBytes(directory);
+  }
+
+  public void truncateSegment(int segmentId, long fileBytes) throws IOException {
+    getChannel(segmentId).truncate(fileBytes);
+  }
+
+  /** Returns the size of a log segment's file before this process wrote to it. Does not block. */
+  public long getInitialFileBytes(int segmentId) {
+    return initialFileBytes.getOrDefault(segmentId, 0L);
   }
 
   public long getFileBytes(int segmentId) throws IOException {
@@ -171,6 +198,7 @@ public final class SegmentFiles implements AutoCloseable {
     if (spare == null) {
       Files.createFile(getPath(segmentId));
     } else {
+      initialFileBytes.put(segmentId, Files.size(spare));
       Files.move(spare, getPath(segmentId), ATOMIC_MOVE);
     }
     // Without a file system journal, fdatasync of a new file does not cover its directory entry.
@@ -304,6 +332,7 @@ public final class SegmentFiles implements AutoCloseable {
   /** Deletes the segment, or keeps it as a spare if {@code shouldRecycle}. */
   public void removeSegment(int segmentId, boolean shouldRecycle) throws IOException {
     Path file = getPath(segmentId);
+    initialFileBytes.remove(segmentId);
     boolean hasBadSector = badSectorSegmentIds.remove(segmentId);
     if (shouldRecycle && !hasBadSector && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));

@@ -96,6 +96,13 @@ public final class ValueLog {
     }
   }
 
+  public long getUnsyncedBytes() {
+    return writer.getSubmittedBytes()
+        + segmentsByLifetime.values().stream()
+            .mapToLong(segment -> segment.appender().getCommitBytes())
+            .sum();
+  }
+
   public int getNextSegmentId() {
     return nextSegmentId;
   }

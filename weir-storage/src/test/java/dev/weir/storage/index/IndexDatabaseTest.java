@@ -68,6 +68,42 @@ class IndexDatabaseTest {
     }
   }
 
+  /** The first instance's lock stands in for a full disk: both prevent opening for writing. */
+  @Test
+  void servesReadsUntilItCanBeOpenedForWriting() throws IOException {
+    IndexDatabase lockOwner = openDatabase();
+    IndexDatabase.RowSource row = writer -> writer.put(new byte[] {3}, new byte[] {30});
+    try (var database = openDatabase()) {
+      assertThatThrownBy(() -> database.ingestRows(row, () -> {}))
+          .hasMessageContaining("read-only");
+      assertThat(database.readValue(new byte[] {2})).containsExactly(20);
+      lockOwner.close();
+      database.ingestRows(row, () -> {});
+      assertThat(database.readValue(new byte[] {3})).containsExactly(30);
+    }
+  }
+
+  @Test
+  void compactsOnlyTheNewestRunsThatFit() throws IOException {
+    try (var database = openDatabase()) {
+      database.setAutomaticCompaction(false);
+      database.adjustCompactionRate();
+      database.ingestRows(writer -> writer.put(new byte[] {1}, new byte[1 << 20]), () -> {});
+      for (int runCount = 0; runCount < 24; runCount++) {
+        database.ingestRows(writer -> writer.delete(new byte[] {1}), () -> {});
+      }
+      for (long maxBytes : new long[] {4 << 10, 1 << 19, 2 << 20}) {
+        SortedRuns runs = database.selectNewestRuns(maxBytes);
+        assertThat(runs.byteCount()).isLessThanOrEqualTo(maxBytes);
+        assertThat(runs.fileNames()).hasSizeGreaterThan(1);
+        assertThat(runs.isWholeIndex()).isEqualTo(maxBytes > 1 << 20);
+        database.compactRuns(runs);
+        assertThat(database.readValue(new byte[] {1})).isNull();
+      }
+      assertThat(database.selectNewestRuns(Long.MAX_VALUE).byteCount()).isLessThan(4 << 10);
+    }
+  }
+
   private static RocksDBException createReadError(Path file) {
     return new RocksDBException("While pread offset 0 len 100: " + file + ": Input/output error");
   }

@@ -1,0 +1,16 @@
+package dev.weir.storage;
+
+/** What takes disk space, in the order in which a filling disk refuses it. */
+enum SpaceUse {
+  /** A value of a hint or a repair. */
+  BACKGROUND_VALUE,
+  CLIENT_VALUE,
+  /** A change without a value that frees none. Repair needs these to advance the watermark. */
+  METADATA,
+  /** A delete of a stored value, from any origin, or a collection. */
+  DELETION,
+  /** The copy of a live value by garbage collection. */
+  CLEANING,
+  /** The output of an index compaction. */
+  COMPACTION
+}
