@@ -4,12 +4,12 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
-import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,6 @@ final class ManualRepair {
 
   private final RepairContext context;
   private final PartitionSync sync;
-  private final SyncQueue queue;
   private Round latestRound = new Round();
   private boolean isRerunRequested;
   private boolean isFullRerunRequested;
@@ -49,7 +48,6 @@ final class ManualRepair {
   ManualRepair(RepairContext context, PartitionSync sync) {
     this.context = context;
     this.sync = sync;
-    this.queue = sync.createQueue();
   }
 
   boolean isRunning() {
@@ -156,20 +154,20 @@ final class ManualRepair {
 
   private CompletableFuture<Void> syncWithRetries(
       Round round, int partitionIndex, NodeId source, int attemptNumber) {
-    SyncOptions basic = SyncOptions.of(WorkClass.EXCHANGE);
-    SyncOptions options = round.isFull ? basic.withLeafComparison() : basic;
-    return queue
-        .submitSync(
-            partitionIndex,
-            source,
-            () ->
-                round == latestRound
-                        && context.getPlacement(partitionIndex).isReplica(context.node().selfId())
-                    ? sync.syncFrom(partitionIndex, source, options).thenRun(() -> {})
-                    : CompletableFuture.<Void>completedFuture(null))
+    BooleanSupplier isObsolete =
+        () ->
+            round != latestRound
+                || !context.getPlacement(partitionIndex).isReplica(context.node().selfId());
+    SyncOptions options = SyncOptions.of(WorkClass.EXCHANGE).withCancellation(isObsolete);
+    return sync.syncFrom(
+            partitionIndex, source, round.isFull ? options.withLeafComparison() : options)
+        .thenRun(() -> {})
         .exceptionallyCompose(
             failure -> {
               context.loop().failIfUnexpected(failure);
+              if (isObsolete.getAsBoolean()) {
+                return CompletableFuture.completedFuture(null);
+              }
               if (attemptNumber == MAX_SYNC_ATTEMPT_COUNT) {
                 return CompletableFuture.failedFuture(failure);
               }

@@ -11,7 +11,6 @@ import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.RepairCounters;
-import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncSource;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.ring.Topology;
@@ -39,7 +38,6 @@ public final class Repair {
   private final Watermarks watermarks;
   private final Exchange exchange;
   private final ManualRepair manualRepair;
-  private final SyncQueue verifyQueue;
 
   /** {@code isPeerUsable} is false for a peer that is unreachable or cooling down. */
   public Repair(
@@ -61,13 +59,13 @@ public final class Repair {
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
     manualRepair = new ManualRepair(context, sync);
-    verifyQueue = sync.createQueue();
   }
 
   /** Must run before any component that deletes the data of a partition that the node has left. */
   public void start() {
     context.partitions().start();
     new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost).start();
+    sync.start();
     catchUp.start();
     watermarks.start();
     exchange.start();
@@ -108,15 +106,20 @@ public final class Repair {
     List<Integer> partitionIndexes = context.getOwnedPartitions();
     List<VerifyResult.Failure> failures = new ArrayList<>();
     List<CompletableFuture<Void>> checks = new ArrayList<>();
-    for (int partitionIndex : partitionIndexes) {
-      for (NodeId peer : context.getOtherReplicas(partitionIndex)) {
+    for (NodeId peer : context.getPeers()) {
+      List<Integer> sharedIndexes =
+          partitionIndexes.stream()
+              .filter(index -> context.getOtherReplicas(index).contains(peer))
+              .toList();
+      for (var check : sync.verifyAgainst(peer, sharedIndexes).entrySet()) {
         checks.add(
-            sync.verifyAgainst(partitionIndex, peer, verifyQueue)
+            check
+                .getValue()
                 .exceptionally(
                     failure -> {
                       String reason =
                           String.valueOf(context.loop().failIfUnexpected(failure).getMessage());
-                      failures.add(new VerifyResult.Failure(partitionIndex, peer.name(), reason));
+                      failures.add(new VerifyResult.Failure(check.getKey(), peer.name(), reason));
                       return null;
                     }));
       }

@@ -5,7 +5,6 @@ import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
-import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Transfer;
@@ -74,7 +73,6 @@ public final class CatchUp {
   private final RepairContext context;
   private final EventLoop loop;
   private final PartitionSync sync;
-  private final SyncQueue queue;
   private final DiskCheck diskCheck;
   private final PositionRegistry registry;
   private final DataLossDetector lossDetector;
@@ -96,7 +94,6 @@ public final class CatchUp {
     this.context = context;
     this.loop = context.loop();
     this.sync = sync;
-    this.queue = sync.createQueue();
     this.diskCheck = new DiskCheck(context, this::handleNameConflict);
     this.registry = new PositionRegistry(context.node());
     this.lossDetector = new DataLossDetector(context.node());
@@ -273,8 +270,7 @@ public final class CatchUp {
 
   private void startSync(int partitionIndex, NodeId source, Attempt attempt) {
     CompletableFuture<Long> retryDelayMs =
-        queue
-            .submitSync(partitionIndex, source, () -> runSync(partitionIndex, source, attempt))
+        runSync(partitionIndex, source, attempt)
             .exceptionally(
                 failure -> {
                   loop.failIfUnexpected(failure);
@@ -295,10 +291,6 @@ public final class CatchUp {
 
   /** Returns the delay before the next sync from {@code source}, if another is needed. */
   private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
-    if (!isCurrent(partitionIndex, attempt)) {
-      return CompletableFuture.completedFuture(0L);
-    }
-    boolean startsAfterInFlightWrites = loop.getNanos() - attempt.earliestStartNanos >= 0;
     SyncOptions options =
         SyncOptions.of(WorkClass.CATCH_UP)
             .withMinPlacementEpoch(attempt.placementEpoch)
@@ -314,7 +306,8 @@ public final class CatchUp {
                   && context.getPlacement(partitionIndex).isReplica(source)) {
                 lossDetector.recordLostReplica(partitionIndex, source);
               }
-              if (startsAfterInFlightWrites || hasNoEarlierWrites(partitionIndex)) {
+              if (result.startNanos() - attempt.earliestStartNanos >= 0
+                  || hasNoEarlierWrites(partitionIndex)) {
                 attempt.syncedSources.add(source);
                 return 0L;
               }

@@ -70,8 +70,6 @@ final class BucketTracker {
 
   private long missingVersionCount;
   private boolean isPulling;
-  private boolean wasPullSkipped;
-  private int reconfirmationRoundCount;
   private List<BucketDigest> confirmedBuckets = List.of();
 
   BucketTracker(int partitionIndex) {
@@ -92,9 +90,8 @@ final class BucketTracker {
     return missingVersionCount;
   }
 
-  /** Returns whether a difference is confirmed, or is being confirmed again. */
   boolean isBehind() {
-    return !confirmedBuckets.isEmpty() || reconfirmationRoundCount > 0;
+    return !confirmedBuckets.isEmpty();
   }
 
   void recordRound(Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
@@ -126,7 +123,6 @@ final class BucketTracker {
     mismatches = nextMismatches;
     pulledSequences.values().removeIf(sequence -> sequence <= cursor.changeSequence());
     confirmedBuckets = confirmed;
-    reconfirmationRoundCount = Math.max(0, reconfirmationRoundCount - 1);
   }
 
   /** Returns false if a pull is already queued or running. */
@@ -134,19 +130,6 @@ final class BucketTracker {
     boolean wasIdle = !isPulling;
     isPulling = true;
     return wasIdle;
-  }
-
-  /**
-   * Returns true if a queued pull is to be skipped, because another has probably repaired its
-   * buckets meanwhile. They must then be confirmed again. Two pulls in a row are never skipped.
-   */
-  boolean tryRestartConfirmation(boolean hasOtherPullEnded) {
-    wasPullSkipped = hasOtherPullEnded && !wasPullSkipped;
-    if (wasPullSkipped) {
-      mismatches.clear();
-      reconfirmationRoundCount = CONFIRMATION_ROUND_COUNT;
-    }
-    return wasPullSkipped;
   }
 
   /** Ends a pull that covered {@code pulledBuckets} of the tree {@code treeId}. */

@@ -8,7 +8,6 @@ import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
-import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
@@ -53,7 +52,6 @@ public final class Exchange {
   private final PartitionSync sync;
   private final CatchUp catchUp;
   private final Watermarks watermarks;
-  private final SyncQueue queue;
   private final ExchangeSource source;
   private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
   private final Map<NodeId, Long> roundStartNanos = new HashMap<>();
@@ -65,7 +63,6 @@ public final class Exchange {
     this.sync = sync;
     this.catchUp = catchUp;
     this.watermarks = watermarks;
-    this.queue = sync.createQueue();
     this.source = new ExchangeSource(context, sync, this::isBehind);
     context.partitions().addResetListener(trackers::remove);
   }
@@ -194,7 +191,7 @@ public final class Exchange {
                     differences -> resolveDifferences(peer, summary, tracker, differences)));
       } else if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
-        SyncOptions options = SyncOptions.of(WorkClass.CATCH_UP);
+        SyncOptions options = createOptions(partitionIndex);
         startPull(
             peer,
             tracker,
@@ -221,22 +218,19 @@ public final class Exchange {
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, summary.position(), tracker.getCursor());
     }
-    if (tracker.getConfirmedBuckets().isEmpty()) {
-      return;
+    List<BucketDigest> buckets = tracker.getConfirmedBuckets();
+    if (!buckets.isEmpty()) {
+      int partitionIndex = summary.position().partitionIndex();
+      startPull(
+          peer,
+          tracker,
+          () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
     }
-    int partitionIndex = summary.position().partitionIndex();
-    long fillCount = sync.getFillCount(partitionIndex);
-    startPull(
-        peer,
-        tracker,
-        () -> {
-          // Under overwrites, the digests from before a wait in the queue would all differ.
-          List<BucketDigest> buckets = tracker.getConfirmedBuckets();
-          return buckets.isEmpty()
-                  || tracker.tryRestartConfirmation(sync.getFillCount(partitionIndex) != fillCount)
-              ? CompletableFuture.completedFuture(List.of())
-              : pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets);
-        });
+  }
+
+  private SyncOptions createOptions(int partitionIndex) {
+    return SyncOptions.of(WorkClass.CATCH_UP)
+        .withCancellation(() -> !source.isOwned(partitionIndex));
   }
 
   /** {@code pull} returns the buckets that it has covered. */
@@ -246,15 +240,9 @@ public final class Exchange {
       return;
     }
     Cursor cursor = tracker.getCursor();
-    Supplier<CompletableFuture<List<BucketDigest>>> pullIfOwned =
-        () ->
-            source.isOwned(cursor.partitionIndex())
-                ? pull.get()
-                : CompletableFuture.completedFuture(List.of());
     Futures.detachFuture(
         loop,
-        queue
-            .submitSync(cursor.partitionIndex(), peer, pullIfOwned)
+        pull.get()
             .whenComplete(
                 (buckets, failure) ->
                     tracker.endPull(cursor.treeId(), failure == null ? buckets : List.of())));
@@ -270,6 +258,7 @@ public final class Exchange {
     return sync.pullBuckets(
             partitionIndex,
             peer,
+            createOptions(partitionIndex),
             buckets,
             (entry, local) -> {
               if (corrections.size() < MAX_CORRECTION_KEY_COUNT

@@ -16,19 +16,12 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
  * Compares another node's metadata with the local states, and fetches and applies what is missing.
- *
- * <p>A key is fetched from one source at a time, because both other replicas and the hint holders
- * offer the same writes at once. A slow source delays the others by {@link #CLAIM_TIMEOUT_MS}.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -36,16 +29,10 @@ final class EntryFetcher {
   /** One partition on one source. */
   record Target(SourceClient source, int partitionIndex, WorkClass workClass) {}
 
-  /** Longer than a fetch waits in a full window, and well below the timeout of a hint offer. */
-  private static final long CLAIM_TIMEOUT_MS = 3_000;
-
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
   private final RepairContext context;
   private final Store store;
-
-  /** The keys being fetched. Each future completes normally when its fetch ends. */
-  private final Map<Key, CompletableFuture<Void>> claims = new HashMap<>();
 
   private boolean isBackingOff;
 
@@ -72,29 +59,7 @@ final class EntryFetcher {
   CompletableFuture<Void> fetchMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     return findMissing(target, entries, observer)
-        .thenCompose(
-            missing -> {
-              var claim = new CompletableFuture<Void>();
-              List<KeyEntry> claimed = new ArrayList<>();
-              List<KeyEntry> deferred = new ArrayList<>();
-              Set<CompletableFuture<Void>> otherClaims = new LinkedHashSet<>();
-              for (KeyEntry entry : missing) {
-                CompletableFuture<Void> otherClaim = claims.putIfAbsent(entry.key(), claim);
-                if (otherClaim == null) {
-                  claimed.add(entry);
-                } else {
-                  deferred.add(entry);
-                  otherClaims.add(otherClaim);
-                }
-              }
-              return fetchEntries(target, claimed)
-                  .whenComplete(
-                      (result, failure) -> {
-                        claimed.forEach(entry -> claims.remove(entry.key()));
-                        claim.complete(null);
-                      })
-                  .thenCompose(result -> fetchDeferred(target, deferred, otherClaims));
-            });
+        .thenCompose(missing -> fetchEntries(target, missing));
   }
 
   /** Reads the local metadata of one page of entries. */
@@ -164,17 +129,6 @@ final class EntryFetcher {
     return state.collect(
         store.getWatermarkMs(target.partitionIndex()),
         context.node().clock().getExpiryCutoffMillis());
-  }
-
-  private CompletableFuture<Void> fetchDeferred(
-      Target target, List<KeyEntry> deferred, Set<CompletableFuture<Void>> otherClaims) {
-    if (deferred.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return CompletableFuture.anyOf(
-            Futures.awaitAll(otherClaims), context.loop().delayMillis(CLAIM_TIMEOUT_MS))
-        .thenCompose(released -> findMissing(target, deferred, (entry, local) -> {}))
-        .thenCompose(missing -> fetchEntries(target, missing));
   }
 
   private CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {

@@ -1,40 +1,42 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.SyncGoal.Scope;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /**
  * Pulls data from other nodes. The puller asks for more only when what it has is durable, so no
  * node receives repair data faster than its disk takes it.
  *
- * <p>Futures fail with an {@code OperationException}. Nothing is retried here; a repeated sync
- * skips what the failed one stored.
+ * <p>Callers state goals, and each partition's {@link PartitionRepair} orders the pulls for them.
+ * Futures fail with an {@code OperationException}. Nothing is retried here; a repeated sync skips
+ * what the failed one stored.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class PartitionSync {
-  /** A session that is idle for longer no longer keeps other sources from its partition. */
-  private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TICK_MS = 250;
+  private static final int PARALLEL_VERIFY_COUNT = 4;
 
-  /** Hints are offered whatever a sync fetches first, so a sync waits while they arrive. */
-  private static final long OFFER_BUSY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private record SlotKey(NodeId source, int priority) {}
 
   /**
-   * The windows and key claims of one priority. If recovery shared them with work that the
-   * scheduler holds at its floor, it would wait for that work's keys, in a window that it shrank.
+   * The windows of one priority. If recovery shared them with work that the scheduler holds at its
+   * floor, it would wait in a window that this work shrank.
    */
   private final class Puller {
     final EntryFetcher fetcher = new EntryFetcher(context);
@@ -48,14 +50,10 @@ public final class PartitionSync {
   private final RepairContext context;
   private final Puller recoveryPuller;
   private final Puller routinePuller;
-  private final List<SyncSession> runningSessions = new ArrayList<>();
-  private final Map<Integer, Long> fillCounts = new HashMap<>();
-
+  private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
+  private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
   private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
       new EnumMap<>(WorkClass.class);
-
-  /** By partition: when an offer last had a key that this node lacked. */
-  private final Map<Integer, Long> offerTimesNanos = new HashMap<>();
 
   public PartitionSync(RepairContext context) {
     this.context = context;
@@ -63,18 +61,27 @@ public final class PartitionSync {
     this.routinePuller = new Puller();
   }
 
+  public void start() {
+    context.loop().scheduleRepeating(TICK_MS, this::runTick);
+  }
+
+  private void runTick() {
+    repairs.values().removeIf(PartitionRepair::isIdle);
+    List.copyOf(repairs.values()).forEach(PartitionRepair::runTick);
+  }
+
   /**
-   * Makes this node durably hold, or have replaced, everything that the replica {@code source} held
-   * when the sync began. It ends under constant writes. It fails if either node restarts or loses
-   * data, or if the source's placement epoch changes meanwhile.
+   * Makes this node durably hold, or have replaced, everything that the replica {@code source}
+   * holds when a sync begins, which is after this call. It ends under constant writes. It fails if
+   * either node restarts or loses data, or if the source's placement epoch changes meanwhile.
    */
   public CompletableFuture<SyncResult> syncFrom(
       int partitionIndex, NodeId source, SyncOptions options) {
-    Puller puller = getPuller(options.workClass());
-    var session = new SyncSession(context, puller.getSource(source), partitionIndex, options);
-    var run = new SyncRun(session, puller.fetcher);
-    // A comparison by leaves can take long, and must not hold up the exchange.
-    return options.comparesLeaves() ? run.runSync() : trackSession(session, run::runSync);
+    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
+    Scope scope = options.comparesLeaves() ? Scope.LEAVES : Scope.ALL_BUCKETS;
+    return addGoal(
+        partitionIndex,
+        new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync()));
   }
 
   /**
@@ -89,79 +96,81 @@ public final class PartitionSync {
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> fetchOfferedPage(puller, target, page))
+            page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
         .thenCompose(result -> syncStore(workClass));
   }
 
   /**
-   * Fetches what is missing from those of the source's {@code buckets} that still differ. Unlike
-   * {@link #syncFrom}, it can miss a key that the source overwrites meanwhile, and it throws at
-   * once while the store refuses repaired keys.
+   * Fetches what is missing from those of the source's sorted {@code buckets} that still differ.
+   * Unlike {@link #syncFrom}, it can miss a key that the source overwrites meanwhile, and it fails
+   * while the store refuses repaired keys.
    *
    * @param observer receives each listed entry with the local state before the fetch
    */
-  public CompletableFuture<Void> pullBuckets(
+  public CompletableFuture<SyncResult> pullBuckets(
       int partitionIndex,
       NodeId source,
+      SyncOptions options,
       List<BucketDigest> buckets,
       BiConsumer<KeyEntry, KeyState> observer) {
-    EntryFetcher fetcher = recoveryPuller.fetcher;
-    fetcher.checkStoreAccepts();
-    var session =
-        new SyncSession(
-            context,
-            recoveryPuller.getSource(source),
-            partitionIndex,
-            SyncOptions.of(WorkClass.CATCH_UP));
-    return trackSession(
-        session,
-        () ->
-            session
-                .readLocalTree(tree -> tree.findDifferences(buckets))
-                .thenCompose(
-                    differences ->
-                        session.scanSource(
-                            ScanRange.coverBuckets(differences, session.getLocalWatermarkMs()),
-                            page -> fetcher.fetchMissing(session.target, page, observer))));
+    return addGoal(
+        partitionIndex,
+        new SyncGoal(
+            source,
+            Scope.SOME_BUCKETS,
+            options,
+            session ->
+                new SyncRun(session, recoveryPuller.fetcher).pullBuckets(buckets, observer)));
+  }
+
+  /** See {@link PartitionRepair#isRecovering}. */
+  public boolean isRecovering(int partitionIndex) {
+    PartitionRepair repair = repairs.get(partitionIndex);
+    return repair != null && repair.isRecovering();
   }
 
   /**
-   * Fails unless this node holds, or has replaced, every write that the replica {@code source} held
-   * when the comparison began. It repairs nothing.
+   * Returns a check for each partition. It fails unless this node holds, or has replaced, every
+   * write that the replica {@code source} held when the comparison began. It repairs nothing.
    */
-  public CompletableFuture<Void> verifyAgainst(int partitionIndex, NodeId source, SyncQueue queue) {
-    var session =
-        new SyncSession(
-            context,
-            routinePuller.getSource(source),
-            partitionIndex,
-            SyncOptions.of(WorkClass.EXCHANGE));
-    var run = new VerifyRun(session, routinePuller.fetcher);
-    return queue
-        .submitSync(partitionIndex, source, run::listSuspects)
-        .thenCompose(result -> run.recheckSuspects());
+  public Map<Integer, CompletableFuture<Void>> verifyAgainst(
+      NodeId source, List<Integer> partitionIndexes) {
+    Map<Integer, CompletableFuture<Void>> checks = new TreeMap<>();
+    Queue<CompletableFuture<?>> listings =
+        new ArrayDeque<>(
+            Collections.nCopies(PARALLEL_VERIFY_COUNT, CompletableFuture.completedFuture(null)));
+    for (int partitionIndex : partitionIndexes) {
+      var run = new VerifyRun(createRoutineSession(partitionIndex, source), routinePuller.fetcher);
+      CompletableFuture<Void> listing =
+          listings.remove().thenComposeAsync(previous -> run.listSuspects(), context.loop());
+      listings.add(listing.exceptionally(failure -> null));
+      checks.put(partitionIndex, listing.thenCompose(result -> run.recheckSuspects()));
+    }
+    return checks;
   }
 
   /** Makes {@code replica} fetch what it lacks of this node's copy, whatever its age. */
   CompletableFuture<Void> offerCopy(int partitionIndex, NodeId replica) {
-    var session =
-        new SyncSession(
-            context,
-            routinePuller.getSource(replica),
-            partitionIndex,
-            SyncOptions.of(WorkClass.EXCHANGE));
+    SyncSession session = createRoutineSession(partitionIndex, replica);
     return session
         .describeSource(ScanRange.Dimension.KEY_HASH)
         .thenCompose(description -> session.scanLocalLeaves(description, session::offerEntries));
   }
 
-  /** Counts the partition's ended syncs and pulls, and the offers that had a missing key. */
-  public long getFillCount(int partitionIndex) {
-    return fillCounts.getOrDefault(partitionIndex, 0L);
+  private SyncSession createRoutineSession(int partitionIndex, NodeId peer) {
+    return new SyncSession(
+        context, routinePuller.getSource(peer), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
   }
 
-  public SyncQueue createQueue() {
-    return new SyncQueue(context.loop(), this::isPartitionBusy);
+  private CompletableFuture<SyncResult> addGoal(int partitionIndex, SyncGoal goal) {
+    return repairs
+        .computeIfAbsent(partitionIndex, index -> new PartitionRepair(context, index))
+        .addGoal(
+            goal,
+            getPuller(goal.options().workClass()).getSource(goal.source()),
+            slots.computeIfAbsent(
+                new SlotKey(goal.source(), goal.getPriority()),
+                key -> new SourceSlots(context.loop())));
   }
 
   /**
@@ -183,46 +192,6 @@ public final class PartitionSync {
       queuedSyncs.put(workClass, queued);
     }
     return queued;
-  }
-
-  private CompletableFuture<Void> fetchOfferedPage(
-      Puller puller, EntryFetcher.Target target, List<KeyEntry> page) {
-    boolean[] hasMissingKey = {false};
-    return puller.fetcher.fetchMissing(
-        target,
-        page,
-        (entry, local) -> {
-          if (!hasMissingKey[0] && local.lacksWritesOf(entry.state())) {
-            hasMissingKey[0] = true;
-            offerTimesNanos.put(target.partitionIndex(), context.loop().getNanos());
-            fillCounts.merge(target.partitionIndex(), 1L, Long::sum);
-          }
-        });
-  }
-
-  private boolean isPartitionBusy(int partitionIndex) {
-    long nowNanos = context.loop().getNanos();
-    Long offerNanos = offerTimesNanos.get(partitionIndex);
-    if (offerNanos != null && nowNanos - offerNanos < OFFER_BUSY_NANOS) {
-      return true;
-    }
-    return runningSessions.stream()
-        .anyMatch(
-            session ->
-                session.partitionIndex == partitionIndex
-                    && nowNanos - session.getLastProgressNanos() < BUSY_TIMEOUT_NANOS
-                    && context.isPeerUsable().test(session.target.source().getSourceId()));
-  }
-
-  private <T> CompletableFuture<T> trackSession(
-      SyncSession session, Supplier<CompletableFuture<T>> work) {
-    runningSessions.add(session);
-    return Futures.startAction(work)
-        .whenComplete(
-            (result, failure) -> {
-              runningSessions.remove(session);
-              fillCounts.merge(session.partitionIndex, 1L, Long::sum);
-            });
   }
 
   private Puller getPuller(WorkClass workClass) {

@@ -7,14 +7,18 @@ import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDifference;
+import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
- * One {@link PartitionSync#syncFrom}.
+ * The pull for one {@link SyncGoal}.
  *
  * <p>A pass by write time lists the buckets that differ, and then the keys that the source
  * overwrote meanwhile, which may have moved out of those buckets. If the source's overwrite log has
@@ -52,10 +56,50 @@ final class SyncRun {
                             .partitions()
                             .raiseCompleteTime(partitionIndex, source.completeTimeMs());
                         context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
-                        return new SyncResult(
-                            source.caughtUp(), source.copyLost(), source.placementEpoch());
+                        return createResult(source);
                       });
             });
+  }
+
+  /** See {@link PartitionSync#pullBuckets}. Fresh digests exclude what other pulls have fetched. */
+  CompletableFuture<SyncResult> pullBuckets(
+      List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
+    fetcher.checkStoreAccepts();
+    return describeSource()
+        .thenCompose(
+            description -> {
+              List<BucketDigest> current =
+                  description.buckets().stream()
+                      .filter(
+                          bucket ->
+                              Collections.binarySearch(buckets, bucket, SyncRun::compareRanges)
+                                  >= 0)
+                      .toList();
+              return session
+                  .readLocalTree(tree -> tree.findDifferences(current))
+                  .thenCompose(
+                      differences ->
+                          session.scanSource(
+                              ScanRange.coverBuckets(differences, session.getLocalWatermarkMs()),
+                              page -> fetcher.fetchMissing(session.target, page, observer)))
+                  .thenCompose(
+                      result ->
+                          session.finishPass(
+                              description.buckets().isEmpty() ? null : description.mark()))
+                  .thenApply(response -> createResult(description.state()));
+            });
+  }
+
+  /** Returns 0 if the time ranges overlap. */
+  private static int compareRanges(BucketDigest first, BucketDigest second) {
+    return first.startMs() < second.endMs() && second.startMs() < first.endMs()
+        ? 0
+        : Long.compare(first.startMs(), second.startMs());
+  }
+
+  private SyncResult createResult(SourceState source) {
+    return new SyncResult(
+        source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
   }
 
   private CompletableFuture<Description> describeSource() {
@@ -135,7 +179,10 @@ final class SyncRun {
       return CompletableFuture.completedFuture(null);
     }
     return Futures.forEachItem(
-            context.loop(), EntryFetcher.splitIntoPages(keys), 2, this::fetchKeys)
+            context.loop(),
+            EntryFetcher.splitIntoPages(keys),
+            2,
+            page -> session.runPage(() -> fetchKeys(page)))
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }

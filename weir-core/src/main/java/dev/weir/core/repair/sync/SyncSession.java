@@ -13,6 +13,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -37,12 +38,19 @@ final class SyncSession {
   final EntryFetcher.Target target;
   final SyncOptions options;
   final int partitionIndex;
+  final long startNanos;
 
   private final long localGeneration;
   private @Nullable SourceState firstSourceState;
   private long scannedKeyCount;
   private long expectedKeyCount;
   private long lastProgressNanos;
+  private long lastPageDurationNanos;
+  private boolean isCancelled;
+  private boolean isSuspended;
+
+  /** Pages that start when the session resumes. */
+  private final List<CompletableFuture<Void>> suspendedPages = new ArrayList<>();
 
   SyncSession(RepairContext context, SourceClient source, int partitionIndex, SyncOptions options) {
     this.context = context;
@@ -50,11 +58,55 @@ final class SyncSession {
     this.options = options;
     this.partitionIndex = partitionIndex;
     this.localGeneration = context.partitions().getGeneration(partitionIndex);
-    this.lastProgressNanos = context.loop().getNanos();
+    this.startNanos = context.loop().getNanos();
+    this.lastProgressNanos = startNanos;
   }
 
-  long getLastProgressNanos() {
-    return lastProgressNanos;
+  /** Returns the duration of the latest page, or of the wait for the next one if that is longer. */
+  long getLatencyNanos() {
+    return suspendedPages.isEmpty()
+        ? Math.max(lastPageDurationNanos, context.loop().getNanos() - lastProgressNanos)
+        : lastPageDurationNanos;
+  }
+
+  /** Lets the pages in flight finish, and starts no other until {@link #resume}. */
+  void suspend() {
+    isSuspended = true;
+  }
+
+  void resume() {
+    isSuspended = false;
+    for (CompletableFuture<Void> page : suspendedPages) {
+      lastProgressNanos = context.loop().getNanos();
+      context.loop().execute(() -> page.complete(null));
+    }
+    suspendedPages.clear();
+  }
+
+  void cancel() {
+    isCancelled = true;
+    resume();
+  }
+
+  /** Runs the requests for one page of keys once the session is not suspended, and times them. */
+  <T> CompletableFuture<T> runPage(Supplier<CompletableFuture<T>> page) {
+    var admission = new CompletableFuture<Void>();
+    if (isSuspended) {
+      suspendedPages.add(admission);
+    } else {
+      admission.complete(null);
+    }
+    return admission.thenCompose(
+        admitted -> {
+          checkLocalState();
+          long startNanos = context.loop().getNanos();
+          return page.get()
+              .whenComplete(
+                  (result, failure) -> {
+                    lastProgressNanos = context.loop().getNanos();
+                    lastPageDurationNanos = lastProgressNanos - startNanos;
+                  });
+        });
   }
 
   long getLocalWatermarkMs() {
@@ -62,6 +114,7 @@ final class SyncSession {
   }
 
   CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
+    checkLocalState();
     var request =
         new DescribeRequest(
             partitionIndex,
@@ -159,7 +212,7 @@ final class SyncSession {
   }
 
   void checkLocalState() {
-    if (options.isCancelled().getAsBoolean()) {
+    if (isCancelled || options.isCancelled().getAsBoolean()) {
       throw createFailure("it was cancelled");
     }
     if (context.partitions().getGeneration(partitionIndex) != localGeneration) {
@@ -191,26 +244,25 @@ final class SyncSession {
         };
     return Futures.repeatUntilDone(
         context.loop(),
-        () -> {
-          checkLocalState();
-          return reader
-              .apply(range, position.cursor)
-              .thenCompose(
-                  page -> {
-                    checkLocalState();
-                    position.cursor = page.nextCursor();
-                    return handler
-                        .apply(page.entries())
-                        .thenRun(() -> recordProgress(page.entries().size()));
-                  })
-              .thenApply(result -> position.cursor == null);
-        });
+        () ->
+            runPage(
+                () ->
+                    reader
+                        .apply(range, position.cursor)
+                        .thenCompose(
+                            page -> {
+                              checkLocalState();
+                              position.cursor = page.nextCursor();
+                              return handler
+                                  .apply(page.entries())
+                                  .thenRun(() -> recordProgress(page.entries().size()));
+                            })
+                        .thenApply(result -> position.cursor == null)));
   }
 
   private void recordProgress(int keyCount) {
     scannedKeyCount += keyCount;
     context.counters().keysScanned += keyCount;
-    lastProgressNanos = context.loop().getNanos();
     options.progressListener().accept(new SyncProgress(scannedKeyCount, expectedKeyCount));
   }
 }

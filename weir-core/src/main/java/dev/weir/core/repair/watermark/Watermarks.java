@@ -8,7 +8,6 @@ import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
-import dev.weir.core.repair.sync.SyncQueue;
 import dev.weir.core.repair.sync.SyncResult;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -58,7 +57,6 @@ public final class Watermarks {
   private final PartitionStates partitions;
   private final PartitionSync sync;
   private final CatchUp catchUp;
-  private final SyncQueue queue;
   private final HorizonAggregator aggregator;
   private final long roundIntervalMs;
 
@@ -74,7 +72,6 @@ public final class Watermarks {
     this.partitions = context.partitions();
     this.sync = sync;
     this.catchUp = catchUp;
-    this.queue = sync.createQueue();
     this.aggregator = new HorizonAggregator(context, handoff);
     this.roundIntervalMs =
         Math.max(MIN_ROUND_INTERVAL_MS, Math.min(MAX_ROUND_INTERVAL_MS, graceMs / 20));
@@ -175,9 +172,7 @@ public final class Watermarks {
         context.getOtherReplicas(partitionIndex),
         1,
         source ->
-            queue
-                .submitSync(
-                    partitionIndex, source, () -> sync.syncFrom(partitionIndex, source, options))
+            sync.syncFrom(partitionIndex, source, options)
                 .thenAccept(result -> checkSource(source, result, ownership.placement())));
   }
 

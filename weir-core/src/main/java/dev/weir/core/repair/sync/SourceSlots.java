@@ -1,0 +1,68 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Limits the pulls of one priority that run from one source. A partition queues at all its sources
+ * and runs at the first with a free slot, so each source serves in proportion to its speed.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class SourceSlots {
+  /** With {@link ScanRange#PARALLEL_RANGE_COUNT} pages each, these fill the source's window. */
+  private static final int SLOT_COUNT = 4;
+
+  /**
+   * A request for a slot. The partition with the fewest usable copies is served first.
+   *
+   * @param sequence unique, and increasing with the time of the request
+   */
+  record Request(int usableCopyCount, long sequence, Runnable onGrant) {}
+
+  private final EventLoop loop;
+  private final TreeSet<Request> queued =
+      new TreeSet<>(
+          Comparator.comparingInt(Request::usableCopyCount).thenComparingLong(Request::sequence));
+  private final Set<Request> granted = new HashSet<>();
+  private long requestCount;
+
+  SourceSlots(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  Request createRequest(int usableCopyCount, Runnable onGrant) {
+    return new Request(usableCopyCount, ++requestCount, onGrant);
+  }
+
+  boolean isGranted(Request request) {
+    return granted.contains(request);
+  }
+
+  /** Grants a slot in a later task. Does nothing if {@code request} is queued or granted. */
+  void acquireSlot(Request request) {
+    if (!isGranted(request) && queued.add(request)) {
+      loop.execute(this::grantSlots);
+    }
+  }
+
+  /** Frees the slot of {@code request}, or removes it from the queue. */
+  void releaseSlot(Request request) {
+    queued.remove(request);
+    if (granted.remove(request)) {
+      loop.execute(this::grantSlots);
+    }
+  }
+
+  private void grantSlots() {
+    while (granted.size() < SLOT_COUNT && !queued.isEmpty()) {
+      Request request = queued.first();
+      queued.remove(request);
+      granted.add(request);
+      request.onGrant().run();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.net.NodeId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * What a caller needs of a partition: a pull from {@code source} that begins after the goal was
+ * stated, with at least {@code scope} and the placement epoch of {@code options}.
+ *
+ * @param pull runs such a pull, unless that of another goal satisfies this one first
+ */
+record SyncGoal(
+    NodeId source,
+    Scope scope,
+    SyncOptions options,
+    Function<SyncSession, CompletableFuture<SyncResult>> pull) {
+
+  /** What a pull compares. Each value includes those before it. */
+  enum Scope {
+    SOME_BUCKETS,
+    ALL_BUCKETS,
+    LEAVES
+  }
+
+  /** A lower value runs first. A comparison of leaves can take hours, so it yields in its class. */
+  int getPriority() {
+    return 2 * options.workClass().ordinal() + (scope == Scope.LEAVES ? 1 : 0);
+  }
+
+  boolean includesScopeOf(SyncGoal other) {
+    return scope.compareTo(other.scope) >= 0;
+  }
+}
