@@ -14,23 +14,18 @@ final class LeaderTracker {
 
   private final EventLoop loop;
   private @Nullable NodeId leader;
-  private boolean hasSeenLeader;
   private long leaderChangeNanos;
   private long electionDeadlineNanos;
 
   LeaderTracker(EventLoop loop) {
     this.loop = loop;
-    this.electionDeadlineNanos = loop.getNanos();
+    // The successor of a departing leader may never see that leader.
+    this.electionDeadlineNanos = loop.getNanos() + ELECTION_TIMEOUT_NANOS;
   }
 
   /** Takes a periodic sample of the leader that this voter knows. */
   void recordLeader(@Nullable NodeId current) {
     long nowNanos = loop.getNanos();
-    if (current != null && !hasSeenLeader) {
-      // A voter that succeeds a departing leader sees that leader only briefly.
-      hasSeenLeader = true;
-      electionDeadlineNanos = nowNanos + ELECTION_TIMEOUT_NANOS;
-    }
     if (current == null || !current.equals(leader)) {
       leader = current;
       leaderChangeNanos = nowNanos;
@@ -40,7 +35,7 @@ final class LeaderTracker {
   }
 
   /**
-   * Returns whether this voter had a stable leader, or its first one, within {@link
+   * Returns whether this voter had a stable leader, or joined the log, within {@link
    * #ELECTION_TIMEOUT_NANOS}.
    */
   boolean hasRecentLeader() {
