@@ -1,10 +1,13 @@
 package dev.weir.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weir.cli.Programs.Result;
 import dev.weir.cli.local.Ports;
+import dev.weir.client.WeirClient;
+import dev.weir.client.WriteOptions;
 import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
 import java.io.IOException;
@@ -29,11 +32,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ExamplesIT {
   private static final String PASSWORD = "client-password";
+  private static final String JOBS_KEY = "vehicle:{0}:jobs";
 
   private final int basePort = Ports.findBasePort(4);
   private final String address = getAddress(0);
   private final List<WeirServer> servers = new ArrayList<>();
   private Path directory;
+  private WeirClient client;
 
   private String getAddress(int nodeIndex) {
     return "127.0.0.1:" + (basePort + 10 * nodeIndex);
@@ -59,10 +64,19 @@ class ExamplesIT {
                   .build()));
     }
     runScript(0, "bin/weir cluster init --expect-nodes 3 --partitions 8 --host " + address);
+    client =
+        WeirClient.builder()
+            .seeds(address)
+            .password(PASSWORD)
+            .trustFile(directory.resolve("node.pem"))
+            .build();
   }
 
   @AfterAll
   void stopCluster() {
+    if (client != null) {
+      client.close();
+    }
     servers.forEach(WeirServer::close);
   }
 
@@ -71,13 +85,16 @@ class ExamplesIT {
   void storeAndReadHistoryStatusAndSiblings(String language, int vehicleId) {
     String gateway = getCommand(language, "Gateway") + address;
     assertThat(runScript(0, gateway + " reports 20")).contains("reports of 20 vehicles");
-    runWeir("put vehicle:{%d}:status parked --writer vehicle-%<d --seq 500".formatted(vehicleId));
+    putValue(
+        "vehicle:{" + vehicleId + "}:status",
+        "parked",
+        WriteOptions.ofWriter("vehicle-" + vehicleId, 500));
     String status = gateway + " status " + vehicleId;
     assertThat(runScript(1, status + " 0 1 driving")).contains("SUPERSEDED", "higher EPOCH");
     runScript(0, status + " 1 1 driving");
     List<String> jobs = List.of(language + "-1", language + "-2", language + "-3");
-    runWeir("put vehicle:{0}:jobs " + jobs.get(0));
-    runWeir("put vehicle:{0}:jobs " + jobs.get(1));
+    putValue(JOBS_KEY, jobs.get(0), WriteOptions.NONE);
+    putValue(JOBS_KEY, jobs.get(1), WriteOptions.NONE);
     String history = runWeir("range 0 --prefix vehicle:{0}:report: --order desc");
 
     assertThat(history).matches("(vehicle:\\{0}:report:\\d{13}\tspeed=\\d+\n)+");
@@ -125,6 +142,10 @@ class ExamplesIT {
             .formatted(StockClient.findPython(), name.toLowerCase(Locale.ROOT))
         : "'%s/bin/java' -XX:TieredStopAtLevel=1 -cp 'lib/*' examples/java/%s.java "
             .formatted(System.getProperty("java.home"), name);
+  }
+
+  private void putValue(String key, String value, WriteOptions options) {
+    client.put(key.getBytes(UTF_8), value.getBytes(UTF_8), options).join();
   }
 
   private String runWeir(String arguments) {
