@@ -35,5 +35,6 @@ single runs of 10 s for the client that reached both sides, on a 32-core machine
 | Release | 1,155 | 1,521 | 582 |
 | Server change alone | 85 | 147 | 238 |
 | Server and client change | 150 | 219 | 0 |
+| The same, with stalled reads checked less often | 61 | 88 | 0 |
 
-The last run was on a busier machine: its plain writes had a p99 of 120 ms, against 55 ms in the second.
+Noise probably explains most of the difference among the last three rows: their plain writes had a p99 of 55, 120 and 35 ms.

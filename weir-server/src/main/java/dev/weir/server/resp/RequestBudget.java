@@ -16,8 +16,9 @@ final class RequestBudget {
     this.maxBytes = maxBytes;
   }
 
-  void addIncompleteBytes(long delta) {
-    incompleteBytes += delta;
+  /** The guaranteed part is not counted, or many small requests would exclude all large ones. */
+  void resizeIncompleteRequest(long oldBytes, long newBytes) {
+    incompleteBytes += Math.max(GUARANTEED_BYTES, newBytes) - Math.max(GUARANTEED_BYTES, oldBytes);
   }
 
   /**

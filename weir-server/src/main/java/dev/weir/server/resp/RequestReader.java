@@ -33,9 +33,12 @@ final class RequestReader {
     }
     decoder.setMaxRequestBytes(
         isAuthenticated ? RequestDecoder.MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_REQUEST_BYTES);
+    boolean isInline = decoder.isWithinRequest() && decoder.getArgumentCount() == 0;
+    boolean mayUseReserve =
+        isInline ? session.getRole() == Session.Role.WRITER : !session.isReader();
     decoder.setAvailableBytes(
         isAuthenticated
-            ? budget.getAvailableBytes(countedBytes, !session.isReader())
+            ? budget.getAvailableBytes(countedBytes, mayUseReserve)
             : RequestBudget.GUARANTEED_BYTES);
     Request request = decoder.decode(input);
     setCountedBytes(decoder.getBufferedBytes());
@@ -68,7 +71,7 @@ final class RequestReader {
 
   /** Also serves to count a complete request that cannot start yet. */
   void setCountedBytes(long byteCount) {
-    budget.addIncompleteBytes(byteCount - countedBytes);
+    budget.resizeIncompleteRequest(countedBytes, byteCount);
     countedBytes = byteCount;
   }
 

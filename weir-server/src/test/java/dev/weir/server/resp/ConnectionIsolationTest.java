@@ -108,15 +108,23 @@ class ConnectionIsolationTest extends ConnectionTestBase {
   }
 
   @Test
+  void smallIncompleteRequestsTakeNoMemoryFromLargeOnes() {
+    for (int index = 0; index < 10_000; index++) {
+      requestBudget.resizeIncompleteRequest(0, RequestBudget.GUARANTEED_BYTES);
+    }
+    assertThat(requestBudget.getAvailableBytes(0, true)).isEqualTo(MAX_REQUEST_BYTES);
+  }
+
+  @Test
   void evictedRequestIsRefusedAndItsConnectionStaysUsable() {
     String request = encodeCommand("ECHO", LARGE_VALUE);
     List<EmbeddedChannel> channels = new ArrayList<>();
-    for (int index = 0; index < 5; index++) {
+    for (int index = 0; index < 6; index++) {
       channels.add(openConnection());
       sendBytes(channels.get(index), request.substring(0, 100));
       runAllPasses();
       runTickAfter(2_000);
-      assertThat(readReplies(channels.get(0)).startsWith("-OVERLOADED")).isEqualTo(index == 3);
+      assertThat(readReplies(channels.get(0)).startsWith("-OVERLOADED")).isEqualTo(index == 4);
     }
     sendBytes(channels.get(0), request.substring(100) + PING);
     runAllPasses();
