@@ -1,6 +1,7 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
@@ -11,6 +12,7 @@ import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,8 +50,8 @@ public final class PartitionStates {
 
   private long backfillRequestCount;
 
-  /** Partitions whose complete time has risen in their current generation. */
-  private final BitSet advancedPartitions = new BitSet();
+  /** By partition: the peers that have not been ahead of its current generation at some time. */
+  private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
 
   private final Map<Integer, Long> generations = new HashMap<>();
   private final Map<Integer, TreeIdentity> treeIdentities = new HashMap<>();
@@ -114,7 +116,6 @@ public final class PartitionStates {
   public void raiseCompleteTime(int partitionIndex, long timeMs) {
     if (timeMs > getCompleteTimeMs(partitionIndex) && !foreignPartitions.get(partitionIndex)) {
       completeTimesMs.put(partitionIndex, timeMs);
-      advancedPartitions.set(partitionIndex);
       blob.requestWrite();
     }
   }
@@ -127,10 +128,19 @@ public final class PartitionStates {
     }
   }
 
-  /** Returns whether a peer may have reached {@code completeMs} without syncing from this data. */
-  boolean mayPredate(int partitionIndex, long completeMs) {
+  /** A peer that is not ahead of this copy must sync from it before it can be. */
+  public void recordPeerCompleteTime(int partitionIndex, NodeId peer, long completeMs) {
+    if (completeMs <= getCompleteTimeMs(partitionIndex)) {
+      matchedPeers.computeIfAbsent(partitionIndex, index -> new HashSet<>()).add(peer);
+    }
+  }
+
+  /**
+   * Returns whether {@code peer} may have reached {@code completeMs} by syncing from another disk.
+   */
+  boolean mayPredate(int partitionIndex, NodeId peer, long completeMs) {
     return completeMs > getCompleteTimeMs(partitionIndex)
-        && !advancedPartitions.get(partitionIndex);
+        && !matchedPeers.getOrDefault(partitionIndex, Set.of()).contains(peer);
   }
 
   void requestBackfill(int partitionIndex) {
@@ -177,7 +187,7 @@ public final class PartitionStates {
   private void resetPartition(int partitionIndex) {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
-    advancedPartitions.clear(partitionIndex);
+    matchedPeers.remove(partitionIndex);
     backfillRequests.remove(partitionIndex);
     generations.remove(partitionIndex);
     treeIdentities.remove(partitionIndex);

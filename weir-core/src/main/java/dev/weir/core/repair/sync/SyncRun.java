@@ -110,7 +110,10 @@ final class SyncRun {
   /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
   private CompletableFuture<Void> checkForOldWrites(SourceState source) {
     if (!isBehindWatermark(source)
-        && !context.partitions().mayPredate(partitionIndex, source.completeTimeMs())) {
+        && !context
+            .partitions()
+            .mayPredate(
+                partitionIndex, session.target.source().getSourceId(), source.completeTimeMs())) {
       return CompletableFuture.completedFuture(null);
     }
     return session

@@ -97,6 +97,7 @@ public final class Watermarks {
       return;
     }
     Ownership ownership = getOwnership(view, partitionIndex);
+    partitions.recordPeerCompleteTime(partitionIndex, peer, completeMs);
     Long previousMs = ownership.peerCompleteTimesMs().put(peer, completeMs);
     if (previousMs == null || previousMs != completeMs) {
       advancePartition(view, ownership);
