@@ -3,6 +3,7 @@ package dev.weir.core.context;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.Bounds;
@@ -123,7 +124,8 @@ public final class StampClock {
     if (state.stampMs() == 0) {
       return;
     }
-    if (!isStarted()) {
+    boolean wasStarted = isStarted();
+    if (!wasStarted) {
       setMillis(state.stampMs());
       wallOffsetMs = state.wallOffsetMs();
     }
@@ -132,6 +134,10 @@ public final class StampClock {
     recordDiscontinuity(state.continuousSinceMs());
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
+    if (!wasStarted) {
+      // Otherwise a restart of all nodes would start it from wall time again.
+      Futures.detachFuture(loop, saveState());
+    }
   }
 
   /** {@code timeMs} is at most the stamp floor that each member has saved. */

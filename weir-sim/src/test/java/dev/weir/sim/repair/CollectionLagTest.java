@@ -79,20 +79,6 @@ class CollectionLagTest extends SingleKeyScenario {
     assertReplicasHold("other:1", "writer:1");
   }
 
-  @Test
-  void ordinaryRestartOffersNoKeysAlthoughTheLeavesDiffer() {
-    for (int i = 0; i < 10; i++) {
-      first.crash();
-      first.start();
-      first.getStore().pauseCollection();
-      // The others reach their next complete time before the restarted replica does.
-      cluster.getNetwork().delayFrames(first.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 300);
-      fixture.runSeconds(5);
-    }
-
-    assertThat(cluster.getNetwork().getFrameCount(RepairFixture.HINT_OFFER_MESSAGE_ID)).isZero();
-  }
-
   private void restartSequenceWithoutFirstReplica() {
     cluster
         .getNetwork()

@@ -11,8 +11,10 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -61,6 +63,34 @@ class RestoredDiskTest {
 
     assertThat(failures.size())
         .as("wrong keys, such as %s", failures.stream().findFirst())
+        .isZero();
+  }
+
+  @Test
+  void intactDiskOffersNoKeysAfterRestartAlthoughItsLeavesDiffer() {
+    var fixture =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes().setting("tombstone.grace_ms", "120000"));
+    SimulatedHost restarted = fixture.first;
+    restarted.getStore().pauseCollection();
+    fixture.deleteKey(restarted, TAG, 1);
+    fixture.runSeconds(1);
+    // The collection follows a step of the watermark, so the restart is between two steps.
+    fixture.waitUntil(
+        () -> fixture.second.getStore().getPartitionsWithData().isEmpty(), Duration.ofMinutes(5));
+    fixture.runSeconds(3);
+    restarted.crash();
+    restarted.start();
+    restarted.getStore().pauseCollection();
+    // The others reach their next complete time first.
+    fixture
+        .cluster
+        .getNetwork()
+        .delayFrames(restarted.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 4_000);
+    fixture.runSeconds(90);
+
+    assertThat(restarted.getStore().getPartitionsWithData()).isNotEmpty();
+    assertThat(fixture.cluster.getNetwork().getFrameCount(RepairFixture.HINT_OFFER_MESSAGE_ID))
         .isZero();
   }
 
