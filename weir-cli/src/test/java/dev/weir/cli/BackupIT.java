@@ -39,8 +39,7 @@ class BackupIT {
   private static final int BATCH_SIZE = 100;
 
   /** Makes each command last a few seconds, so that the kill falls within it. */
-  private static final String THROTTLE =
-      " --set scheduler.mode=fixed --set scheduler.fixed_bytes_per_second=1000000";
+  private static final String THROTTLE = " --set scheduler.max_bytes_per_second=1000000";
 
   private final List<String> keys =
       IntStream.range(0, 3_000).mapToObj(index -> "key" + index).toList();

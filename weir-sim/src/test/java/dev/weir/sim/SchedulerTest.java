@@ -57,28 +57,39 @@ class SchedulerTest {
   }
 
   @Test
-  void keepsForegroundLatencyNearBaseline() {
+  void routineWorkLeavesMostOfTheDiskToClients() {
     double slowdown = measureSlowdown(Map.of());
-    assertThat(slowdown).isLessThan(1.5);
-    assertThat(completedBytes.get(WorkClass.REBUILD)).isGreaterThan(30 * 50 * MIB);
+
+    assertThat(slowdown).isLessThan(1.1);
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isBetween(30 * 2 * MIB, 30 * 10 * MIB);
   }
 
   @Test
-  void unthrottledModeRaisesForegroundLatency() {
-    assertThat(measureSlowdown(Map.of("scheduler.mode", "unthrottled"))).isGreaterThan(5);
+  void routineWorkReachesDiskSpeedWhenIdle() {
+    startScheduler(Map.of());
+    startBackgroundWork(WorkClass.REBUILD);
+    measureFor(Duration.ofMillis(500));
+
+    measureFor(Duration.ofSeconds(1));
+
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isGreaterThan(380 * MIB);
   }
 
   @Test
-  void fixedModeHoldsItsRate() {
-    measureSlowdown(Map.of("scheduler.mode", "fixed"));
-    assertThat(completedBytes.get(WorkClass.REBUILD)).isBetween(30 * 30 * MIB, 30 * 33 * MIB);
+  void maximumRateLimitsRecoveryToo() {
+    startScheduler(Map.of("scheduler.max_bytes_per_second", Long.toString(8 * MIB)));
+    startBackgroundWork(WorkClass.CATCH_UP);
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isBetween(75 * MIB, 85 * MIB);
   }
 
   @Test
   void halvesRateWithin100Milliseconds() {
     startScheduler(Map.of());
     startForegroundWrites();
-    startBackgroundWork(WorkClass.REBUILD);
+    startBackgroundWork(WorkClass.TRANSFER);
     measureFor(Duration.ofSeconds(3));
     long limitBefore = scheduler.getStatus().limitBytesPerSecond();
     syncLatencyNanos = 5_000_000;
@@ -87,29 +98,30 @@ class SchedulerTest {
   }
 
   @Test
-  void catchesUpAtDiskSpeedWithinLatencyLimit() {
+  void catchesUpAtMostOfTheDiskSpeedWithinLatencyLimit() {
     startScheduler(Map.of());
     startForegroundWrites();
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 380 * MIB);
-    assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(20_000_000);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 250 * MIB);
+    assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(15_000_000);
   }
 
   @Test
   void keepsCatchUpRateAfterOneSlowInterval() {
-    startScheduler(Map.of());
+    startScheduler(Map.of("scheduler.max_bytes_per_second", Long.toString(200 * MIB)));
     startForegroundWrites();
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(10));
+    long limitBefore = scheduler.getStatus().limitBytesPerSecond();
     scheduler.recordForegroundWrite(0, Duration.ofSeconds(100).toNanos());
-    measureFor(Duration.ofSeconds(1));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(380 * MIB);
+    measureFor(Duration.ofMillis(100));
+    assertThat(scheduler.getStatus().limitBytesPerSecond()).isGreaterThan(limitBefore * 95 / 100);
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 3", "TRANSFER, 1"})
+  @CsvSource({"CATCH_UP, 4", "TRANSFER, 1"})
   void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(WorkClass workClass, int multiple) {
     startScheduler(Map.of());
     startForegroundWrites();
@@ -119,8 +131,7 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
     long clientBytes = 10 * 1_000 * CLIENT_WRITE_BYTES;
-    assertThat(completedBytes.get(workClass))
-        .isBetween(multiple * clientBytes, (multiple + 1) * clientBytes);
+    assertThat(completedBytes.get(workClass)).isGreaterThan(multiple * clientBytes);
   }
 
   @Test
@@ -176,7 +187,7 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 7, 9", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
+  @CsvSource({"CATCH_UP, 25, 55", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
   void keepsOnlyRecoveryAboveFloorWhileLoopLags(WorkClass workClass, long minMib, long maxMib) {
     startScheduler(Map.of());
     startForegroundWrites();
@@ -185,23 +196,6 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(3));
     measureFor(Duration.ofSeconds(10));
     assertThat(completedBytes.get(workClass)).isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
-  }
-
-  /** The loop runs once in 61 ms, so the foreground rate is 10 MiB/s. */
-  @ParameterizedTest
-  @CsvSource({"true, 0, 25, 55", "false, 0, 7, 9", "true, 500, 0, 1"})
-  void keepsMultipleOfWriteRateOnlyWhileFarBehindOnHealthyDisk(
-      boolean isFarBehind, long syncAgeMs, long minMib, long maxMib) {
-    startScheduler(Map.of());
-    scheduler.setFarBehind(isFarBehind);
-    pendingSyncMs = syncAgeMs;
-    loop.scheduleRepeating(10, () -> scheduler.recordForegroundWrite(61 * CLIENT_WRITE_BYTES, 1));
-    startLoopLag();
-    startBackgroundWork(WorkClass.HANDOFF);
-    measureFor(Duration.ofSeconds(3));
-    measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.HANDOFF))
-        .isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
   }
 
   @Test

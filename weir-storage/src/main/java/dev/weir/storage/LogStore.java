@@ -136,6 +136,7 @@ public final class LogStore implements Store, AutoCloseable {
       store.log.setSealListener(store::handleSealedCommit);
       resources.mailbox.post(store::runTick);
       resources.mailbox.attach(loop);
+      resources.backgroundMailbox.attach(loop::executeBackground);
       return store;
     } catch (IOException | RuntimeException e) {
       resources.close();

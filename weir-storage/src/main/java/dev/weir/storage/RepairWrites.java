@@ -22,14 +22,6 @@ final class RepairWrites {
   /** Together they add about 0.5 ms to a commit. */
   private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
 
-  /**
-   * More than the scheduler's shared slots hold, so the node is far behind. A busy loop runs about
-   * one batch per pass, so the batches then grow.
-   */
-  private static final long LONG_QUEUE_BYTES = 3 << 20;
-
-  private static final long LONG_QUEUE_BATCH_BYTES = 1 << 20;
-
   /** With this many bytes waiting for lookups, the next batch waits for those of the last. */
   private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES;
 
@@ -80,7 +72,7 @@ final class RepairWrites {
     queuedBytes += write.byteCount;
     if (!isRunning) {
       isRunning = true;
-      resources.mailbox.post(this::runBatch);
+      resources.loop.executeBackground(this::runBatch);
     }
   }
 
@@ -96,8 +88,7 @@ final class RepairWrites {
     var knownWrites = new ArrayList<Write>();
     var unknownWrites = new ArrayList<Write>();
     long unknownBytes = 0;
-    long maxBytes = queuedBytes > LONG_QUEUE_BYTES ? LONG_QUEUE_BATCH_BYTES : MAX_BATCH_BYTES;
-    for (long batchBytes = 0; batchBytes < maxBytes && !queue.isEmpty(); ) {
+    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
       Write write = queue.remove();
       batchBytes += write.byteCount;
       if (index.getKnownState(write.key) != null) {
@@ -140,9 +131,11 @@ final class RepairWrites {
   private void scheduleNextBatch() {
     unsyncedSequences.add(resources.logWriter.getLastSequence());
     if (unsyncedSequences.size() < MAX_UNSYNCED_BATCH_COUNT) {
-      resources.mailbox.post(this::runBatch);
+      resources.loop.executeBackground(this::runBatch);
     } else {
-      resources.logWriter.awaitDurable(unsyncedSequences.remove(), isDurable -> runBatch());
+      resources.logWriter.awaitDurable(
+          unsyncedSequences.remove(),
+          isDurable -> resources.loop.executeBackground(this::runBatch));
     }
   }
 

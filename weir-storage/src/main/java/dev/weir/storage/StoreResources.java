@@ -43,6 +43,10 @@ final class StoreResources implements AutoCloseable {
   final EventLoop loop;
   final DiskFaults faults;
   final Mailbox mailbox = new Mailbox();
+
+  /** Carries the completions that no client waits for. */
+  final Mailbox backgroundMailbox = new Mailbox();
+
   final RecordFormat records = new RecordFormat();
   final SegmentFiles files;
   final ReserveFile reserve;
@@ -106,8 +110,8 @@ final class StoreResources implements AutoCloseable {
     lookupThread = createExecutor("lookup", 1);
     clientReaders = createReadExecutor("read", 4);
     rangeReaders = createReadExecutor("range", 8);
-    backgroundReaders = createExecutor("scan", 4);
-    repairReaders = createExecutor("repair", 12);
+    backgroundReaders = createExecutor("scan", 4, backgroundMailbox, loop::fail);
+    repairReaders = createExecutor("repair", 12, backgroundMailbox, loop::fail);
     checkpointThread = createExecutor("checkpoint", 1);
     compactionThread = createExecutor("compaction", 1);
     fileThread = createExecutor("files", 2);
@@ -120,16 +124,18 @@ final class StoreResources implements AutoCloseable {
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, loop::fail);
+    return createExecutor(name, threadCount, mailbox, loop::fail);
   }
 
   /** Its tasks change no state, so a bug in one fails that read alone. */
   private IoExecutor createReadExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, bug -> loop.reportIfUnexpected("disk " + name, bug));
+    return createExecutor(
+        name, threadCount, mailbox, bug -> loop.reportIfUnexpected("disk " + name, bug));
   }
 
-  private IoExecutor createExecutor(String name, int threadCount, Consumer<Throwable> bugHandler) {
-    var executor = new IoExecutor("weir-" + name, threadCount, mailbox, bugHandler);
+  private IoExecutor createExecutor(
+      String name, int threadCount, Mailbox completions, Consumer<Throwable> bugHandler) {
+    var executor = new IoExecutor("weir-" + name, threadCount, completions, bugHandler);
     executors.add(executor);
     return executor;
   }
@@ -152,6 +158,7 @@ final class StoreResources implements AutoCloseable {
   public void close() throws IOException {
     mailbox.detach();
     database.cancelCompactions();
+    backgroundMailbox.detach();
     for (IoExecutor executor : executors) {
       executor.close();
     }

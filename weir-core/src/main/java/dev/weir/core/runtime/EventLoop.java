@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
 /**
  * The single thread that runs a node's protocol code, with its clocks and randomness.
  *
- * <p>Thread ownership: {@link #execute} and {@link #fail} accept any thread. Everything else
- * belongs to the loop.
+ * <p>Thread ownership: {@link #execute}, {@link #executeBackground} and {@link #fail} accept any
+ * thread. Everything else belongs to the loop.
  */
 public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences are meaningful. */
@@ -24,6 +24,14 @@ public interface EventLoop extends Executor {
   /** Queues {@code task}. Tasks from one thread run in submission order, and never inline. */
   @Override
   void execute(Runnable task);
+
+  /**
+   * As {@link #execute}, for work that no client waits for. Such tasks keep their order among
+   * themselves, and get a bounded share of the loop's time.
+   */
+  default void executeBackground(Runnable task) {
+    execute(task);
+  }
 
   /** Runs {@code task} once, after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);

@@ -9,7 +9,11 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step starts in one of two ways. Each class has a floor rate and one slot of its own, so it
  * progresses whatever the others do. Beyond that, classes compete in {@link WorkClass} order for
- * the shared slots, each within the rate limit of its {@link Urgency}. Every step is charged to all
- * limits, floor work too, so repair yields when maintenance falls behind.
+ * the shared slots, each within the rate limit of its {@link Priority}. Every step is charged to
+ * all limits, floor work too, so repair yields when maintenance falls behind.
  *
  * <p>The queues are bounded by their callers, each of which has a fixed number of steps
  * outstanding.
@@ -30,46 +34,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class Scheduler {
-  /** How the shared rate is set. */
-  public enum Mode {
-    ADAPTIVE,
-    /**
-     * Uses {@link #FIXED_RATE}. It is predictable, but too fast under load or too slow when idle,
-     * so it is meant for comparisons (journal/background-scheduler.md).
-     */
-    FIXED,
-    /** No limit on rate or concurrency: the fastest repair, at any cost to clients. As above. */
-    UNTHROTTLED
-  }
-
-  public static final Setting<Mode> MODE = Setting.ofEnum("scheduler.mode", Mode.ADAPTIVE);
-  public static final Setting<Long> FIXED_RATE =
-      Setting.ofLong("scheduler.fixed_bytes_per_second", 32 << 20, 1 << 16, 1L << 40);
+  public static final Setting<Long> MAX_RATE =
+      Setting.ofLong("scheduler.max_bytes_per_second", 1L << 40, 1 << 16, 1L << 40);
   public static final Setting<Long> FLOOR_RATE =
       Setting.ofLong("scheduler.floor_bytes_per_second", 512 << 10, 1 << 16, 1L << 30);
   public static final Setting<Long> LATENCY_LIMIT =
       Setting.ofLong("scheduler.latency_limit_ms", 20, 1, 10_000);
-  public static final List<Setting<?>> SETTINGS =
-      List.of(MODE, FIXED_RATE, FLOOR_RATE, LATENCY_LIMIT);
+  public static final List<Setting<?>> SETTINGS = List.of(MAX_RATE, FLOOR_RATE, LATENCY_LIMIT);
 
-  static final int SHARED_SLOT_COUNT = 8;
-
-  /**
-   * Recovery steps may exceed the shared slots, and share a task, up to this cost in all. A step
-   * takes at least one pass of the loop, so on a lagging loop a count would admit few small ones.
-   */
-  private static final long RECOVERY_BATCH_BYTES = 256 << 10;
-
-  /** The same two limits on a node that is far behind, where each pass must admit several pages. */
-  private static final long FAR_BEHIND_TASK_BYTES = 1 << 20;
-
-  private static final long FAR_BEHIND_RUNNING_BYTES = 8 << 20;
+  /** Bounds the cost of the running steps. The event loop bounds their share of its own time. */
+  private static final long MAX_RUNNING_BYTES = 4 << 20;
 
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
-
-  /** What repairing a write costs beyond its value: its key, its listing and its lookups. */
-  private static final long WRITE_OVERHEAD_BYTES = 400;
 
   /** Two intervals bound the reaction time. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -136,14 +113,12 @@ public final class Scheduler {
 
   private final EventLoop loop;
   private final Store store;
-  private final Mode mode;
+  private final long maxBytesPerSecond;
   private final long floorBytesPerSecond;
   private final RateController controller;
-  private final RateLimit fixedLimit;
-  private final List<RateLimit> limits;
+  private final Map<Priority, TokenBucket> buckets = new EnumMap<>(Priority.class);
   private final List<ClassQueue> queues;
 
-  private int runningCount;
   private long runningBytes;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
@@ -153,16 +128,18 @@ public final class Scheduler {
   private long intervalStartNanos;
   private long intervalBytes;
   private long intervalClientBytes;
-  private double usedBytesPerSecond;
+  private LongSummaryStatistics writeNanos = new LongSummaryStatistics();
+  private LongSummaryStatistics lagNanos = new LongSummaryStatistics();
 
   public Scheduler(NodeContext context) {
     loop = context.loop();
     store = context.store();
-    mode = context.settings().get(MODE);
-    fixedLimit = new RateLimit((double) context.settings().get(FIXED_RATE));
+    maxBytesPerSecond = context.settings().get(MAX_RATE);
     floorBytesPerSecond = context.settings().get(FLOOR_RATE);
     controller = new RateController(floorBytesPerSecond, context.settings().get(LATENCY_LIMIT));
-    limits = Arrays.stream(Urgency.values()).map(this::getLimit).distinct().toList();
+    for (Priority priority : Priority.values()) {
+      buckets.put(priority, new TokenBucket());
+    }
     lastRefillNanos = loop.getNanos();
     queues =
         Arrays.stream(WorkClass.values()).map(it -> new ClassQueue(it, loop.getNanos())).toList();
@@ -208,35 +185,23 @@ public final class Scheduler {
 
   /** Records how long one client write took to become durable on this node. */
   public void recordForegroundWrite(long valueBytes, long latencyNanos) {
-    intervalClientBytes += WRITE_OVERHEAD_BYTES + valueBytes;
-    controller.writeLatency.recordSample(latencyNanos);
+    intervalClientBytes += Math.max(1, valueBytes);
+    writeNanos.accept(latencyNanos);
   }
 
   public QueueState getQueueState(WorkClass workClass) {
     return getQueue(workClass).getState(loop.getNanos());
   }
 
-  /**
-   * While set, recovery does not yield to a shortage of CPU time. The caller knows that this node
-   * lacks many writes, and that the other replicas form quorums without it.
-   */
-  public void setFarBehind(boolean isFarBehind) {
-    controller.setFarBehind(isFarBehind);
-  }
-
-  public boolean isFarBehind() {
-    return controller.isFarBehind();
-  }
-
   public SchedulerStatus getStatus() {
+    RateController.Interval last = controller.getLastInterval();
     return new SchedulerStatus(
-        mode,
-        getLimitBytesPerSecond(Urgency.ROUTINE),
-        getLimitBytesPerSecond(Urgency.RECOVERY),
-        (long) usedBytesPerSecond,
-        controller.writeLatency.getMeanNanos() / 1e6,
-        controller.writeLatency.getBaselineNanos() / 1e6,
-        controller.loopLag.getMeanNanos() / 1e6,
+        (long) getBytesPerSecond(Priority.ROUTINE),
+        (long) getBytesPerSecond(Priority.RECOVERY),
+        (long) last.usedBytesPerSecond(),
+        last.writeNanos() / 1e6,
+        controller.getBaselineNanos() / 1e6,
+        last.lagNanos() / 1e6,
         controller.getBackoffCount(),
         queues.stream()
             .map(
@@ -254,40 +219,29 @@ public final class Scheduler {
     return queues.get(workClass.ordinal());
   }
 
-  private long getLimitBytesPerSecond(Urgency urgency) {
-    return mode == Mode.UNTHROTTLED ? 0 : (long) getLimit(urgency).getBytesPerSecond();
-  }
-
-  private RateLimit getLimit(Urgency urgency) {
-    return mode == Mode.FIXED
-        ? fixedLimit
-        : controller.getLimit(maintenanceBacklog < MAX_URGENT_BACKLOG ? urgency : Urgency.ROUTINE);
+  private double getBytesPerSecond(Priority priority) {
+    return Math.min(
+        (double) maxBytesPerSecond,
+        controller.getBytesPerSecond(
+            maintenanceBacklog < MAX_URGENT_BACKLOG ? priority : Priority.ROUTINE));
   }
 
   private void requestDispatch() {
     if (!isDispatchQueued) {
       isDispatchQueued = true;
-      loop.execute(this::dispatchSteps);
+      loop.executeBackground(this::dispatchStep);
     }
   }
 
-  /** Starts one step, or a batch of small recovery steps, so that foreground tasks run between. */
-  private void dispatchSteps() {
+  private void dispatchStep() {
     isDispatchQueued = false;
     refillBuckets();
     ClassQueue queue = selectQueue();
-    long batchBytes = 0;
-    long maxBatchBytes = isFarBehind() ? FAR_BEHIND_TASK_BYTES : RECOVERY_BATCH_BYTES;
-    while (queue != null) {
+    if (queue != null) {
       Step<?> step = queue.steps.remove();
       if (!step.result().isCancelled()) {
         startStep(queue, step);
       }
-      batchBytes += step.costBytes();
-      if (!queue.workClass.isRecovery() || batchBytes >= maxBatchBytes) {
-        break;
-      }
-      queue = selectQueue();
     }
     ClassQueue mostUrgent = findMostUrgentQueue();
     if (mostUrgent == null) {
@@ -295,7 +249,7 @@ public final class Scheduler {
     }
     if (queue != null) {
       requestDispatch();
-    } else if (hasSharedSlot(mostUrgent)) {
+    } else if (runningBytes < MAX_RUNNING_BYTES) {
       setTimer(getBucket(mostUrgent).getNanosUntilTokens());
     } else {
       setTimer(MAX_TIMER_NANOS);
@@ -310,16 +264,8 @@ public final class Scheduler {
     }
     ClassQueue mostUrgent = findMostUrgentQueue();
     boolean isAdmitted =
-        mostUrgent != null
-            && (mode == Mode.UNTHROTTLED
-                || (hasSharedSlot(mostUrgent) && getBucket(mostUrgent).hasTokens()));
+        mostUrgent != null && runningBytes < MAX_RUNNING_BYTES && getBucket(mostUrgent).hasTokens();
     return isAdmitted ? mostUrgent : null;
-  }
-
-  private boolean hasSharedSlot(ClassQueue queue) {
-    long maxBytes = isFarBehind() ? FAR_BEHIND_RUNNING_BYTES : RECOVERY_BATCH_BYTES;
-    return runningCount < SHARED_SLOT_COUNT
-        || (queue.workClass.isRecovery() && runningBytes < maxBytes);
   }
 
   private @Nullable ClassQueue findMostUrgentQueue() {
@@ -332,7 +278,7 @@ public final class Scheduler {
   }
 
   private TokenBucket getBucket(ClassQueue queue) {
-    return getLimit(queue.workClass.urgency).bucket;
+    return Objects.requireNonNull(buckets.get(queue.workClass.priority));
   }
 
   private <T> void startStep(ClassQueue queue, Step<T> step) {
@@ -343,14 +289,12 @@ public final class Scheduler {
     }
     queue.admittedCount++;
     queue.startTimesNanos.add(nowNanos);
-    runningCount++;
     runningBytes += step.costBytes();
     CompletableFuture.completedFuture(step.action())
         .thenCompose(Supplier::get)
         .whenComplete(
             (value, failure) -> {
               queue.startTimesNanos.remove(nowNanos);
-              runningCount--;
               runningBytes -= step.costBytes();
               requestDispatch();
               if (failure == null) {
@@ -363,7 +307,7 @@ public final class Scheduler {
 
   private void chargeBytes(ClassQueue queue, long bytes) {
     queue.floor.charge(bytes);
-    limits.forEach(limit -> limit.bucket.charge(bytes));
+    buckets.values().forEach(bucket -> bucket.charge(bytes));
     queue.admittedBytes += bytes;
     intervalBytes += bytes;
   }
@@ -372,10 +316,13 @@ public final class Scheduler {
     long nowNanos = loop.getNanos();
     double elapsedSeconds = (nowNanos - lastRefillNanos) / 1e9;
     lastRefillNanos = nowNanos;
-    limits.forEach(limit -> limit.bucket.refill(limit.getBytesPerSecond(), elapsedSeconds));
+    double passSeconds = 2 * controller.getLastInterval().lagNanos() / 1e9;
+    buckets.forEach(
+        (priority, bucket) ->
+            bucket.refill(getBytesPerSecond(priority), elapsedSeconds, passSeconds));
     for (ClassQueue queue : queues) {
       double floorFactor = queue.workClass == WorkClass.MAINTENANCE ? maintenanceFloorFactor : 1;
-      queue.floor.refill(floorBytesPerSecond * floorFactor, elapsedSeconds);
+      queue.floor.refill(floorBytesPerSecond * floorFactor, elapsedSeconds, passSeconds);
     }
   }
 
@@ -396,7 +343,7 @@ public final class Scheduler {
     loop.schedule(
         delayNanos,
         () -> {
-          controller.loopLag.recordSample(Math.max(0, loop.getNanos() - dueNanos));
+          lagNanos.accept(Math.max(0, loop.getNanos() - dueNanos));
           task.run();
         });
   }
@@ -405,6 +352,8 @@ public final class Scheduler {
     intervalStartNanos = loop.getNanos();
     intervalBytes = 0;
     intervalClientBytes = 0;
+    writeNanos = new LongSummaryStatistics();
+    lagNanos = new LongSummaryStatistics();
     scheduleMeasuringLag(INTERVAL_NANOS, this::closeInterval);
   }
 
@@ -414,12 +363,12 @@ public final class Scheduler {
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
-    usedBytesPerSecond = intervalBytes / elapsedSeconds;
     controller.closeInterval(
         new RateController.Interval(
-            usedBytesPerSecond,
+            intervalBytes / elapsedSeconds,
             intervalClientBytes / elapsedSeconds,
-            TimeUnit.MILLISECONDS.toNanos(storeStatus.oldestPendingSyncMs())));
+            Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
+            lagNanos.getAverage()));
     startInterval();
   }
 

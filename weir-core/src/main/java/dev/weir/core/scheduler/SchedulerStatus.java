@@ -8,7 +8,6 @@ import java.util.List;
  * @param backoffCount how often foreground latency cut the rate of running background work
  */
 public record SchedulerStatus(
-    Scheduler.Mode mode,
     long limitBytesPerSecond,
     long recoveryLimitBytesPerSecond,
     long usedBytesPerSecond,

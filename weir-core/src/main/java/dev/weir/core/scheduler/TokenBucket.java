@@ -5,18 +5,18 @@ final class TokenBucket {
   /** Makes up for a late timer. More would start steps in bursts, which client writes wait for. */
   private static final double BURST_SECONDS = 0.002;
 
-  private double minBurstBytes;
+  /** A longer gap between two passes of the event loop is a pause, and earns no larger burst. */
+  private static final double MAX_BURST_SECONDS = 0.1;
+
   private double bytesPerSecond;
   private double balanceBytes;
 
-  void refill(double newBytesPerSecond, double elapsedSeconds) {
+  /** Keeps the tokens of one pass of the event loop, which takes {@code passSeconds}. */
+  void refill(double newBytesPerSecond, double elapsedSeconds, double passSeconds) {
     bytesPerSecond = newBytesPerSecond;
-    double burstBytes = Math.max(minBurstBytes, bytesPerSecond * BURST_SECONDS);
+    double burstBytes =
+        bytesPerSecond * Math.min(MAX_BURST_SECONDS, Math.max(BURST_SECONDS, passSeconds));
     balanceBytes = Math.min(burstBytes, balanceBytes + bytesPerSecond * elapsedSeconds);
-  }
-
-  void setMinBurstBytes(double bytes) {
-    minBurstBytes = bytes;
   }
 
   long getNanosUntilTokens() {

@@ -3,32 +3,32 @@ package dev.weir.core.scheduler;
 /** The kinds of background work, from the highest risk of data loss to the lowest. */
 public enum WorkClass {
   /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
-  HANDOFF(Urgency.RECOVERY),
+  HANDOFF(Priority.RECOVERY),
   /**
    * Finding and fetching the writes that a replica lacks: by exchange, after a restart, or in a
    * transfer that restores a missing copy.
    */
-  CATCH_UP(Urgency.RECOVERY),
+  CATCH_UP(Priority.RECOVERY),
   /** The move of a partition that has all its copies. */
-  TRANSFER(Urgency.TRANSFER),
-  READ_REPAIR(Urgency.ROUTINE),
+  TRANSFER(Priority.TRANSFER),
+  READ_REPAIR(Priority.ROUTINE),
   /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */
-  EXCHANGE(Urgency.ROUTINE),
+  EXCHANGE(Priority.ROUTINE),
   /** Hash tree rebuild from the stored data. */
-  REBUILD(Urgency.ROUTINE),
+  REBUILD(Priority.ROUTINE),
   /** The reads of a backup and the writes of a restore. */
-  BACKUP(Urgency.ROUTINE),
+  BACKUP(Priority.ROUTINE),
   /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
-  MAINTENANCE(Urgency.ROUTINE);
+  MAINTENANCE(Priority.ROUTINE);
 
-  final Urgency urgency;
+  final Priority priority;
 
-  WorkClass(Urgency urgency) {
-    this.urgency = urgency;
+  WorkClass(Priority priority) {
+    this.priority = priority;
   }
 
   /** Returns whether the work restores missing copies, and so must finish soon after a fault. */
   public boolean isRecovery() {
-    return urgency == Urgency.RECOVERY;
+    return priority == Priority.RECOVERY;
   }
 }

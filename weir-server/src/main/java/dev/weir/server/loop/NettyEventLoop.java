@@ -11,8 +11,10 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -23,9 +25,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The thread that carries a node's client sockets, peer sockets and protocol code.
  *
- * <p>A pass reads the ready sockets, runs tasks and timers, and flushes each {@link OutputBuffer}
- * once. Between passes the thread waits for the next event or, while {@link BatchingPolicy} asks
- * for it, sleeps for a fixed interval during which no packet or disk completion wakes it.
+ * <p>A pass reads the ready sockets, runs tasks and timers, flushes each {@link OutputBuffer} once,
+ * and then runs a slice of background tasks. Between passes the thread waits for the next event or,
+ * while {@link BatchingPolicy} asks for it, ignores the sockets for a fixed interval. A foreground
+ * disk completion is answered at once, also during that interval or the slice.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public static final Setting<Integer> BATCH_INTERVAL_US =
@@ -38,6 +41,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Output is flushed after this much work on tasks. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /**
+   * Background tasks get this long in each pass, or half of the foreground's time if that is more.
+   */
+  private static final long BACKGROUND_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The kernel's default timer slack; a shorter sleep would overshoot. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -61,6 +69,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final DeduplicatingLog requestFailureLog = new DeduplicatingLog(NettyEventLoop.class);
+  private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
+
+  /** Another thread has queued a task since the loop last ran its tasks. */
+  private volatile boolean hasCompletions;
+
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
   private long intervalNanos;
@@ -97,21 +110,50 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long startNanos = System.nanoTime();
     intervalNanos = batchingPolicy.getIntervalNanos(startNanos, getWallClockMillis());
     long sleepNanos = previousStartNanos + intervalNanos - startNanos;
-    if (!deferredTasks.isEmpty()) {
-      netty.runNow(NO_TASKS);
-    } else if (sleepNanos >= MIN_SLEEP_NANOS) {
-      LockSupport.parkNanos(sleepNanos);
+    if (deferredTasks.isEmpty() && sleepNanos >= MIN_SLEEP_NANOS) {
+      sleepUntil(startNanos + sleepNanos);
       startNanos = System.nanoTime();
+    }
+    long busySinceNanos = startNanos;
+    if (sleepNanos >= MIN_SLEEP_NANOS || !deferredTasks.isEmpty() || !backgroundTasks.isEmpty()) {
       netty.runNow(NO_TASKS);
     } else {
       netty.run(0, NO_TASKS);
+      busySinceNanos = System.nanoTime();
     }
     for (int count = deferredTasks.size(); count > 0; count--) {
       runTask(deferredTasks.remove());
     }
     runQueuedTasks();
+    if (!backgroundTasks.isEmpty()) {
+      runBackgroundTasks(
+          Math.max(BACKGROUND_SLICE_NANOS, (System.nanoTime() - busySinceNanos) / 2));
+    }
     passCount++;
     return startNanos;
+  }
+
+  private void sleepUntil(long deadlineNanos) {
+    for (long sleepNanos;
+        !isStopping && (sleepNanos = deadlineNanos - System.nanoTime()) >= MIN_SLEEP_NANOS; ) {
+      if (hasCompletions) {
+        runQueuedTasks();
+      } else {
+        LockSupport.parkNanos(sleepNanos);
+      }
+    }
+  }
+
+  private void runBackgroundTasks(long sliceNanos) {
+    long startNanos = System.nanoTime();
+    for (Runnable task;
+        System.nanoTime() - startNanos < sliceNanos && (task = backgroundTasks.poll()) != null; ) {
+      runTask(task);
+      if (hasCompletions) {
+        runQueuedTasks();
+      }
+    }
+    runQueuedTasks();
   }
 
   /**
@@ -119,6 +161,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * them. Due timers and the tasks that these add get the rest of the last quantum.
    */
   private void runQueuedTasks() {
+    hasCompletions = false;
     hasQueuedTasks = true;
     netty.execute(() -> hasQueuedTasks = false);
     while (hasQueuedTasks) {
@@ -152,6 +195,22 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Drops {@code task} if the loop has stopped, as a crash would. */
   @Override
   public void execute(Runnable task) {
+    queueTask(task);
+    if (!netty.inEventLoop()) {
+      hasCompletions = true;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  @Override
+  public void executeBackground(Runnable task) {
+    backgroundTasks.add(task);
+    if (!netty.inEventLoop()) {
+      queueTask(() -> {}); // Ends a blocking wait.
+    }
+  }
+
+  private void queueTask(Runnable task) {
     try {
       netty.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {

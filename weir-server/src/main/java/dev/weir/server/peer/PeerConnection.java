@@ -2,6 +2,7 @@ package dev.weir.server.peer;
 
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
+import dev.weir.core.net.TrafficClass;
 import dev.weir.server.config.Secret;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.OutputBuffer;
@@ -41,6 +42,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   private final Channel channel;
   private final Hello remote;
   private final byte[] diallerNonce;
+  private final boolean isBackground;
   private final int protocolVersion;
   private final SecretProofs proofs;
   private final OutputBuffer output;
@@ -62,6 +64,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     channel = handshake.channel();
     remote = handshake.remote();
     diallerNonce = handshake.dialler().nonce();
+    isBackground = handshake.dialler().trafficClass() == TrafficClass.BACKGROUND;
     protocolVersion = handshake.protocolVersion();
     proofs = handshake.proofs();
     output = new OutputBuffer(loop, channel, this::releaseOutput);
@@ -192,6 +195,20 @@ final class PeerConnection extends ByteToMessageDecoder {
   private void receiveFrame(ByteBuf frame) {
     counters.receivedFrameCount++;
     counters.receivedBytes += HEADER_BYTES + frame.readableBytes();
+    if (!isBackground) {
+      deliverFrame(frame);
+      return;
+    }
+    // The senders' windows bound the retained frames.
+    frame.retain();
+    loop.executeBackground(
+        () -> {
+          deliverFrame(frame);
+          frame.release();
+        });
+  }
+
+  private void deliverFrame(ByteBuf frame) {
     try {
       messenger.receive(remote.node().id(), frame);
     } catch (RuntimeException | Error e) {

@@ -34,8 +34,7 @@ class ThrottledTransferTest {
   private void startThrottledCluster() {
     startCluster(
         SimulatedCluster.builder()
-            .setting("scheduler.mode", "fixed")
-            .setting("scheduler.fixed_bytes_per_second", "65536")
+            .setting("scheduler.max_bytes_per_second", "65536")
             .setting("scheduler.floor_bytes_per_second", "65536")
             .setting("transfer.stall_timeout_ms", "5000"),
         VALUE);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.RepairStatus;
-import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -33,20 +32,6 @@ class ExchangeTest {
     fixture.runSeconds(10);
     assertThat(fixture.sumStatus(RepairStatus::keysRepaired)).isEqualTo(3_000);
     assertThat(fixture.sumStatus(RepairStatus::divergentBucketCount)).isZero();
-  }
-
-  @Test
-  void isFarBehindOnlyWhileBothOtherReplicasHoldALargeBacklog() {
-    Scheduler scheduler = third.getNode().getScheduler();
-    fixture.storeKeys("single", 200_000, first);
-    fixture.runSeconds(2.5);
-    assertThat(scheduler.isFarBehind()).isFalse();
-    fixture.waitUntil(() -> getStatus(third).keysRepaired() >= 200_000, Duration.ofSeconds(60));
-
-    fixture.storeKeys("double", 200_000, first, second);
-    fixture.waitUntil(scheduler::isFarBehind, Duration.ofSeconds(3));
-    fixture.waitUntil(() -> !scheduler.isFarBehind(), Duration.ofSeconds(60));
-    assertThat(getStatus(third).keysRepaired()).isGreaterThan(390_000);
   }
 
   @Test

@@ -40,13 +40,6 @@ public final class Exchange {
 
   private static final int MAX_CORRECTION_KEY_COUNT = 1024;
 
-  /**
-   * A node is far behind from the first of these counts of missing versions, down to the second.
-   */
-  private static final long FAR_BEHIND_VERSION_COUNT = 200_000;
-
-  private static final long NEARLY_CURRENT_VERSION_COUNT = 10_000;
-
   private final RepairContext context;
   private final EventLoop loop;
   private final PartitionSync sync;
@@ -103,31 +96,7 @@ public final class Exchange {
         .anyMatch(BucketTracker::isBehind);
   }
 
-  /** Counts only what two usable replicas both have, since they form a quorum without this node. */
-  private long countMissingVersions(int partitionIndex) {
-    return trackers.getOrDefault(partitionIndex, Map.of()).entrySet().stream()
-        .mapToLong(
-            entry ->
-                context.isPeerUsable().test(entry.getKey())
-                    ? entry.getValue().getMissingVersionCount()
-                    : 0)
-        .min()
-        .orElse(0);
-  }
-
-  private void reportBacklog() {
-    long missingCount =
-        context.getOwnedPartitions().stream().mapToLong(this::countMissingVersions).sum();
-    boolean wasFarBehind = context.scheduler().isFarBehind();
-    context
-        .scheduler()
-        .setFarBehind(
-            missingCount
-                >= (wasFarBehind ? NEARLY_CURRENT_VERSION_COUNT : FAR_BEHIND_VERSION_COUNT));
-  }
-
   private void runRound() {
-    reportBacklog();
     Map<NodeId, List<Cursor>> cursorsByPeer = new LinkedHashMap<>();
     for (int partitionIndex : context.getOwnedPartitions()) {
       List<NodeId> replicas = context.getOtherReplicas(partitionIndex);

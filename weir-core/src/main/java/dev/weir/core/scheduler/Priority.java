@@ -1,7 +1,7 @@
 package dev.weir.core.scheduler;
 
 /** How much foreground latency a {@link WorkClass} may cost. Each value has its own rate limit. */
-enum Urgency {
+enum Priority {
   /** Restores missing copies, which has a deadline. */
   RECOVERY,
   /** Moves partitions, which an operator waits for. */
