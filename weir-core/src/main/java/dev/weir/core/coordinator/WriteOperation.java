@@ -51,6 +51,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
+  /** The limit for which a fallback has refused the write. */
+  private ApplyResult.@Nullable Status fallbackLimit;
+
   WriteOperation(
       Dispatcher dispatcher,
       Start<WriteOutcome> start,
@@ -151,6 +154,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
           recordRefusal(reply.result());
+        } else {
+          fallbackLimit = status;
         }
       }
       case FAILED -> checkEpoch(attempt, reply.epoch());
@@ -257,7 +262,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
               + durableCount
               + " of the 2 required nodes (replicas "
               + placement.replicas()
-              + "); it may still appear");
+              + "); it may still appear" + (fallbackLimit == null ? "" : "; on a fallback, " + describeLimit(fallbackLimit)));
     }
   }
 

@@ -33,7 +33,7 @@ public final class KeyOracle {
   private static final long CLOCK_TOLERANCE_NANOS = SECONDS.toNanos(2);
 
   /** How long a healthy cluster may take to agree that a time has passed. */
-  private static final long HORIZON_LAG_NANOS = SECONDS.toNanos(6);
+  private static final long WATERMARK_LAG_NANOS = SECONDS.toNanos(12);
 
   private final long graceNanos;
   private final List<WriteAttempt> attempts = new ArrayList<>();
@@ -248,11 +248,11 @@ public final class KeyOracle {
 
   /** Only a cluster whose members are all healthy has to forget a write in time. */
   private boolean mayBeRemembered(WriteAttempt replacer, WriteAttempt attempt) {
-    long maxAgeNanos = getRetentionNanos(replacer.write) * 9 / 8 + HORIZON_LAG_NANOS;
+    long maxAgeNanos = getRetentionNanos(replacer.write) * 9 / 8 + WATERMARK_LAG_NANOS;
     return replacer.write.isPermanent()
         || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos
         || attempt.interval.clusterHealthySinceNanos
-            > replacer.interval.startNanos - HORIZON_LAG_NANOS
+            > replacer.interval.startNanos - 2 * CLOCK_TOLERANCE_NANOS
         || replacer.interval.hasWallClockError();
   }
 
@@ -294,6 +294,7 @@ public final class KeyOracle {
     private final Set<String> values;
     private final RequestInterval read;
     private final Set<WriteAttempt> accountedAttempts = new HashSet<>();
+    private final Set<WriteAttempt> unaccountedAttempts = new HashSet<>();
 
     Accounting(Set<String> values, RequestInterval read) {
       this.values = values;
@@ -301,7 +302,12 @@ public final class KeyOracle {
     }
 
     boolean isAccountedFor(WriteAttempt attempt) {
-      return isAccountedFor(attempt, new HashSet<>());
+      Set<WriteAttempt> visited = new HashSet<>();
+      boolean isAccountedFor = isAccountedFor(attempt, visited);
+      if (!isAccountedFor) {
+        unaccountedAttempts.addAll(visited);
+      }
+      return isAccountedFor;
     }
 
     /** Any attempt may be the replacer, acknowledged or not, but must be accounted for itself. */
@@ -312,7 +318,7 @@ public final class KeyOracle {
           || accountedAttempts.contains(attempt)) {
         return true;
       }
-      if (visited.add(attempt)) {
+      if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
           if (mayReplace(attempts.get(i), attempt) && isAccountedFor(attempts.get(i), visited)) {
             accountedAttempts.add(attempt);

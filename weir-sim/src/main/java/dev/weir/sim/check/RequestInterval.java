@@ -44,4 +44,9 @@ public final class RequestInterval {
   boolean followsUnmeasurableOutage() {
     return followsUnmeasurableOutage;
   }
+
+  @Override
+  public String toString() {
+    return "sentMs=" + startNanos / 1_000_000;
+  }
 }

@@ -25,8 +25,7 @@ public final class WriteAttempt {
   @Override
   public String toString() {
     return write
-        + " sentMs="
-        + interval.startNanos / 1_000_000
+        + " " + interval
         + (outcome == null ? "" : " " + outcome);
   }
 }

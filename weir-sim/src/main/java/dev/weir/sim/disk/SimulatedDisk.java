@@ -92,8 +92,12 @@ public final class SimulatedDisk {
     anomalies.remove(anomaly);
   }
 
+  public boolean hasAnomaly(Anomaly anomaly) {
+    return anomalies.contains(anomaly);
+  }
+
   boolean drawAnomaly(Anomaly anomaly) {
-    return anomalies.contains(anomaly) && random.nextDouble() < anomaly.probability;
+    return hasAnomaly(anomaly) && random.nextDouble() < anomaly.probability;
   }
 
   /** Returns whether every append and blob write becomes durable at the healthy latency. */

@@ -113,7 +113,7 @@ final class DataLossFaults {
                 scheduleStart(host);
               });
         };
-    undos.scheduleUndo("take backup " + host, random.nextLong(500, 8_000), takeBackup);
+    undos.scheduleUndo("take backup " + host, random.nextLong(500, 14_000), takeBackup);
     return true;
   }
 
@@ -143,7 +143,7 @@ final class DataLossFaults {
    * that it reached know of that loss, so no check could refuse their forced removal.
    */
   boolean tryCloneDisk(SimulatedHost host) {
-    if (affectedHost != null || !tryClaimHost(host)) {
+    if (affectedHost != null || !host.isRunning() || host.getNode().getTopology().getDurableView() == null || !tryClaimHost(host)) {
       return false;
     }
     allowsFurtherLoss = false;

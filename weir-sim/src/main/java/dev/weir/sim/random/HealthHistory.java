@@ -1,5 +1,6 @@
 package dev.weir.sim.random;
 
+import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import static dev.weir.sim.random.FaultInjector.MAX_HOST_COUNT;
 
 import dev.weir.core.net.NodeId;
@@ -79,12 +80,13 @@ final class HealthHistory {
             .toArray();
     for (int i : indexes) {
       if (diskHealthySinceNanos[i] == UNHEALTHY
+ || hosts.get(i).getDisk().hasAnomaly(Anomaly.READ_ERROR)
           || !isMember(hosts.get(i), cluster.getView())
           || Arrays.stream(indexes).anyMatch(j -> connectedSinceNanos[i][j] == UNHEALTHY)) {
         return false;
       }
     }
-    return !networkFaults.dropsMessages();
+    return !networkFaults.dropsMessages() && cluster.getView().getTransferringPlacements().isEmpty();
   }
 
   /** Returns the members that have been connected to {@code host} for the recovery time. */

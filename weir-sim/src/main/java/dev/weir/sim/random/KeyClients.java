@@ -43,6 +43,8 @@ final class KeyClients {
   private final List<ReadResult> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private int writerIndex;
+  private int hintedCount;
+  private boolean isFailoverDue;
 
   KeyClients(Key key, SplittableRandom random, EnabledFaults faults, boolean isOnlyKey) {
     this.key = key;
@@ -51,7 +53,7 @@ final class KeyClients {
     ttlShare = pickRandom(random, List.of(0.0, 0.0, 0.125, 0.5, 1.0));
     deleteShare = pickRandom(random, List.of(0.0, 0.125, 0.3));
     contextShare = isOnlyKey ? 0 : pickRandom(random, List.of(0.0, 0.25));
-    writerChangeShare = isOnlyKey ? 0.05 : pickRandom(random, List.of(1.0, 1.0, 0.15, 0.05));
+    writerChangeShare = isOnlyKey ? 0.01 : pickRandom(random, List.of(1.0, 1.0, 0.15, 0.05));
   }
 
   /** Returns the values without their padding, and nothing for tombstones and freed values. */
@@ -68,6 +70,11 @@ final class KeyClients {
       }
     }
     return names;
+  }
+
+  /** Another writer takes the key over early in its first outage. */
+  void recordHintedWrite() {
+    isFailoverDue |= ++hintedCount == 1 && writerChangeShare < 1;
   }
 
   void recordRead(ReadResult result) {
@@ -95,9 +102,10 @@ final class KeyClients {
   }
 
   Write createWrite() {
-    boolean changesWriter = random.nextDouble() < writerChangeShare;
+    boolean changesWriter = isFailoverDue || random.nextDouble() < writerChangeShare;
     if (changesWriter) {
-      writerIndex = random.nextInt(NO_WRITER, WRITER_COUNT);
+      writerIndex = isFailoverDue ? (writerIndex + 1) % WRITER_COUNT : random.nextInt(NO_WRITER, WRITER_COUNT);
+      isFailoverDue = false;
     }
     String writer = writerIndex == NO_WRITER ? null : "writer" + writerIndex;
     // A writer that takes a key over for a long time replaces what its predecessor left.

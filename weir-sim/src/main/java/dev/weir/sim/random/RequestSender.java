@@ -1,5 +1,8 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.Node;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
@@ -53,12 +56,12 @@ final class RequestSender {
     final RequestInterval interval;
     private final SimulatedHost host;
     private final SimulatedLoop loop;
-    private final Coordinator coordinator;
+    private final Node node;
 
     private Request(SimulatedHost host) {
       this.host = host;
       this.loop = host.getLoop();
-      this.coordinator = host.getNode().getCoordinator();
+      this.node = host.getNode();
       this.interval = clocks.openInterval(host);
     }
 
@@ -72,7 +75,7 @@ final class RequestSender {
       List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
       this.<WriteOutcome>send(
           () -> request.key() + ": " + description,
-          callback -> coordinator.write(request, loop.getNanos(), callback),
+          callback -> node.getCoordinator().write(request, loop.getNanos(), callback),
           response -> {
             if (response.isSuccess()) {
               counters.increment("write " + response.getResult());
@@ -86,10 +89,22 @@ final class RequestSender {
     void sendRead(Key key, boolean allowsStale, Consumer<ReadResult> onResult) {
       this.<ReadResult>send(
           () -> key + ": read",
-          callback -> coordinator.read(key, allowsStale, loop.getNanos(), callback),
+          callback -> node.getCoordinator().read(key, allowsStale, loop.getNanos(), callback),
           response -> {
             if (response.isSuccess()) {
               counters.increment("read " + response.getResult().source());
+              onResult.accept(response.getResult());
+            }
+          });
+    }
+
+    void sendRangeRead(RangeQuery query, Consumer<RangeResult> onResult) {
+      this.<RangeResult>send(
+          () -> query.tagKey() + ": range read",
+          callback -> node.getRanges().readRange(query, loop.getNanos(), callback),
+          response -> {
+            if (response.isSuccess()) {
+              counters.increment("range read");
               onResult.accept(response.getResult());
             }
           });
@@ -172,6 +187,9 @@ final class RequestSender {
   private static String describeResponse(Response<?> response) {
     if (!response.isSuccess()) {
       return response.getErrorMessage();
+    }
+    if (response.getResult() instanceof RangeResult page) {
+      return page.entries().stream().map(it -> KeyClients.getValueNames(it.result().siblings())).toList() + " lastKey=" + page.lastKey();
     }
     return response.getResult() instanceof ReadResult read
         ? read.source() + " " + KeyClients.getValueNames(read.siblings())

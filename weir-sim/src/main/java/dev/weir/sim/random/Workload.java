@@ -1,5 +1,9 @@
 package dev.weir.sim.random;
 
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.protocol.WriteOutcome;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
@@ -27,6 +31,7 @@ import java.util.function.Supplier;
 /** Random reads and writes on a few keys. Every answer is checked when it arrives. */
 final class Workload {
   private static final int HOT_KEY_COUNT = 8;
+  private static final int TAG_COUNT = 12;
   private static final int MAX_RETRY_COUNT = 2;
 
   /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
@@ -144,7 +149,7 @@ final class Workload {
   }
 
   private TrackedKey addKey() {
-    String name = keyPrefix + keys.size();
+    String name = keyPrefix + keys.size() + "{" + keyPrefix.charAt(0) + keys.size() % TAG_COUNT + "}";
     Key key = Key.of(name);
     var tracked =
         new TrackedKey(
@@ -169,10 +174,16 @@ final class Workload {
     injectClientFault(pickRandom(random, keys));
     checkDurability(pickRandom(random, keys));
     TrackedKey tracked = pickHotKey();
-    if (random.nextBoolean()) {
+    if (random.nextInt(16) == 0) {
+      sender.openRequest().ifPresent(request -> sendRangeRead(tracked.key, request));
+    } else if (random.nextBoolean()) {
       sendRead(tracked);
     } else {
       Write write = tracked.clients.createWrite();
+      if (write.record().isDelete() && faults.drawFault(Fault.LATE_RETRY, 0.8)) {
+        Write earlier = tracked.clients.pickEarlierWrite();
+        scheduleWhileRunning(random.nextLong(12_000), () -> sendWrite(tracked, earlier, 0));
+      }
       long delayMs = random.nextInt(20) == 0 ? random.nextInt(1_000) : 0;
       scheduleWhileRunning(delayMs, () -> sendWrite(tracked, write, 0));
     }
@@ -211,6 +222,9 @@ final class Workload {
           if (response.isSuccess()) {
             attempt.recordAcknowledgement(response.getResult());
             checkDurability(tracked);
+            if (response.getResult() == WriteOutcome.HINTED) {
+              tracked.clients.recordHintedWrite();
+            }
             if (random.nextInt(4) == 0) {
               scheduleWhileRunning(random.nextInt(3), () -> sendRead(tracked));
             }
@@ -246,26 +260,42 @@ final class Workload {
   }
 
   private void sendRead(TrackedKey tracked, Request request) {
-    long sentMs = simulator.getNanos() / 1_000_000;
-    request.sendRead(
-        tracked.key,
-        random.nextInt(5) == 0,
-        result -> {
-          Set<String> values = getValueNames(result.siblings());
-          boolean isQuorum = result.source() == ReadSource.QUORUM;
-          Optional<String> violation =
-              isQuorum
-                  ? tracked.oracle.checkQuorumRead(values, request.interval)
-                  : tracked.oracle.checkRead(values, request.interval);
-          reportViolation(
-              tracked,
-              () -> result.source() + " read sent at " + sentMs + " ms returned " + values,
-              violation);
-          if (isQuorum && violation.isEmpty() && tracked.oracle.showsRestartedSequence(values)) {
-            faults.counters().increment("read of a restarted sequence");
+    request.sendRead(tracked.key, random.nextInt(5) == 0, result -> handleRead(tracked, request, result));
+  }
+
+  /** A page reports the keys that it passes over as having no value. */
+  private void sendRangeRead(Key tagKey, Request request) {
+    KeyRange range = KeyRange.ofPrefix(tagKey.getOrderHash(), new byte[0], random.nextBoolean());
+    request.sendRangeRead(
+        new RangeQuery(tagKey, range, random.nextInt(1, 6)),
+        page -> {
+          for (TrackedKey tracked : keys) {
+            if (range.endAt(page.lastKey()).contains(tracked.key)) {
+              page.entries().stream()
+                  .filter(entry -> entry.key().equals(tracked.key))
+                  .findFirst()
+                  .ifPresentOrElse(
+                      entry -> handleRead(tracked, request, entry.result()),
+                      () -> checkRead(tracked, request, ReadSource.QUORUM, Set.of()));
+            }
           }
-          tracked.clients.recordRead(result);
         });
+  }
+
+  private void handleRead(TrackedKey tracked, Request request, ReadResult result) {
+    checkRead(tracked, request, result.source(), getValueNames(result.siblings()));
+    tracked.clients.recordRead(result);
+  }
+
+  private void checkRead(TrackedKey tracked, Request request, ReadSource source, Set<String> values) {
+    Optional<String> violation =
+        source == ReadSource.QUORUM
+            ? tracked.oracle.checkQuorumRead(values, request.interval)
+            : tracked.oracle.checkRead(values, request.interval);
+    reportViolation(tracked, () -> source + " read with " + request.interval + " returned " + values, violation);
+    if (source == ReadSource.QUORUM && violation.isEmpty() && tracked.oracle.showsRestartedSequence(values)) {
+      faults.counters().increment("read of a restarted sequence");
+    }
   }
 
   private void scheduleWhileRunning(long delayMs, Runnable task) {
