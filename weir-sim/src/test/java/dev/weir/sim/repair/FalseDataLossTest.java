@@ -21,6 +21,28 @@ class FalseDataLossTest {
     rebooted.setClockSkewMs(0);
     startHostsAndConverge();
 
+    checkRebootBesideEmptyDisk(rebooted);
+  }
+
+  @Test
+  void rebootIsNoRollbackAfterCloneHasStopped() {
+    SimulatedHost original = cluster.getHost(0);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedHost clone = cluster.startClone(original, original.getDisk().getImage().copy());
+    cluster.isolateHost(original);
+    cluster.runUntil(
+        () -> cluster.getView().hasAddressConflict(original.getDescriptor()),
+        Duration.ofSeconds(60));
+    cluster.runFor(Duration.ofSeconds(5));
+    clone.crash();
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.waitUntilConverged();
+
+    checkRebootBesideEmptyDisk(original);
+  }
+
+  private void checkRebootBesideEmptyDisk(SimulatedHost rebooted) {
     rebooted.cutPower();
     cluster.getHost(1).replaceDisk(new DiskImage());
     startHostsAndConverge();

@@ -31,15 +31,10 @@ final class PositionRegistry {
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
 
   /**
-   * {@code previous} belongs to the process before {@code latest}. Its incarnation is the higher
-   * one if that process had a fast wall clock and its disk was lost.
+   * The last two processes to report. {@code previous} can have the higher incarnation: it may have
+   * been a clone, or have had a fast wall clock and lost its disk.
    */
-  record History(LogPosition latest, @Nullable LogPosition previous) {
-    boolean hasIncarnation(long incarnation) {
-      return latest.incarnation() == incarnation
-          || (previous != null && previous.incarnation() == incarnation);
-    }
-  }
+  record History(LogPosition latest, @Nullable LogPosition previous) {}
 
   record Saved(Map<String, History> histories) {}
 
@@ -95,17 +90,13 @@ final class PositionRegistry {
 
   private @Nullable LogPosition recordPosition(NodeId sender, LogPosition position) {
     History history = histories.get(sender.name());
-    if (history == null || !history.hasIncarnation(position.incarnation())) {
+    if (history == null || position.incarnation() != history.latest().incarnation()) {
       LogPosition previous = history == null ? null : history.latest();
       histories.put(sender.name(), new History(position, previous));
       blob.requestWrite();
       return previous;
     }
-    LogPosition latest = history.latest();
-    if (position.incarnation() != latest.incarnation()) {
-      return latest;
-    }
-    if (position.offset() > latest.offset()) {
+    if (!position.equals(history.latest())) {
       histories.put(sender.name(), new History(position, history.previous()));
       hasUnsavedOffsets = true;
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides which of one peer's changed buckets of one partition are worth pulling. It uses no clock,
@@ -80,6 +81,10 @@ final class BucketTracker {
     return cursor;
   }
 
+  Set<Long> getUnresolvedBucketsMs() {
+    return mismatches.keySet();
+  }
+
   /** Returns the buckets whose difference the latest round confirmed. */
   List<BucketDigest> getConfirmedBuckets() {
     return confirmedBuckets;
@@ -129,6 +134,9 @@ final class BucketTracker {
   boolean beginPull() {
     boolean wasIdle = !isPulling;
     isPulling = true;
+    if (wasIdle) {
+      lag.recordPullStart();
+    }
     return wasIdle;
   }
 
@@ -139,6 +147,7 @@ final class BucketTracker {
       for (BucketDigest bucket : pulledBuckets) {
         pulledSequences.put(bucket.startMs(), bucket.changeSequence());
         mismatches.remove(bucket.startMs());
+        lag.recordPulledBucket(bucket.startMs());
       }
     }
   }

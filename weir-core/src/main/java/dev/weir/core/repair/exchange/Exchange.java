@@ -185,7 +185,7 @@ public final class Exchange {
     tracker.recordRound(summary.position(), differences, summary.isBehind());
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
-      tracker.lag.recordRound(requestNanos, summary.position(), tracker.getCursor());
+      tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {

@@ -1,37 +1,41 @@
 package dev.weir.core.repair.exchange;
 
-import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Measures how long ago a peer's copy of a partition last held nothing that this node lacks now.
+ * Change sequences cannot tell: an overwrite raises that of a bucket whose older writes are
+ * missing.
  */
 final class SyncLag {
-  /** The peer's change sequence was at most that of {@code position} at {@code nanos}. */
-  private record Sample(Cursor position, long nanos) {}
+  private static final long UNKNOWN = Long.MIN_VALUE;
 
-  private @Nullable Sample resolved;
-  private @Nullable Sample unresolved;
+  /** By the start of each unresolved bucket: this node has what the peer had in it at that time. */
+  private final Map<Long, Long> syncedNanosByBucket = new HashMap<>();
 
-  /** Records the peer's {@code position} in a round, and this node's {@code cursor} after it. */
-  void recordRound(long requestNanos, Cursor position, Cursor cursor) {
-    var latest = new Sample(position, requestNanos);
-    if (unresolved == null
-        || unresolved.position().treeId() != position.treeId()
-        || cursor.changeSequence() >= position.changeSequence()) {
-      unresolved = latest;
-    }
-    if (cursor.changeSequence() >= unresolved.position().changeSequence()) {
-      resolved = unresolved;
-      unresolved = latest;
-    }
+  private long lastRoundNanos = UNKNOWN;
+  private long pullRoundNanos = UNKNOWN;
+
+  void recordRound(long requestNanos, Set<Long> unresolvedBucketsMs) {
+    syncedNanosByBucket.keySet().retainAll(unresolvedBucketsMs);
+    unresolvedBucketsMs.forEach(
+        startMs -> syncedNanosByBucket.putIfAbsent(startMs, lastRoundNanos));
+    lastRoundNanos = requestNanos;
   }
 
-  /** Returns {@link Long#MAX_VALUE} until a round has been resolved. */
+  void recordPullStart() {
+    pullRoundNanos = lastRoundNanos;
+  }
+
+  void recordPulledBucket(long startMs) {
+    syncedNanosByBucket.replace(startMs, pullRoundNanos);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} until the first round has been resolved. */
   long getLagMs(long nowNanos) {
-    return resolved == null
-        ? Long.MAX_VALUE
-        : TimeUnit.NANOSECONDS.toMillis(nowNanos - resolved.nanos());
+    long syncedNanos = syncedNanosByBucket.values().stream().reduce(lastRoundNanos, Math::min);
+    return syncedNanos == UNKNOWN ? Long.MAX_VALUE : (nowNanos - syncedNanos) / 1_000_000;
   }
 }
