@@ -30,8 +30,10 @@ acknowledged writes and revived deleted values. All cases had one of two causes.
 - A marker covers a version only if the version's *horizon* is at most the bound. The horizon is a time that every member
   has passed ([stamp-clock.md](stamp-clock.md)), so a write that is later in real time always has a bound above it, whatever
   the clocks do. Both numbers are replicated and hashed.
-- Collection drops what is below the watermark, which is below the horizon of every write that can still arrive. It needs
-  the wall clock's agreement too before it drops a value.
+- Collection drops what is below the watermark, which is below the horizon of every write that can still arrive.
+  At first it needed the wall clock's agreement too. One seed in 3,000 then revived a replaced value: written under fast clocks, it stayed live
+  past its bound, its marker was collected, and an old copy returned. Now a value ends at its bound, for reads too. The price: if most clocks
+  are fast at the first start after the upgrade from format 1, older values with a TTL end that much early, as they would have in format 1.
 - Markers are vector entries, not versions. As versions they would sit in old time buckets, which have no write-time rows. A key
   instead keeps its version with the highest bound while it has any marker, and the tree term of that version covers the vector.
 

@@ -8,6 +8,7 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClockSkewTest {
@@ -90,6 +91,48 @@ class ClockSkewTest {
 
     assertThat(cluster.getHost(0).getNode().getContext().clock().getExpiryCutoffMillis())
         .isEqualTo(cluster.getSimulator().getWallClockMillis());
+  }
+
+  @Test
+  void valueWrittenUnderFastClocksEndsAtItsBoundOnEveryReplica() {
+    SimulatedCluster cluster = startClusterWithFastClocks();
+    SimulatedHost uncollected = cluster.getReplicas(KEY).get(0);
+    uncollected.getStore().pauseCollection();
+    writeExpiringValue(cluster, uncollected).getResult();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+
+    cluster.runFor(Duration.ofSeconds(90));
+
+    assertThat(cluster.getDurableValues(uncollected, KEY)).containsExactly("a");
+    assertThat(cluster.getDurableValues(cluster.getReplicas(KEY).get(1), KEY)).isEmpty();
+    assertThat(cluster.readValues(uncollected, KEY)).isEmpty();
+  }
+
+  @Test
+  void keepsTtlOfHintFromNodesThatWereDownDuringClockCorrection() {
+    SimulatedCluster cluster = startClusterWithFastClocks();
+    List<SimulatedHost> fallbacks = cluster.getFallbacks(KEY);
+    fallbacks.forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    cluster.runFor(Duration.ofSeconds(90));
+    cluster.getReplicas(KEY).forEach(cluster::isolateHost);
+    fallbacks.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    writeExpiringValue(cluster, fallbacks.get(0)).getResult();
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(cluster.readValues(fallbacks.get(0), KEY)).containsExactly("a");
+  }
+
+  private static SimulatedCluster startClusterWithFastClocks() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder().setting("tombstone.grace_ms", "5000").build();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    cluster.runFor(Duration.ofSeconds(10));
+    return cluster;
   }
 
   private static void restartWithSkew(SimulatedHost host, long skewMs) {

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * DELTA          body = a key state whose locations are the value frames just before it
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
- * COLLECTION     body = the watermarkMs:i64 and wallTimeMs:i64 at which the key was collected,
+ * COLLECTION     body = the watermarkMs:i64 at which the key was collected,
  *                then optionally the key's state in the database
- * FORMAT_1_COLLECTION  as COLLECTION, without wallTimeMs; no longer written
+ * FORMAT_1_COLLECTION  as COLLECTION, by the rules of format 1; no longer written
  * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
@@ -119,14 +119,8 @@ final class RecordFormat {
 
   /** {@code storedState} spares a replay the lookup: the key is uncached, and has this state. */
   void appendCollection(
-      CommitLog log,
-      PartitionKey owner,
-      long watermarkMs,
-      long wallTimeMs,
-      @Nullable KeyState storedState) {
-    encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes())
-        .writeLong(watermarkMs)
-        .writeLong(wallTimeMs);
+      CommitLog log, PartitionKey owner, long watermarkMs, @Nullable KeyState storedState) {
+    encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes()).writeLong(watermarkMs);
     if (storedState != null) {
       KeyStateCodec.WITH_LOCATIONS.encode(storedState, head);
     }

@@ -204,8 +204,7 @@ final class Recovery {
       }
       case RecordFormat.COLLECTION -> {
         long watermarkMs = frame.body().getLong();
-        long wallTimeMs = frame.body().getLong();
-        replayPruning(frame, state -> state.collect(watermarkMs, wallTimeMs));
+        replayPruning(frame, state -> state.collect(watermarkMs));
       }
       case RecordFormat.FORMAT_1_COLLECTION -> {
         long watermarkMs = frame.body().getLong();

@@ -62,7 +62,6 @@ final class TombstoneCollector {
   private final KeyIndex index;
   private final CommitLog log;
   private final ClientWrites clientWrites;
-  private final Checkpointer checkpointer;
 
   /** Each partition's watermark at the start of its last scan. */
   private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
@@ -74,12 +73,7 @@ final class TombstoneCollector {
   private long lastKeyCount;
 
   TombstoneCollector(
-      StoreResources resources,
-      KeyIndex index,
-      CommitLog log,
-      ClientWrites clientWrites,
-      Checkpointer checkpointer) {
-    this.checkpointer = checkpointer;
+      StoreResources resources, KeyIndex index, CommitLog log, ClientWrites clientWrites) {
     this.resources = resources;
     this.index = index;
     this.log = log;
@@ -108,7 +102,6 @@ final class TombstoneCollector {
       long lagMs =
           summary.getCollectionWatermarkMs()
               - Math.max(summary.getFirstDueTimeMs(), scannedWatermarksMs.get(candidateIndex));
-      // A due key outlives its scan while the wall clock has not passed its expiry.
       if (fraction > maxFraction
           && summary.getCollectionWatermarkMs() != scannedWatermarksMs.get(candidateIndex)
           && (isDense || lagMs >= index.getKeyCount() / SPARSE_ROWS_PER_MS)) {
@@ -202,12 +195,10 @@ final class TombstoneCollector {
   /** Logs the collection, because a later write may be logged as the first one of its key. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = clientWrites.mergeLoggedWrites(key, index.getCurrentState(key, scannedState));
-    long wallTimeMs = checkpointer.getExpiryTime().wallMs();
-    KeyState collected = state.collect(watermarkMs, wallTimeMs);
+    KeyState collected = state.collect(watermarkMs);
     if (!collected.equals(state)) {
       boolean isStoredState = index.getCachedState(key) == null;
-      resources.records.appendCollection(
-          log, key, watermarkMs, wallTimeMs, isStoredState ? state : null);
+      resources.records.appendCollection(log, key, watermarkMs, isStoredState ? state : null);
       index.replaceState(key, state, collected);
     }
   }

@@ -85,17 +85,27 @@ public final class StampClock {
     return isStarted() ? baseMs + NANOSECONDS.toMillis(loop.getNanos() - baseNanos) : 0;
   }
 
-  /** A clock that resumed without contact to the others lags by the outage; wall time does not. */
+  /**
+   * A clock that resumed without contact to the others lags by the outage; wall time does not. The
+   * offset between them may date from fast wall clocks, so when it no longer fits, the cluster's
+   * initial offset of 0 counts too. A bound that is too low would shorten the TTL.
+   */
   public WriteTime getWriteTime() {
     long stampMs = getMillis();
     long wallMs = wallClock.getWriteMillis(stampMs - wallOffsetMs);
-    return new WriteTime(stampMs, horizonMs, Math.max(stampMs, wallMs + wallOffsetMs), wallMs);
+    boolean isOffsetCurrent =
+        Math.abs(wallMs + wallOffsetMs - stampMs) <= Version.MAX_CLOCK_SKEW_MS;
+    long offsetMs = isOffsetCurrent ? wallOffsetMs : Math.max(0, wallOffsetMs);
+    return new WriteTime(stampMs, horizonMs, Math.max(stampMs, wallMs + offsetMs), wallMs);
   }
 
   /** With an unconfirmed wall clock, no value counts as expired. */
   public ReadTime getReadTime() {
     detectOutage();
-    return new ReadTime(wallClock.getExpiryCutoffMillis(), getMillis(), continuousSinceMs);
+    long wallMs = wallClock.getExpiryCutoffMillis();
+    return isStarted()
+        ? new ReadTime(wallMs, getMillis(), continuousSinceMs)
+        : ReadTime.ofWallTime(wallMs);
   }
 
   /** Records that a version stamped below {@code stampMs} may be older than its stamp says. */

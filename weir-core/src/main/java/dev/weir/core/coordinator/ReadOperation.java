@@ -13,7 +13,6 @@ import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
@@ -238,7 +237,7 @@ final class ReadOperation extends Operation<ReadResult> {
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */
   private void finishWithQuorum(long nowNanos) {
     KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
-    boolean lacksClock = !dispatcher.context.clock().isConfirmed() && hasExpiringVersion(merged);
+    boolean lacksClock = !dispatcher.context.clock().isConfirmed() && merged.hasExpiringVersion();
     boolean isStaleDue = allowsStale && nowNanos - startNanos >= STALE_DELAY_NANOS;
     if (lacksClock && !isStaleDue && !isOverdue(nowNanos)) {
       return;
@@ -333,10 +332,6 @@ final class ReadOperation extends Operation<ReadResult> {
     releaseReservation();
     countedCopies = List.of();
     staleState = null;
-  }
-
-  private static boolean hasExpiringVersion(KeyState state) {
-    return state.versions().stream().anyMatch(it -> it.expiresAtMs() != Version.NEVER_EXPIRES);
   }
 
   private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {

@@ -23,7 +23,7 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
 
   public static ReadResult of(
       long clusterId, Key key, KeyState state, long watermarkMs, ReadTime time, ReadSource source) {
-    List<Version> siblings = new ArrayList<>(state.versions());
+    List<Version> siblings = new ArrayList<>(state.dropPassedVersions(watermarkMs).versions());
     siblings.removeIf(version -> !time.isLive(version));
     siblings.sort(NEWEST_FIRST);
     return new ReadResult(

@@ -262,7 +262,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
               + durableCount
               + " of the 2 required nodes (replicas "
               + placement.replicas()
-              + "); it may still appear" + (fallbackLimit == null ? "" : "; on a fallback, " + describeLimit(fallbackLimit)));
+              + "); it may still appear"
+              + (fallbackLimit == null ? "" : "; on a fallback, " + describeLimit(fallbackLimit)));
     }
   }
 

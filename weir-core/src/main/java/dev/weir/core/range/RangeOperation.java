@@ -10,7 +10,6 @@ import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
@@ -106,12 +105,10 @@ final class RangeOperation {
   }
 
   private void addEntry(Key key, KeyState state, long watermarkMs) {
-    if (!isClockConfirmed
-        && state.versions().stream()
-            .anyMatch(version -> version.expiresAtMs() != Version.NEVER_EXPIRES)) {
+    if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
-    if (time.hasLiveVersion(state) && hasQueriedTag(key)) {
+    if (time.hasLiveVersion(state.dropPassedVersions(watermarkMs)) && hasQueriedTag(key)) {
       counter.addKey(key, state);
       entries.add(
           new RangeResult.Entry(

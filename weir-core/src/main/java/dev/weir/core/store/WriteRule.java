@@ -63,10 +63,10 @@ public final class WriteRule {
       return decision;
     }
     // The answer must not depend on whether the store has collected the key yet.
-    KeyState collected = merged.collect(watermarkMs, nowMs);
+    KeyState collected = merged.collect(watermarkMs);
     int entryCount = collected.countMetadataEntries();
     return entryCount > Limits.MAX_METADATA_ENTRY_COUNT
-            && entryCount > current.collect(watermarkMs, nowMs).countMetadataEntries()
+            && entryCount > current.collect(watermarkMs).countMetadataEntries()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
         : new Decision(ApplyResult.DURABLE, collected, write);
   }

@@ -102,13 +102,29 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * Forgets the writes whose bounds {@code watermarkMs} has passed. That changes no read, and no
    * merge of a write whose horizon is at least {@code watermarkMs}.
    *
-   * @param wallTimeMs a value stays until this has passed its expiry time too
    * @return this object if there are none
    */
-  public KeyState collect(long watermarkMs, long wallTimeMs) {
+  public KeyState collect(long watermarkMs) {
     return getCollectionTimeMs() < watermarkMs
-        ? StateCollector.collectState(this, watermarkMs, wallTimeMs)
+        ? StateCollector.collectState(this, watermarkMs)
         : this;
+  }
+
+  /**
+   * Returns what a read may show. A value whose bound {@code watermarkMs} has passed is expired
+   * whatever wall time says, because the marker of a write that replaced it may be collected.
+   */
+  public KeyState dropPassedVersions(long watermarkMs) {
+    return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
+  }
+
+  public boolean hasExpiringVersion() {
+    for (int i = 0; i < versions.size(); i++) {
+      if (versions.get(i).expiresAtMs() != Version.NEVER_EXPIRES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */

@@ -26,7 +26,7 @@ public final class ReadContext {
    * @param watermarkMs {@code state} reflects every acknowledged write below this horizon
    */
   public static VersionVector createContext(KeyState state, long watermarkMs, ReadTime time) {
-    KeyState collected = state.collect(watermarkMs, time.wallMs());
+    KeyState collected = state.collect(watermarkMs);
     List<Version> hidden =
         collected.versions().stream()
             .filter(version -> version.kind() != Version.Kind.TOMBSTONE)

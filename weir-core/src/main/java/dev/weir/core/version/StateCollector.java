@@ -17,21 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class StateCollector {
   private StateCollector() {}
 
-  static KeyState collectState(KeyState state, long watermarkMs, long wallTimeMs) {
-    VersionVector vector = state.vector();
-    KeyState collected =
-        dropUnusedEntries(
-            state.retainVersions(
-                version ->
-                    getBoundMs(vector, version) >= watermarkMs || version.isLive(wallTimeMs)),
-            watermarkMs);
+  static KeyState collectState(KeyState state, long watermarkMs) {
+    KeyState collected = dropUnusedEntries(dropPassedVersions(state, watermarkMs), watermarkMs);
     Version last = findLastVersion(state);
     if (collected.isEmpty() || last == null || collected.findVersion(last.dot()) != null) {
       return collected;
     }
-    return dropUnusedEntries(
-        state.retainVersions(version -> version.equals(last) || version.isLive(wallTimeMs)),
-        watermarkMs);
+    return dropUnusedEntries(state.retainVersions(version -> version.equals(last)), watermarkMs);
+  }
+
+  static KeyState dropPassedVersions(KeyState state, long watermarkMs) {
+    return state.retainVersions(version -> getBoundMs(state.vector(), version) >= watermarkMs);
   }
 
   /** Drops the markers, ranges and floors below {@code watermarkMs} that no version needs. */

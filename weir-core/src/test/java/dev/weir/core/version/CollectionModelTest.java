@@ -91,7 +91,7 @@ class CollectionModelTest {
                       replicas.get(index), watermarkMs, ReadTime.ofWallTime(nowMs)),
                   ReadContext.createContext(reference, 0, ReadTime.ofWallTime(nowMs))));
         }
-        case 7, 8 -> replicas.set(index, replicas.get(index).collect(watermarkMs, nowMs));
+        case 7, 8 -> replicas.set(index, replicas.get(index).collect(watermarkMs));
         case 9 -> snapshots.add(replicas.get(index));
         case 10 -> replicas.set(index, replicas.get(index).merge(pickItem(snapshots)));
         default -> generator = new DotGenerator(random);
@@ -132,7 +132,7 @@ class CollectionModelTest {
         hints.add(write);
         snapshots.add(write);
       } else {
-        KeyState collected = mergeAllCopies().collect(watermarkMs, nowMs);
+        KeyState collected = mergeAllCopies().collect(watermarkMs);
         ApplyResult result =
             WriteRule.decideWrite(collected, write, Origin.CLIENT, watermarkMs).result();
         assertThat(result)
@@ -166,7 +166,7 @@ class CollectionModelTest {
     KeyState converge() {
       syncReplicas();
       nowMs += 100;
-      KeyState last = replicas.get(0).collect(nowMs, nowMs);
+      KeyState last = replicas.get(0).collect(nowMs);
       assertThat(last.getCollectionTimeMs()).as("seed=%d", seed).isEqualTo(Long.MAX_VALUE);
       assertThat(last.isEmpty() || !isHistory).as("seed=%d leaves %s", seed, last).isTrue();
       var tree = new HashTree();

@@ -136,8 +136,7 @@ class KeyStateTest {
   @Test
   void replacedValueWithoutTtlNeverReturns() {
     KeyState value = createWriterWrite("truck", 1, "old", 100);
-    KeyState collected =
-        value.merge(createExpiringWrite(2, 200, 900)).collect(FAR_FUTURE_MS, FAR_FUTURE_MS);
+    KeyState collected = value.merge(createExpiringWrite(2, 200, 900)).collect(FAR_FUTURE_MS);
 
     assertThat(collected.merge(value).countLiveVersions(1_000)).isZero();
     assertThat(
@@ -148,15 +147,14 @@ class KeyStateTest {
   }
 
   @Test
-  void collectionNeedsBothClocksAndLeavesNothingOfAnExpiredValue() {
+  void collectionWaitsForTheBoundAndLeavesNothingOfAnExpiredValue() {
     KeyState expiring = createExpiringWrite(1, 100, 900);
     long boundMs = expiring.getCollectionTimeMs();
 
     assertThat(boundMs)
         .isBetween(900 + Bounds.DEFAULT_GRACE_MS, 900 + Bounds.DEFAULT_GRACE_MS * 17 / 16);
-    assertThat(expiring.collect(boundMs, FAR_FUTURE_MS)).isSameAs(expiring);
-    assertThat(expiring.collect(FAR_FUTURE_MS, 899)).isEqualTo(expiring);
-    assertThat(expiring.collect(boundMs + 1, 900)).isEqualTo(KeyState.EMPTY);
+    assertThat(expiring.collect(boundMs)).isSameAs(expiring);
+    assertThat(expiring.collect(boundMs + 1)).isEqualTo(KeyState.EMPTY);
   }
 
   @Test

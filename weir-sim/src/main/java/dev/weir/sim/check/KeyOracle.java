@@ -266,6 +266,7 @@ public final class KeyOracle {
         && !attempt.interval.hasWallClockError()
         && !attempt.interval.followsUnmeasurableOutage()
         && !read.hasWallClockError()
+        && read.standstillEndNanos < attempt.interval.startNanos
         && read.startNanos - attempt.interval.endNanos >= ttlNanos + EXPIRY_TOLERANCE_NANOS;
   }
 

@@ -8,6 +8,7 @@ public final class RequestInterval {
   final long clusterHealthySinceNanos;
 
   long endNanos = Long.MAX_VALUE;
+  long standstillEndNanos = -1;
   private boolean hasWallClockError;
   private boolean followsUnmeasurableOutage;
 
@@ -35,6 +36,11 @@ public final class RequestInterval {
   /** Records that the coordinator's monotonic clock has stopped, and wall time has been wrong. */
   public void recordUnmeasurableOutage() {
     followsUnmeasurableOutage = true;
+  }
+
+  /** Records a suspension, until {@code endNanos}, whose length the coordinator may not know. */
+  public void recordStandstill(long endNanos) {
+    standstillEndNanos = endNanos;
   }
 
   boolean hasWallClockError() {

@@ -24,8 +24,6 @@ public final class WriteAttempt {
 
   @Override
   public String toString() {
-    return write
-        + " " + interval
-        + (outcome == null ? "" : " " + outcome);
+    return write + " " + interval + (outcome == null ? "" : " " + outcome);
   }
 }

@@ -320,7 +320,7 @@ public final class MemoryStore implements Store {
     long watermarkMs = partition.watermarkMs;
     for (Key key : List.copyOf(partition.states.keySet())) {
       if (partition.getState(key).getCollectionTimeMs() < watermarkMs) {
-        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs, expiryTime.wallMs()));
+        pruneKey(partitionIndex, key, state -> state.collect(watermarkMs));
       }
       KeyState state = partition.getState(key);
       if (state.versions().stream().anyMatch(this::isFreeable)) {

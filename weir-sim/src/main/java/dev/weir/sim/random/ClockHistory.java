@@ -33,6 +33,7 @@ final class ClockHistory {
   private final Set<SimulatedHost> uninterruptedHosts;
 
   private boolean hadWallClockError;
+  private long suspensionEndNanos = -1;
 
   ClockHistory(SimulatedCluster cluster, HealthHistory health) {
     this.cluster = cluster;
@@ -52,7 +53,12 @@ final class ClockHistory {
         correctionNanos.replace(host, UNCORRECTED, simulator.getNanos());
       }
     }
-    openIntervals.forEach(this::checkWallClock);
+    boolean hasSuspendedHost =
+        cluster.getHosts().stream()
+            .anyMatch(host -> host.isRunning() && host.getLoop().isSuspended());
+    suspensionEndNanos =
+        hasSuspendedHost ? Long.MAX_VALUE : Math.min(suspensionEndNanos, simulator.getNanos());
+    openIntervals.forEach(this::recordClockFaults);
   }
 
   RequestInterval openInterval(SimulatedHost coordinator) {
@@ -63,7 +69,7 @@ final class ClockHistory {
                 ? health.getClusterHealthySinceNanos()
                 : Long.MAX_VALUE);
     openIntervals.put(interval, coordinator);
-    checkWallClock(interval, coordinator);
+    recordClockFaults(interval, coordinator);
     return interval;
   }
 
@@ -73,7 +79,7 @@ final class ClockHistory {
   }
 
   /** A single wrong clock must affect only its own host, and not while two peers overrule it. */
-  private void checkWallClock(RequestInterval interval, SimulatedHost coordinator) {
+  private void recordClockFaults(RequestInterval interval, SimulatedHost coordinator) {
     correctionNanos
         .values()
         .removeIf(nanos -> simulator.getNanos() - nanos > SAMPLE_LIFETIME_NANOS);
@@ -84,6 +90,13 @@ final class ClockHistory {
     }
     if (hadWallClockError && !uninterruptedHosts.contains(coordinator)) {
       interval.recordUnmeasurableOutage();
+    }
+    // Only a peer that kept running can tell a suspension from a forward step of the wall clocks.
+    if (suspensionEndNanos >= 0
+        && !uninterruptedHosts.contains(coordinator)
+        && health.listConnectedMembers(coordinator).stream()
+            .noneMatch(uninterruptedHosts::contains)) {
+      interval.recordStandstill(suspensionEndNanos);
     }
   }
 }

@@ -143,7 +143,10 @@ final class DataLossFaults {
    * that it reached know of that loss, so no check could refuse their forced removal.
    */
   boolean tryCloneDisk(SimulatedHost host) {
-    if (affectedHost != null || !host.isRunning() || host.getNode().getTopology().getDurableView() == null || !tryClaimHost(host)) {
+    if (affectedHost != null
+        || !host.isRunning()
+        || host.getNode().getTopology().getDurableView() == null
+        || !tryClaimHost(host)) {
       return false;
     }
     allowsFurtherLoss = false;

@@ -1,6 +1,5 @@
 package dev.weir.sim.random;
 
-import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import static dev.weir.sim.random.FaultInjector.MAX_HOST_COUNT;
 
 import dev.weir.core.net.NodeId;
@@ -11,6 +10,7 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,13 +80,14 @@ final class HealthHistory {
             .toArray();
     for (int i : indexes) {
       if (diskHealthySinceNanos[i] == UNHEALTHY
- || hosts.get(i).getDisk().hasAnomaly(Anomaly.READ_ERROR)
+          || hosts.get(i).getDisk().hasAnomaly(Anomaly.READ_ERROR)
           || !isMember(hosts.get(i), cluster.getView())
           || Arrays.stream(indexes).anyMatch(j -> connectedSinceNanos[i][j] == UNHEALTHY)) {
         return false;
       }
     }
-    return !networkFaults.dropsMessages() && cluster.getView().getTransferringPlacements().isEmpty();
+    return !networkFaults.dropsMessages()
+        && cluster.getView().getTransferringPlacements().isEmpty();
   }
 
   /** Returns the members that have been connected to {@code host} for the recovery time. */

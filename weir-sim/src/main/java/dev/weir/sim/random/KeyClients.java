@@ -104,7 +104,10 @@ final class KeyClients {
   Write createWrite() {
     boolean changesWriter = isFailoverDue || random.nextDouble() < writerChangeShare;
     if (changesWriter) {
-      writerIndex = isFailoverDue ? (writerIndex + 1) % WRITER_COUNT : random.nextInt(NO_WRITER, WRITER_COUNT);
+      writerIndex =
+          isFailoverDue
+              ? (writerIndex + 1) % WRITER_COUNT
+              : random.nextInt(NO_WRITER, WRITER_COUNT);
       isFailoverDue = false;
     }
     String writer = writerIndex == NO_WRITER ? null : "writer" + writerIndex;

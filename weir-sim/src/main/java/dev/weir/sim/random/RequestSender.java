@@ -1,12 +1,11 @@
 package dev.weir.sim.random;
 
 import dev.weir.core.Node;
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.range.RangeResult;
-import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -189,7 +188,11 @@ final class RequestSender {
       return response.getErrorMessage();
     }
     if (response.getResult() instanceof RangeResult page) {
-      return page.entries().stream().map(it -> KeyClients.getValueNames(it.result().siblings())).toList() + " lastKey=" + page.lastKey();
+      return page.entries().stream()
+              .map(it -> KeyClients.getValueNames(it.result().siblings()))
+              .toList()
+          + " lastKey="
+          + page.lastKey();
     }
     return response.getResult() instanceof ReadResult read
         ? read.source() + " " + KeyClients.getValueNames(read.siblings())

@@ -1,15 +1,15 @@
 package dev.weir.sim.random;
 
-import dev.weir.core.range.RangeQuery;
-import dev.weir.core.store.KeyRange;
-import dev.weir.core.coordinator.ReadResult;
-import dev.weir.protocol.WriteOutcome;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -149,7 +149,8 @@ final class Workload {
   }
 
   private TrackedKey addKey() {
-    String name = keyPrefix + keys.size() + "{" + keyPrefix.charAt(0) + keys.size() % TAG_COUNT + "}";
+    String name =
+        keyPrefix + keys.size() + "{" + keyPrefix.charAt(0) + keys.size() % TAG_COUNT + "}";
     Key key = Key.of(name);
     var tracked =
         new TrackedKey(
@@ -260,7 +261,8 @@ final class Workload {
   }
 
   private void sendRead(TrackedKey tracked, Request request) {
-    request.sendRead(tracked.key, random.nextInt(5) == 0, result -> handleRead(tracked, request, result));
+    request.sendRead(
+        tracked.key, random.nextInt(5) == 0, result -> handleRead(tracked, request, result));
   }
 
   /** A page reports the keys that it passes over as having no value. */
@@ -287,13 +289,19 @@ final class Workload {
     tracked.clients.recordRead(result);
   }
 
-  private void checkRead(TrackedKey tracked, Request request, ReadSource source, Set<String> values) {
+  private void checkRead(
+      TrackedKey tracked, Request request, ReadSource source, Set<String> values) {
     Optional<String> violation =
         source == ReadSource.QUORUM
             ? tracked.oracle.checkQuorumRead(values, request.interval)
             : tracked.oracle.checkRead(values, request.interval);
-    reportViolation(tracked, () -> source + " read with " + request.interval + " returned " + values, violation);
-    if (source == ReadSource.QUORUM && violation.isEmpty() && tracked.oracle.showsRestartedSequence(values)) {
+    reportViolation(
+        tracked,
+        () -> source + " read with " + request.interval + " returned " + values,
+        violation);
+    if (source == ReadSource.QUORUM
+        && violation.isEmpty()
+        && tracked.oracle.showsRestartedSequence(values)) {
       faults.counters().increment("read of a restarted sequence");
     }
   }

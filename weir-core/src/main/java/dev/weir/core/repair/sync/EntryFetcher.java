@@ -126,9 +126,7 @@ final class EntryFetcher {
    * first, because its collectable part may still replace a local version.
    */
   KeyState collectState(Target target, KeyState state) {
-    return state.collect(
-        store.getWatermarkMs(target.partitionIndex()),
-        context.node().clock().getExpiryCutoffMillis());
+    return state.collect(store.getWatermarkMs(target.partitionIndex()));
   }
 
   private CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {
