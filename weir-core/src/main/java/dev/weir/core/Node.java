@@ -76,8 +76,7 @@ public final class Node {
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
     transfers =
-        new TransferExecutor(
-            context, topology, repair, scheduler, operations, lastCopies::isTrackingLoss);
+        new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
     hintReceiver =
         new HintReceiver(
             context,
@@ -85,7 +84,8 @@ public final class Node {
             (partitionIndex, source, entries) ->
                 repair
                     .getPartitionSync()
-                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF));
+                    .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
+            repair.getPartitionSync()::isPullingMissedWrites);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class HandoffTest {
   private static final String KEY = "{vehicle}";
+  private static final int DESCRIBE_ID = 50;
   private static final int OFFER_ID = 80;
   private static final int OFFER_RESPONSE_ID = OFFER_ID + 128;
   private static final Duration ONE_SECOND = Duration.ofSeconds(1);
@@ -97,6 +98,20 @@ class HandoffTest {
     replicas.get(2).start();
     assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
     assertThat(getStatus().removedCount()).isEqualTo(1_100);
+  }
+
+  @Test
+  void confirmsHintsWithoutValuesAfterTheOwnerHasPulled() {
+    cluster.runFor(Duration.ofSeconds(60));
+    crashReplicas(2);
+    writeKeys(0, 1_000);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().delayFrames(replicas.get(2).getId(), DESCRIBE_ID, 4_000);
+
+    replicas.get(2).start();
+    cluster.runUntil(() -> getStatus().removedCount() == 1_000, Duration.ofSeconds(60));
+
+    assertThat(fallback.getNode().getRepair().getStatus().bytesSent()).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each partition has two independent streams of offers. New keys go to the responsive owners at
  * once. A scan serves owners that missed some, so an outage costs one scan when it ends, however
- * long it lasts.
+ * long it lasts. An owner defers the scan until it has pulled from the replicas, so it fetches no
+ * key twice and confirms most hints by their metadata alone.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -51,6 +53,7 @@ public final class Handoff {
   private static final long OFFER_TIMEOUT_MS = 10_000;
 
   private static final long PROBE_TIMEOUT_MS = 2_000;
+  private static final long PULL_POLL_MS = 500;
 
   private final NodeContext context;
   private final EventLoop loop;
@@ -155,9 +158,27 @@ public final class Handoff {
       context
           .rpc()
           .call(
-              owner, HintOffer.METHOD, new HintOffer(partition.index, List.of()), PROBE_TIMEOUT_MS)
+              owner,
+              HintOffer.METHOD,
+              new HintOffer(partition.index, List.of(), false),
+              PROBE_TIMEOUT_MS)
           .whenComplete((epoch, failure) -> recipient.finishProbe(failure, loop.getNanos()));
     }
+  }
+
+  private void awaitPull(HintedPartition partition, NodeId owner) {
+    var poll = new HintOffer(partition.index, List.of(), true);
+    Futures.detachFuture(
+        loop,
+        Futures.repeatUntilDone(
+                loop,
+                () ->
+                    loop.delayMillis(PULL_POLL_MS)
+                        .thenCompose(
+                            elapsed ->
+                                context.rpc().call(owner, HintOffer.METHOD, poll, PROBE_TIMEOUT_MS))
+                        .thenApply(epoch -> epoch != HintOffer.DEFERRED))
+            .whenComplete((result, failure) -> partition.pullingOwners.remove(owner)));
   }
 
   /** Returns the placement, if this node owns the partition in neither of its views. */
@@ -197,7 +218,9 @@ public final class Handoff {
                     .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
                     .filter(entry -> !entry.state().isEmpty())
                     .toList())
-        .thenCompose(entries -> deliverEntries(partition, entries, targets))
+        .thenCompose(
+            entries ->
+                deliverOffer(partition, new HintOffer(partition.index, entries, false), targets))
         .exceptionally(this::confirmNoOwner)
         .thenAccept(
             confirmedOwners -> {
@@ -221,6 +244,7 @@ public final class Handoff {
         partition.startScan(
             loop.getNanos(),
             partition.owners.stream()
+                .filter(owner -> !partition.pullingOwners.contains(owner))
                 .filter(owner -> isResponsive(owner) || canTakeScanPage(owner))
                 .toList());
       }
@@ -250,7 +274,8 @@ public final class Handoff {
         .thenCompose(
             page -> {
               partition.scanCursor = page.nextCursor();
-              return deliverEntries(partition, page.entries(), targets);
+              return deliverOffer(
+                  partition, new HintOffer(partition.index, page.entries(), true), targets);
             })
         .exceptionally(this::confirmNoOwner)
         .thenAccept(
@@ -274,21 +299,23 @@ public final class Handoff {
         .exceptionally(this::failLoop);
   }
 
-  /** Returns the targets that confirmed {@code entries}, after deleting them if all owners did. */
-  private CompletableFuture<List<NodeId>> deliverEntries(
-      HintedPartition partition, List<KeyEntry> entries, List<NodeId> targets) {
-    if (entries.isEmpty()) {
+  /**
+   * Returns the targets that confirmed {@code offer}, after deleting its keys if all owners did.
+   */
+  private CompletableFuture<List<NodeId>> deliverOffer(
+      HintedPartition partition, HintOffer offer, List<NodeId> targets) {
+    if (offer.entries().isEmpty()) {
       return CompletableFuture.completedFuture(targets);
     }
     List<NodeId> confirmedOwners = new ArrayList<>();
     return CompletableFuture.allOf(
             targets.stream()
-                .map(target -> sendOffer(partition, entries, target, confirmedOwners))
+                .map(target -> sendOffer(partition, offer, target, confirmedOwners))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             unused ->
                 confirmedOwners.containsAll(partition.owners)
-                    ? removeEntries(partition, entries)
+                    ? removeEntries(partition, offer.entries())
                     : CompletableFuture.completedFuture(0))
         .thenApply(
             count -> {
@@ -298,13 +325,10 @@ public final class Handoff {
   }
 
   private CompletableFuture<Void> sendOffer(
-      HintedPartition partition,
-      List<KeyEntry> entries,
-      NodeId target,
-      List<NodeId> confirmedOwners) {
+      HintedPartition partition, HintOffer offer, NodeId target, List<NodeId> confirmedOwners) {
     return context
         .rpc()
-        .call(target, HintOffer.METHOD, new HintOffer(partition.index, entries), OFFER_TIMEOUT_MS)
+        .call(target, HintOffer.METHOD, offer, OFFER_TIMEOUT_MS)
         .handle(
             (epoch, failure) -> {
               if (failure != null) {
@@ -314,8 +338,11 @@ public final class Handoff {
               }
               getRecipient(target).recordSuccess();
               if (epoch == partition.epoch) {
-                confirmedCount += entries.size();
+                confirmedCount += offer.entries().size();
                 confirmedOwners.add(target);
+              } else if (epoch == HintOffer.DEFERRED) {
+                partition.pullingOwners.add(target);
+                awaitPull(partition, target);
               } else {
                 topology.onEpochMismatch(target);
               }

@@ -7,10 +7,17 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 
-/** The metadata of some keys that the sender holds and that an owner may lack. */
-public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
+/**
+ * The metadata of some keys that the sender holds and that an owner may lack.
+ *
+ * @param isDeferrable whether the owner may answer {@link #DEFERRED}
+ */
+public record HintOffer(int partitionIndex, List<KeyEntry> entries, boolean isDeferrable) {
   /** The answer of a node that is neither a replica nor the transfer target. */
   static final long NOT_AN_OWNER = -1;
+
+  /** The answer of an owner that is pulling the partition's missed writes from a replica. */
+  static final long DEFERRED = -2;
 
   private static final Codec<List<KeyEntry>> ENTRIES_CODEC = Codec.listOf(KeyEntry.METADATA_CODEC);
 
@@ -24,7 +31,10 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
               (offer, output) -> {
                 Wire.writeVarLong(output, offer.partitionIndex);
                 ENTRIES_CODEC.encode(offer.entries, output);
+                output.writeBoolean(offer.isDeferrable);
               },
-              input -> new HintOffer(Wire.readVarInt(input), ENTRIES_CODEC.decode(input))),
+              input ->
+                  new HintOffer(
+                      Wire.readVarInt(input), ENTRIES_CODEC.decode(input), input.readBoolean())),
           Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
 }

@@ -8,6 +8,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Answers hint offers. It confirms one only if this node owned the partition, at one durable
@@ -25,11 +26,14 @@ public final class HintReceiver {
   private final NodeContext context;
   private final Topology topology;
   private final Fetcher fetcher;
+  private final IntPredicate isPulling;
 
-  public HintReceiver(NodeContext context, Topology topology, Fetcher fetcher) {
+  public HintReceiver(
+      NodeContext context, Topology topology, Fetcher fetcher, IntPredicate isPulling) {
     this.context = context;
     this.topology = topology;
     this.fetcher = fetcher;
+    this.isPulling = isPulling;
   }
 
   public void start() {
@@ -40,6 +44,9 @@ public final class HintReceiver {
     long epoch = getOwnedEpoch(offer.partitionIndex());
     if (epoch == HintOffer.NOT_AN_OWNER) {
       return CompletableFuture.completedFuture(epoch);
+    }
+    if (offer.isDeferrable() && isPulling.test(offer.partitionIndex())) {
+      return CompletableFuture.completedFuture(HintOffer.DEFERRED);
     }
     return fetcher
         .fetchMissing(offer.partitionIndex(), sender, offer.entries())

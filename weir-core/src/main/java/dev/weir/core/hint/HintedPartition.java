@@ -28,6 +28,10 @@ final class HintedPartition {
   final List<NodeId> owners;
 
   final Set<NodeId> laggingOwners;
+
+  /** Owners that answered {@link HintOffer#DEFERRED}. They join no scan until their pull ends. */
+  final Set<NodeId> pullingOwners = new LinkedHashSet<>();
+
   private final Set<Key> newKeys = new LinkedHashSet<>();
   private long newKeysDueNanos;
   boolean isOfferingNewKeys;

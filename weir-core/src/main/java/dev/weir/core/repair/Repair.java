@@ -85,6 +85,11 @@ public final class Repair {
     return exchange.getSyncLagsMs();
   }
 
+  /** Returns false for a peer that is unreachable or cooling down. */
+  public boolean isPeerUsable(NodeId peer) {
+    return context.isPeerUsable().test(peer);
+  }
+
   public CatchUp getCatchUp() {
     return catchUp;
   }

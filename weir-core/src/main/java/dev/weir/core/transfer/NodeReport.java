@@ -2,10 +2,7 @@ package dev.weir.core.transfer;
 
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.scheduler.QueueState;
-import dev.weir.core.scheduler.WorkClass;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What a node tells whoever watches transfers.
@@ -14,14 +11,9 @@ import java.util.Map;
  *     copies
  * @param caughtUp whether it is caught up on the partition in the request
  * @param transfers the transfers of which it is the target
- * @param queueStates the state of its scheduler for each work class
  */
 public record NodeReport(
-    long durableEpoch,
-    boolean holdsData,
-    boolean caughtUp,
-    List<Progress> transfers,
-    Map<WorkClass, QueueState> queueStates) {
+    long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 

@@ -13,8 +13,6 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.scheduler.QueueState;
-import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,16 +33,20 @@ import org.slf4j.LoggerFactory;
  * The target's work in one state of a transfer. It retries until it is cancelled, which happens
  * when the view shows another state.
  *
- * <p>COPYING: one bulk sync, then the request to fence. FENCED: syncs from the old replicas until a
- * {@link FinalSyncQuorum} is reached, then the request to commit.
+ * <p>COPYING: a sync from any old replica that is caught up, or else from all, then the request to
+ * fence. FENCED: syncs from the old replicas until a {@link FinalSyncQuorum} is reached, then the
+ * request to commit.
  */
 final class TransferAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransferAttempt.class);
   private static final long MIN_RETRY_DELAY_MS = 10;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
 
-  /** Well below the idle time after which a transfer loses its concurrency slot. */
-  private static final long THROTTLE_POLL_MS = 1_000;
+  /** A local sync that is pending for longer means that the disk has stalled. */
+  private static final long STALLED_DISK_MS = 2_000;
+
+  /** No rate limit explains a longer wait for one page. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /**
    * What the view asks of the target.
@@ -63,11 +65,12 @@ final class TransferAttempt {
       Transfer transfer = placement.requireTransfer();
       List<NodeId> sources = new ArrayList<>(placement.replicas());
       boolean lacksCopy = sources.removeIf(view::isBanned) || transfer.forced();
-      if (transfer.state() == TransferState.COPYING) {
-        boolean usesSource = !transfer.forced() && sources.contains(transfer.source());
-        sources.removeIf(node -> node.equals(transfer.source()) != usesSource);
+      if (transfer.state() == TransferState.COPYING && transfer.forced()) {
+        sources.remove(transfer.source());
       }
+      // The first source is preferred among idle ones.
       Collections.sort(sources);
+      Collections.rotate(sources, (int) (transfer.id() % placement.replicas().size()));
       return new Task(
           placement.partitionIndex(),
           placement.epoch(),
@@ -92,7 +95,6 @@ final class TransferAttempt {
   private final EventLoop loop;
   private final Topology topology;
   private final Repair repair;
-  private final Scheduler scheduler;
   private final TransferLog log;
   private final Task task;
   private final History history;
@@ -102,10 +104,16 @@ final class TransferAttempt {
   private final Set<NodeId> busySources = new HashSet<>();
 
   private final Map<NodeId, Long> scannedKeyCounts = new HashMap<>();
-  private long lastProgressNanos;
+  private final Set<NodeId> copiedSources = new HashSet<>();
 
-  /** Retries that wait for a scheduler and then fail again must not keep the transfer's slot. */
-  private boolean hasFailedSinceProgress;
+  /** Sources whose first sync is queued or running. */
+  private final Set<NodeId> awaitedSources = new HashSet<>();
+
+  /** Sources whose latest sync failed. Retries that only wait must not keep the transfer's slot. */
+  private final Set<NodeId> failedSources = new HashSet<>();
+
+  private long lastProgressNanos;
+  private long idleSinceNanos;
 
   private boolean syncing = true;
   private boolean cancelled;
@@ -114,7 +122,6 @@ final class TransferAttempt {
       NodeContext context,
       Topology topology,
       Repair repair,
-      Scheduler scheduler,
       TransferLog log,
       Task task,
       History history) {
@@ -122,17 +129,16 @@ final class TransferAttempt {
     this.loop = context.loop();
     this.topology = topology;
     this.repair = repair;
-    this.scheduler = scheduler;
     this.log = log;
     this.task = task;
     this.history = history;
     this.quorum = new FinalSyncQuorum(task.sources());
-    this.lastProgressNanos = loop.getNanos();
+    recordActivity();
   }
 
   void start() {
     if (task.transfer().state() == TransferState.COPYING) {
-      copyPartition(0);
+      task.sources().forEach(source -> copyPartition(source, 0));
     } else {
       long viewEpoch = Objects.requireNonNull(topology.getView()).getEpoch();
       task.sources().forEach(source -> awaitFence(source, viewEpoch, 0));
@@ -153,24 +159,49 @@ final class TransferAttempt {
   }
 
   NodeReport.Progress getProgress() {
+    if (isWaitingForCapacity()) {
+      idleSinceNanos = loop.getNanos();
+    }
     return new NodeReport.Progress(
         task.transfer().id(),
         history.copiedKeyCount,
-        TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - lastProgressNanos));
+        TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - idleSinceNanos));
   }
 
-  private void copyPartition(int failureCount) {
-    NodeId source =
-        task.sources().get((task.partitionIndex() + failureCount) % task.sources().size());
+  /** Between healthy nodes, a sync that does not fail is delayed only by slots and rate limits. */
+  private boolean isWaitingForCapacity() {
+    return syncing
+        && loop.getNanos() - lastProgressNanos < MAX_WAIT_NANOS
+        && context.store().getStatus().oldestPendingSyncMs() < STALLED_DISK_MS
+        && awaitedSources.stream()
+            .anyMatch(source -> repair.isPeerUsable(source) && !failedSources.contains(source));
+  }
+
+  private void recordActivity() {
+    lastProgressNanos = loop.getNanos();
+    idleSinceNanos = lastProgressNanos;
+  }
+
+  private void copyPartition(NodeId source, int failureCount) {
     syncFrom(
         source,
         result -> {
-          syncing = false;
-          if (!task.hung()) {
-            requestNextState(0);
+          copiedSources.add(source);
+          if (result.wasSourceCaughtUp() || copiedSources.containsAll(task.sources())) {
+            syncing = false;
+            if (!task.hung()) {
+              requestNextState(0);
+            }
+          } else {
+            retryLater(failureCount, count -> copyPartition(source, count));
           }
         },
-        () -> retryLater(failureCount, this::copyPartition));
+        () -> retryLater(failureCount, count -> copyPartition(source, count)));
+  }
+
+  /** Repeated syncs from a source that is not caught up are no progress. */
+  private boolean hasSynced(NodeId source) {
+    return copiedSources.contains(source) || quorum.hasSynced(source);
   }
 
   /** Polls {@code source} until it has persisted {@code viewEpoch}, which includes the fence. */
@@ -255,12 +286,12 @@ final class TransferAttempt {
     scannedKeyCounts.remove(source);
     CompletableFuture<SyncResult> sync =
         repair.getPartitionSync().syncFrom(task.partitionIndex(), source, options);
-    if (!quorum.hasSynced(source)) {
-      watchThrottling(source, sync);
+    if (!hasSynced(source)) {
+      awaitedSources.add(source);
     }
     Futures.handleOutcome(
         loop,
-        sync,
+        sync.whenComplete((result, failure) -> awaitedSources.remove(source)),
         result -> {
           if (syncing) {
             onSuccess.accept(result);
@@ -270,36 +301,10 @@ final class TransferAttempt {
           if (syncing) {
             LOGGER.debug("transfer id={}: {}", task.transfer().id(), failure.getMessage());
             topology.onEpochMismatch(source);
-            hasFailedSinceProgress = true;
+            failedSources.add(source);
             onFailure.run();
           }
         });
-  }
-
-  /** Keeps the time that {@code sync} waits for a scheduler from counting as idle time. */
-  private void watchThrottling(NodeId source, CompletableFuture<SyncResult> sync) {
-    loop.scheduleMillis(
-        THROTTLE_POLL_MS,
-        () -> {
-          if (syncing && !sync.isDone()) {
-            Futures.handleOutcome(
-                loop, requestReport(source), this::recordThrottling, failure -> {});
-            watchThrottling(source, sync);
-          }
-        });
-  }
-
-  /** One throttled end must not hide that the other is blocked or does not answer. */
-  private void recordThrottling(NodeReport sourceReport) {
-    QueueState local = scheduler.getQueueState(task.workClass());
-    QueueState remote = sourceReport.queueStates().get(task.workClass());
-    if (syncing
-        && !hasFailedSinceProgress
-        && (local == QueueState.THROTTLED || remote == QueueState.THROTTLED)
-        && local != QueueState.BLOCKED
-        && remote != QueueState.BLOCKED) {
-      lastProgressNanos = loop.getNanos();
-    }
   }
 
   private CompletableFuture<NodeReport> requestReport(NodeId source) {
@@ -311,10 +316,10 @@ final class TransferAttempt {
   private void recordProgress(NodeId source, SyncProgress progress) {
     long newKeyCount = progress.scannedKeyCount() - scannedKeyCounts.getOrDefault(source, 0L);
     scannedKeyCounts.put(source, progress.scannedKeyCount());
-    if (!quorum.hasSynced(source)) {
-      history.copiedKeyCount += newKeyCount;
-      hasFailedSinceProgress = false;
-      lastProgressNanos = loop.getNanos();
+    if (!hasSynced(source)) {
+      history.copiedKeyCount += Math.max(0, newKeyCount); // A pull that restarts counts from 0.
+      failedSources.remove(source);
+      recordActivity();
     }
     if (task.hung() && 2 * progress.scannedKeyCount() >= progress.expectedKeyCount()) {
       syncing = false;
@@ -324,7 +329,7 @@ final class TransferAttempt {
   /** Repeats even after a success, which leaves the attempt running only if the view is late. */
   private void requestNextState(int failureCount) {
     if (failureCount == 0) {
-      lastProgressNanos = loop.getNanos();
+      recordActivity();
     }
     CompletableFuture<Boolean> advanced =
         Futures.toOptional(loop, log.advanceTransfer(task.transfer().id(), task.transfer().state()))

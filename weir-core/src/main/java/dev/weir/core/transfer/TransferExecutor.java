@@ -5,10 +5,6 @@ import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
-import dev.weir.core.scheduler.QueueState;
-import dev.weir.core.scheduler.Scheduler;
-import dev.weir.core.scheduler.WorkClass;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +22,6 @@ public final class TransferExecutor {
   private final NodeContext context;
   private final Topology topology;
   private final Repair repair;
-  private final Scheduler scheduler;
   private final TransferLog log;
   private final BooleanSupplier isTrackingLoss;
   private final Map<Long, TransferAttempt> attempts = new TreeMap<>();
@@ -35,13 +30,11 @@ public final class TransferExecutor {
       NodeContext context,
       Topology topology,
       Repair repair,
-      Scheduler scheduler,
       TransferLog log,
       BooleanSupplier isTrackingLoss) {
     this.context = context;
     this.topology = topology;
     this.repair = repair;
-    this.scheduler = scheduler;
     this.log = log;
     this.isTrackingLoss = isTrackingLoss;
     context
@@ -80,7 +73,7 @@ public final class TransferExecutor {
       previous.remove(transferId);
     } else {
       var history = attempt == null ? new TransferAttempt.History() : attempt.getHistory();
-      attempt = new TransferAttempt(context, topology, repair, scheduler, log, task, history);
+      attempt = new TransferAttempt(context, topology, repair, log, task, history);
       context.loop().execute(attempt::start);
     }
     attempts.put(transferId, attempt);
@@ -99,15 +92,10 @@ public final class TransferExecutor {
 
   private NodeReport buildReport(int partitionIndex) {
     ClusterView durableView = topology.getDurableView();
-    Map<WorkClass, QueueState> queueStates = new EnumMap<>(WorkClass.class);
-    for (WorkClass workClass : WorkClass.values()) {
-      queueStates.put(workClass, scheduler.getQueueState(workClass));
-    }
     return new NodeReport(
         durableView == null ? 0 : durableView.getEpoch(),
         !context.store().getPartitionsWithData().isEmpty() || isTrackingLoss.getAsBoolean(),
         partitionIndex >= 0 && repair.getCatchUp().isCaughtUp(partitionIndex),
-        attempts.values().stream().map(TransferAttempt::getProgress).toList(),
-        queueStates);
+        attempts.values().stream().map(TransferAttempt::getProgress).toList());
   }
 }

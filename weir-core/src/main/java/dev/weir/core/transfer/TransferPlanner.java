@@ -12,7 +12,6 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -34,14 +33,14 @@ public final class TransferPlanner {
   public static final Setting<OptionalLong> STALL_TIMEOUT_MS =
       Setting.ofLongOrOff("transfer.stall_timeout_ms", "30000", 1, TimeUnit.DAYS.toMillis(30));
   public static final Setting<Integer> CONCURRENCY =
-      Setting.ofInt("transfer.concurrency_per_node", 4, 1, 64);
+      Setting.ofInt("transfer.concurrency_per_node", 8, 1, 64);
   public static final List<Setting<?>> SETTINGS = List.of(STALL_TIMEOUT_MS, CONCURRENCY);
 
   /** A transfer that is idle for this long gives up its concurrency slot, so it blocks no other. */
   private static final long IDLE_AFTER_MS = 3_000;
 
   /** Idle transfers still double their partition's writes, so their number is bounded too. */
-  private static final int MAX_TOTAL_PER_SLOT = 4;
+  private static final int MAX_IDLE_TRANSFER_COUNT = 8;
 
   private static final int MAX_CLUSTER_TRANSFER_COUNT = 1_024;
   private static final long REPLAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -59,9 +58,6 @@ public final class TransferPlanner {
 
   private final Map<Integer, Long> abortNanosByPartition = new HashMap<>();
   private final Set<NodeId> unreachableNodes = new TreeSet<>();
-
-  /** Unreachable nodes from which a transfer has stalled. Later transfers do without them. */
-  private final Set<NodeId> bypassedSources = new HashSet<>();
 
   private @Nullable PlacementGoal goal;
 
@@ -123,7 +119,6 @@ public final class TransferPlanner {
     unreachableNodes.removeIf(node -> view.getMember(node) == null);
     Set<NodeId> nodes = new TreeSet<>(unreachableNodes);
     for (Placement placement : view.getTransferringPlacements()) {
-      nodes.add(placement.requireTransfer().source());
       nodes.add(placement.requireTransfer().target());
     }
     return nodes;
@@ -132,7 +127,6 @@ public final class TransferPlanner {
   public void recordReports(Set<NodeId> askedNodes, Map<NodeId, NodeReport> reports) {
     unreachableNodes.addAll(askedNodes);
     unreachableNodes.removeAll(reports.keySet());
-    bypassedSources.retainAll(unreachableNodes);
   }
 
   /** Aborts the transfer, and delays the partition's next one. */
@@ -180,9 +174,6 @@ public final class TransferPlanner {
       editor.forceTransfer(transfer.id());
     } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE)) {
       abortTransfer(editor, placement, "no progress for " + idleMs + " ms");
-      if (unreachableNodes.contains(transfer.source())) {
-        bypassedSources.add(transfer.source());
-      }
     }
   }
 
@@ -197,11 +188,8 @@ public final class TransferPlanner {
       return;
     }
     for (PlacementGoal.Step step : steps) {
-      boolean forced =
-          editor.getRoster().isBanned(step.source()) || bypassedSources.contains(step.source());
-      if (!unreachableNodes.contains(step.target())
-          && slots.hasFreeSlot(step.target())
-          && (forced || slots.hasFreeSlot(step.source()))) {
+      if (!unreachableNodes.contains(step.target()) && slots.hasFreeSlot(step.target())) {
+        boolean forced = editor.getRoster().isBanned(step.source());
         editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
         slots.reserveSlots(editor.getPlacement(partitionIndex).requireTransfer());
         return;
@@ -209,7 +197,7 @@ public final class TransferPlanner {
     }
   }
 
-  /** Counts the transfers of each node, in either direction. */
+  /** Counts the transfers of each target. It chooses its sources, so they need no limit here. */
   private final class Slots {
     private final Map<NodeId, Integer> totalCounts = new HashMap<>();
     private final Map<NodeId, Integer> activeCounts = new HashMap<>();
@@ -218,17 +206,14 @@ public final class TransferPlanner {
     void reserveSlots(Transfer transfer) {
       int active = monitor.getIdleMs(transfer) < IDLE_AFTER_MS ? 1 : 0;
       clusterActiveCount += active;
-      for (NodeId node : List.of(transfer.source(), transfer.target())) {
-        totalCounts.merge(node, 1, Integer::sum);
-        activeCounts.merge(node, active, Integer::sum);
-      }
+      totalCounts.merge(transfer.target(), 1, Integer::sum);
+      activeCounts.merge(transfer.target(), active, Integer::sum);
     }
 
     boolean hasFreeSlot(NodeId node) {
-      int maxTotal = unreachableNodes.contains(node) ? 1 : concurrency * MAX_TOTAL_PER_SLOT;
       return clusterActiveCount < MAX_CLUSTER_TRANSFER_COUNT
           && activeCounts.getOrDefault(node, 0) < concurrency
-          && totalCounts.getOrDefault(node, 0) < maxTotal;
+          && totalCounts.getOrDefault(node, 0) < concurrency + MAX_IDLE_TRANSFER_COUNT;
     }
   }
 }

@@ -36,6 +36,7 @@ class ThrottledTransferTest {
         SimulatedCluster.builder()
             .setting("scheduler.max_bytes_per_second", "65536")
             .setting("scheduler.floor_bytes_per_second", "65536")
+            .setting("transfer.concurrency_per_node", "4")
             .setting("transfer.stall_timeout_ms", "5000"),
         VALUE);
   }
@@ -101,24 +102,40 @@ class ThrottledTransferTest {
   }
 
   @Test
-  void throttledTargetDoesNotHideStalledSource() {
+  void throttledTargetDoesNotHideStalledReplicas() {
     startThrottledCluster();
     driver.joinNewHost();
-    String leaderName = driver.waitForLeader().getId().name();
-    TransferStatus transfer =
-        listTransfers().stream()
-            .filter(it -> !it.source().equals(leaderName))
-            .findFirst()
-            .orElseThrow();
+    TransferStatus transfer = listTransfers().get(0);
+    NodeId leader = driver.waitForLeader().getId();
+    List<NodeId> replicas = cluster.getView().getPlacement(transfer.partition()).replicas();
+    replicas.stream()
+        .filter(replica -> !replica.equals(leader))
+        .limit(2)
+        .forEach(it -> cluster.getHost(it).getDisk().setCondition(SimulatedDisk.Condition.STALLED));
+    // The third replica supplies the keys, and the transfer is idle from then on.
+    SimulatedHost target = cluster.getHost(new NodeId(transfer.target()));
+    long keyCount = cluster.getHost(replicas.get(0)).getStore().getKeyCount(transfer.partition());
+    cluster.runUntil(
+        () -> target.getStore().getKeyCount(transfer.partition()) == keyCount,
+        ClusterDriver.TIMEOUT);
 
-    cluster
-        .getHost(new NodeId(transfer.source()))
-        .getDisk()
-        .setCondition(SimulatedDisk.Condition.STALLED);
+    cluster.runUntil(
+        () -> cluster.getView().getPlacement(transfer.partition()).transfer() == null,
+        Duration.ofSeconds(30));
+
+    assertThat(cluster.getView().getPlacement(transfer.partition()).replicas()).isEqualTo(replicas);
+  }
+
+  @Test
+  void waitingForStalledTargetDiskIsIdleTime() {
+    startThrottledCluster();
+    SimulatedHost target = driver.joinNewHost();
+    cluster.runFor(Duration.ofSeconds(1));
+    target.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    long transferId = listTransfers().get(0).id();
+
     cluster.runFor(Duration.ofSeconds(10));
 
-    assertThat(listTransfers()).noneMatch(it -> it.id() == transfer.id());
-    assertThat(cluster.getView().getPlacement(transfer.partition()).replicas())
-        .contains(new NodeId(transfer.source()));
+    assertThat(listTransfers()).noneMatch(it -> it.id() == transferId);
   }
 }

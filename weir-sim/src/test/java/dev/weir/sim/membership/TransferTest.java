@@ -188,8 +188,8 @@ class TransferTest {
   }
 
   @Test
-  void transfersFromADeadSourceFinishAfterTheStallTimeout() {
-    startCluster(5, "5000");
+  void transfersFromADeadSourceCopyFromTheOtherReplicas() {
+    startCluster(5, "off");
     cluster.getHost(4).cutPower();
 
     driver.joinNewHost();
@@ -220,6 +220,18 @@ class TransferTest {
   }
 
   @Test
+  void leavingNodeDoesNotLimitItsReceivers() {
+    startCluster(4, "off");
+    NodeId leaving = cluster.getHost(3).getId();
+    driver.runOperation(it -> it.hangTransfers(null, 100));
+
+    driver.runOperation(it -> it.removeNode(leaving, false, false));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getView().getTransferringPlacements()).hasSize(12);
+  }
+
+  @Test
   void forcedRemovalRestoresThreeCopies() {
     startCluster(5, "30000");
     SimulatedHost destroyed = cluster.getHost(4);
@@ -238,6 +250,7 @@ class TransferTest {
     startCluster(5, "30000");
     cluster.getHost(3).cutPower();
     cluster.getHost(4).cutPower();
+    driver.waitForLeader();
 
     driver.runOperation(it -> it.removeNode(new NodeId("n3"), true, true, false));
 

@@ -162,7 +162,6 @@ public final class Exchange {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
         SyncOptions options = createOptions(partitionIndex);
         startPull(
-            peer,
             tracker,
             () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
       }
@@ -191,9 +190,7 @@ public final class Exchange {
     if (!buckets.isEmpty()) {
       int partitionIndex = summary.position().partitionIndex();
       startPull(
-          peer,
-          tracker,
-          () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
+          tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
     }
   }
 
@@ -204,7 +201,7 @@ public final class Exchange {
 
   /** {@code pull} returns the buckets that it has covered. */
   private void startPull(
-      NodeId peer, BucketTracker tracker, Supplier<CompletableFuture<List<BucketDigest>>> pull) {
+      BucketTracker tracker, Supplier<CompletableFuture<List<BucketDigest>>> pull) {
     if (!tracker.beginPull()) {
       return;
     }

@@ -123,10 +123,15 @@ public final class PartitionSync {
                 new SyncRun(session, recoveryPuller.fetcher).pullBuckets(buckets, observer)));
   }
 
-  /** See {@link PartitionRepair#isRecovering}. */
-  public boolean isRecovering(int partitionIndex) {
+  /**
+   * Returns whether this node is pulling writes that it missed, and so the keys of most hints for
+   * it. The refill of an empty copy does not count, because it can take hours.
+   */
+  public boolean isPullingMissedWrites(int partitionIndex) {
     PartitionRepair repair = repairs.get(partitionIndex);
-    return repair != null && repair.isRecovering();
+    return repair != null
+        && repair.isRecovering()
+        && context.partitions().getCompleteTimeMs(partitionIndex) > 0;
   }
 
   /**

@@ -45,7 +45,7 @@ final class SourceSlots {
   /** Grants a slot in a later task. Does nothing if {@code request} is queued or granted. */
   void acquireSlot(Request request) {
     if (!isGranted(request) && queued.add(request)) {
-      loop.execute(this::grantSlots);
+      loop.execute(this::grantSlot);
     }
   }
 
@@ -53,12 +53,13 @@ final class SourceSlots {
   void releaseSlot(Request request) {
     queued.remove(request);
     if (granted.remove(request)) {
-      loop.execute(this::grantSlots);
+      loop.execute(this::grantSlot);
     }
   }
 
-  private void grantSlots() {
-    while (granted.size() < SLOT_COUNT && !queued.isEmpty()) {
+  /** Grants one slot per task, so that idle sources take turns. */
+  private void grantSlot() {
+    if (granted.size() < SLOT_COUNT && !queued.isEmpty()) {
       Request request = queued.first();
       queued.remove(request);
       granted.add(request);

@@ -191,7 +191,7 @@ final class SyncSession {
   CompletableFuture<Void> offerEntries(List<KeyEntry> entries) {
     return target
         .source()
-        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, entries))
+        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, entries, false))
         .thenAccept(
             epoch -> {
               if (epoch != context.getPlacement(partitionIndex).epoch()) {
