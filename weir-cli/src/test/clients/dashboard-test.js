@@ -71,6 +71,17 @@ async function checkFailedChecks(page, status) {
   assert.equal(await page.locator("#health .check").count(), 1);
 }
 
+async function checkTasks(page, status) {
+  const progress = { done_count: 500_000, remaining_count: 9_000_000, rate_per_second: 50_000, remaining_seconds: 180 };
+  const tasks = [
+    { kind: "repair", node: null, running: false, unit: "copies", progress, failed_count: 304, error: MARKUP },
+    { kind: "catch_up", node: "n1", running: true, unit: "keys", progress, failed_count: 0, error: null },
+  ];
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, tasks } }));
+  await waitForText(page, "#tasks tr", /catch-up of n1.*500K keys.*9M keys.*50K keys\/s.*3 min/);
+  await waitForText(page, "#tasks .critical", `304 copies were not repaired; one cause: ${MARKUP}`);
+}
+
 /** Mocks the status of 120 nodes from a real row, with a hint backlog that shrinks at each poll. */
 async function checkLargeCluster(page, status) {
   const nodes = Array.from({ length: 120 }, (_, index) => ({ ...structuredClone(status.nodes[0]), name: `n${index}`, state: "healthy" }));
@@ -111,6 +122,7 @@ async function runChecks() {
     const status = await checkLogin(page);
     await checkLookup(page);
     await checkFailedChecks(page, status);
+    await checkTasks(page, status);
     await checkLargeCluster(page, status);
     await checkUnreachableNode(page);
     assert.equal(await page.locator("img").count(), 0);

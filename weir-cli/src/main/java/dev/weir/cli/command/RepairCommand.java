@@ -6,8 +6,10 @@ import dev.weir.cli.api.AdminClient;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +35,7 @@ public final class RepairCommand {
         });
   }
 
-  @Command(name = "status", description = "Show repair progress since each process started.")
+  @Command(name = "status", description = "Show the progress of repairs, catch-ups and rebalances.")
   void showStatus(@Mixin HostOptions host) {
     host.printReply(host.createQueryClient().get("/v1/repair/status"), RepairCommand::printStatus);
   }
@@ -62,12 +64,13 @@ public final class RepairCommand {
     return result.path("unreachable_nodes").isEmpty() ? 0 : 1;
   }
 
-  private static void printStatus(PrintWriter out, JsonNode status) {
+  static void printStatus(PrintWriter out, JsonNode status) {
     out.printf(
-        "repair is %s: %d trees rebuilt, %d keys repaired%n%n",
-        status.path("running").asBoolean() ? "running" : "idle",
+        "repair %s: %d trees rebuilt, %d keys repaired%n%n",
+        describeState(status),
         status.path("trees_rebuilt").asLong(),
         status.path("keys_repaired").asLong());
+    TaskTable.printTasks(out, status.path("tasks"));
     List<JsonNode> rows = new ArrayList<>();
     for (JsonNode node : status.path("nodes")) {
       ObjectNode row = node.path("repair").deepCopy();
@@ -75,6 +78,7 @@ public final class RepairCommand {
           row.put("name", node.path("name").asText())
               .put("hints", node.path("hint_key_count").asLong())
               .put("pending", row.path("pending_partition_count").asLong())
+              .put("failed", row.path("failed_partition_count").asLong())
               .put("catching_up", row.path("not_caught_up_partition_count").asLong()));
     }
     Table.printRows(
@@ -83,11 +87,28 @@ public final class RepairCommand {
         "name",
         "running",
         "pending",
+        "failed",
         "catching_up",
         "trees_rebuilt",
         "keys_repaired",
         "hints");
     printUnreachable(out, status);
+  }
+
+  private static String describeState(JsonNode status) {
+    Set<String> states = new LinkedHashSet<>();
+    for (JsonNode task : status.path("tasks")) {
+      states.add(
+          switch (task.path("kind").asText()) {
+            case "catch_up" -> "is catching up";
+            case "rebalance" -> "is rebalancing";
+            default -> task.path("running").asBoolean() ? "is running" : "FAILED";
+          });
+    }
+    if (status.path("hint_key_count").asLong() > 0) {
+      states.add("has hints to deliver");
+    }
+    return states.isEmpty() ? "is idle" : String.join(" and ", states);
   }
 
   private static void printUnreachable(PrintWriter out, JsonNode status) {

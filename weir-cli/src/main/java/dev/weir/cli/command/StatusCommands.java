@@ -83,6 +83,7 @@ public final class StatusCommands {
         out.println("  " + check.path("code").asText() + ": " + check.path("message").asText());
       }
       out.println();
+      TaskTable.printTasks(out, status.path("tasks"));
       List<JsonNode> rows = new ArrayList<>();
       status.path("nodes").forEach(node -> rows.add(flattenRow((ObjectNode) node)));
       Table.printRows(

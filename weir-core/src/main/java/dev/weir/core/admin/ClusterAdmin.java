@@ -203,14 +203,15 @@ public final class ClusterAdmin {
   }
 
   public CompletableFuture<ClusterRepairStatus> getRepairStatus() {
-    return collectReports(topology.getView()).thenApply(ClusterRepairStatus::sumReports);
+    return collectReports(topology.getView())
+        .thenCombine(operations.getQuorumStatus(), ClusterRepairStatus::sumReports);
   }
 
   /** Starts a repair on every reachable node, and returns their status just after that. */
   public CompletableFuture<ClusterRepairStatus> startRepair(boolean full) {
     return fanOut
         .callMembers(topology.getView(), START_REPAIR, new RepairRequest(full), QUERY_TIMEOUT_MS)
-        .thenApply(ClusterRepairStatus::sumReports);
+        .thenCombine(operations.getQuorumStatus(), ClusterRepairStatus::sumReports);
   }
 
   /**

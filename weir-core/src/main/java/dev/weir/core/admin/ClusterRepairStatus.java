@@ -1,5 +1,6 @@
 package dev.weir.core.admin;
 
+import dev.weir.core.metadata.QuorumStatus;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
 import java.util.Collection;
@@ -14,12 +15,13 @@ public record ClusterRepairStatus(
     long keysScanned,
     long bytesReceived,
     long hintKeyCount,
+    List<TaskStatus> tasks,
     List<NodeRow> nodes,
     List<NodeId> unreachableNodes) {
 
   public record NodeRow(String name, long hintKeyCount, RepairStatus repair) {}
 
-  static ClusterRepairStatus sumReports(FanOut.Result<NodeReport> fanOut) {
+  static ClusterRepairStatus sumReports(FanOut.Result<NodeReport> fanOut, QuorumStatus quorum) {
     Collection<NodeReport> reports = fanOut.responses().values();
     return new ClusterRepairStatus(
         reports.stream().anyMatch(report -> report.repair().running()),
@@ -28,6 +30,7 @@ public record ClusterRepairStatus(
         sumCounter(reports, RepairStatus::keysScanned),
         sumCounter(reports, RepairStatus::bytesReceived),
         reports.stream().mapToLong(NodeReport::hintKeyCount).sum(),
+        TaskStatus.listTasks(reports, quorum),
         reports.stream()
             .map(report -> new NodeRow(report.name(), report.hintKeyCount(), report.repair()))
             .toList(),

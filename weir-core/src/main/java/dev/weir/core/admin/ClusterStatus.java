@@ -24,6 +24,7 @@ public record ClusterStatus(
     List<String> unjoinedNodes,
     List<DataLoss> dataLosses,
     int transferCount,
+    List<TaskStatus> tasks,
     @Nullable QuorumStatus metadata) {
 
   /** A failed check. {@code message} names the cause and the next command. */

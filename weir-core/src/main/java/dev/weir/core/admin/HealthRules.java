@@ -79,7 +79,16 @@ final class HealthRules {
                 .formatted(self.id(), cause, self.id()));
     NodeRow row = createRow(self, NodeState.UNJOINED, 0, report);
     return new ClusterStatus(
-        formatAddress(self), 0, 0, List.of(check), List.of(row), unjoinedNodes, List.of(), 0, null);
+        formatAddress(self),
+        0,
+        0,
+        List.of(check),
+        List.of(row),
+        unjoinedNodes,
+        List.of(),
+        0,
+        List.of(),
+        null);
   }
 
   ClusterStatus evaluateStatus(
@@ -131,6 +140,7 @@ final class HealthRules {
         unjoinedNodes,
         dataLoss.losses(),
         transfers.size(),
+        TaskStatus.listTasks(reports.values(), quorum),
         quorum);
   }
 

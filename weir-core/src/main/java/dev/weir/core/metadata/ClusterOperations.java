@@ -256,7 +256,8 @@ public final class ClusterOperations implements TransferLog {
                           leader.isEmpty() && isElecting(voters, statuses),
                           leader.map(it -> it.getKey().name()).orElse(null),
                           describeVoters(voters, statuses),
-                          leader.map(it -> it.getValue().pendingMoveCount()).orElse(-1)));
+                          leader.map(it -> it.getValue().pendingMoveCount()).orElse(-1),
+                          leader.map(it -> it.getValue().rebalance()).orElse(null)));
             });
   }
 

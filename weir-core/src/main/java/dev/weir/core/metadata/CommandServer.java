@@ -4,6 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.WorkProgress;
 import dev.weir.core.transfer.TransferMonitor;
 import io.microraft.RaftRole;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ final class CommandServer {
   static final RpcMethod<Command, Reply> RUN_COMMAND =
       RpcMethod.ofJson(28, "change ring", TrafficClass.CONTROL, Command.class, Reply.class);
 
-  record Backlog(long epoch, int pendingMoveCount) {}
+  record Backlog(long epoch, int pendingMoveCount, @Nullable WorkProgress rebalance) {}
 
   /** Only a working leader answers. */
   static final RpcMethod<Boolean, Backlog> GET_BACKLOG =
@@ -50,7 +51,8 @@ final class CommandServer {
               return CompletableFuture.completedFuture(
                   new Backlog(
                       current.getView().getEpoch(),
-                      current.getPlanner().countPendingMoves(current.getView())));
+                      current.getPlanner().countPendingMoves(current.getView()),
+                      current.getPlanner().getProgress(current.getView())));
             });
   }
 

@@ -5,11 +5,14 @@ import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.ProgressMeter;
+import dev.weir.core.runtime.WorkProgress;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +34,16 @@ final class ManualRepair {
 
   private final RepairContext context;
   private final PartitionSync sync;
-  private Round latestRound = new Round();
+  private Round latestRound;
   private boolean isRerunRequested;
   private boolean isFullRerunRequested;
 
-  private static final class Round {
+  private final class Round {
     /** One element per unfinished sync. */
     final List<NodeId> pendingSources = new ArrayList<>();
 
+    final ProgressMeter meter = new ProgressMeter(context.loop());
+    @Nullable String lastError;
     boolean isFull;
     int pendingRebuildCount;
     int pendingPartitionCount;
@@ -48,6 +53,7 @@ final class ManualRepair {
   ManualRepair(RepairContext context, PartitionSync sync) {
     this.context = context;
     this.sync = sync;
+    this.latestRound = new Round();
   }
 
   boolean isRunning() {
@@ -62,9 +68,18 @@ final class ManualRepair {
     return latestRound.failedPartitionCount;
   }
 
+  WorkProgress getProgress() {
+    WorkProgress progress = latestRound.meter.getProgress(getPendingPartitionCount());
+    return isRunning() ? progress : new WorkProgress(progress.doneCount(), 0, 0, 0L);
+  }
+
+  @Nullable String getLastError() {
+    return latestRound.lastError;
+  }
+
   /**
    * Requests made during a repair are served together by one further repair. A repair that waits
-   * only for cooled-down peers is replaced at once, so that a sick host blocks no later repair.
+   * only for cooled-down peers is replaced at once, so that a degraded host blocks no later repair.
    */
   void startRepair(boolean isFull) {
     isRerunRequested = true;
@@ -102,12 +117,15 @@ final class ManualRepair {
               .handle(
                   (result, failure) -> {
                     round.pendingPartitionCount--;
-                    if (failure != null) {
+                    if (failure == null) {
+                      round.meter.recordDone(1);
+                    } else {
                       round.failedPartitionCount++;
+                      round.lastError = context.loop().failIfUnexpected(failure).getMessage();
                       LOGGER.warn(
                           "repair of partitionIndex={} failed: {}",
                           partitionIndex,
-                          context.loop().failIfUnexpected(failure).getMessage());
+                          round.lastError);
                     }
                     return null;
                   }));

@@ -38,6 +38,7 @@ public final class Repair {
   private final Watermarks watermarks;
   private final Exchange exchange;
   private final ManualRepair manualRepair;
+  private final CatchUpMeter catchUpMeter;
 
   /** {@code isPeerUsable} is false for a peer that is unreachable or cooling down. */
   public Repair(
@@ -59,6 +60,7 @@ public final class Repair {
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
     manualRepair = new ManualRepair(context, sync);
+    catchUpMeter = new CatchUpMeter(context, catchUp, exchange);
   }
 
   /** Must run before any component that deletes the data of a partition that the node has left. */
@@ -69,6 +71,7 @@ public final class Repair {
     catchUp.start();
     watermarks.start();
     exchange.start();
+    catchUpMeter.start();
     new Backfill(context, sync).start();
   }
 
@@ -161,6 +164,9 @@ public final class Repair {
         catchUp.countPartitionsNotCaughtUp(),
         exchange.countDivergentBuckets(),
         oldestWatermarkMs,
-        watermarks.getLagMs(oldestWatermarkMs));
+        watermarks.getLagMs(oldestWatermarkMs),
+        manualRepair.getProgress(),
+        manualRepair.getLastError(),
+        catchUpMeter.sampleProgress());
   }
 }

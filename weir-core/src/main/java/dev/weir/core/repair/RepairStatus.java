@@ -1,5 +1,8 @@
 package dev.weir.core.repair;
 
+import dev.weir.core.runtime.WorkProgress;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One node's repair state. Totals count from the start of the process.
  *
@@ -15,6 +18,9 @@ package dev.weir.core.repair;
  * @param oldestWatermarkMillis the least watermark of the owned partitions; 0 if one has none
  * @param watermarkLagMillis its age on the stamp clock; normally under a quarter of the grace
  *     period plus 2 minutes
+ * @param progress of the latest repair, in partitions
+ * @param lastError why the latest of its failed partitions failed
+ * @param catchUp in keys; null unless the node lacks writes or does not count for reads
  */
 public record RepairStatus(
     boolean running,
@@ -28,4 +34,7 @@ public record RepairStatus(
     long notCaughtUpPartitionCount,
     long divergentBucketCount,
     long oldestWatermarkMillis,
-    long watermarkLagMillis) {}
+    long watermarkLagMillis,
+    WorkProgress progress,
+    @Nullable String lastError,
+    @Nullable WorkProgress catchUp) {}

@@ -9,7 +9,9 @@ import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.ProgressMeter;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.WorkProgress;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
@@ -61,9 +63,15 @@ public final class TransferPlanner {
 
   private @Nullable PlacementGoal goal;
 
+  /** Counts the moves since the goal was set. */
+  private ProgressMeter meter;
+
+  private List<Placement> previousTransfers = List.of();
+
   public TransferPlanner(NodeContext context, TransferMonitor monitor) {
     this.loop = context.loop();
     this.monitor = monitor;
+    this.meter = new ProgressMeter(loop);
     this.stallTimeoutMs = context.settings().get(STALL_TIMEOUT_MS);
     this.concurrency = context.settings().get(CONCURRENCY);
   }
@@ -74,6 +82,7 @@ public final class TransferPlanner {
 
   public void setGoal(PlacementGoal newGoal, ViewEditor editor) {
     goal = newGoal;
+    meter = new ProgressMeter(loop);
     pendingPartitions.clear();
     for (Placement next : newGoal.placements()) {
       Placement current = editor.getPlacement(next.partitionIndex());
@@ -114,6 +123,22 @@ public final class TransferPlanner {
         .sum();
   }
 
+  /** Returns the progress in replica moves, or null if none is known to be left. */
+  public @Nullable WorkProgress getProgress(ClusterView view) {
+    int pendingMoveCount = countPendingMoves(view);
+    return pendingMoveCount > 0 ? meter.getProgress(pendingMoveCount) : null;
+  }
+
+  private void recordCommits(ClusterView view) {
+    meter.recordDone(
+        previousTransfers.stream()
+            .filter(
+                it ->
+                    view.getPlacement(it.partitionIndex()).isReplica(it.requireTransfer().target()))
+            .count());
+    previousTransfers = view.getTransferringPlacements();
+  }
+
   /** Returns the nodes whose reports {@link #recordReports} needs. */
   public Set<NodeId> listWatchedNodes(ClusterView view) {
     unreachableNodes.removeIf(node -> view.getMember(node) == null);
@@ -145,6 +170,7 @@ public final class TransferPlanner {
 
   /** Adds the next round of changes to {@code editor}. */
   public void planTransfers(ViewEditor editor) {
+    recordCommits(editor.getBase());
     abortNanosByPartition.values().removeIf(nanos -> loop.getNanos() - nanos > REPLAN_DELAY_NANOS);
     editor.getTransferringPlacements().forEach(placement -> superviseTransfer(editor, placement));
     if (goal == null || !goal.isValidFor(editor.getRoster())) {

@@ -14,6 +14,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.WorkProgress;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.transfer.TransferStatus;
 import java.util.ArrayList;
@@ -45,7 +46,23 @@ class HealthRulesTest {
 
   private void putReport(
       String name, boolean diskSlow, List<String> cooled, StoreStatus store, int notCaughtUpCount) {
-    var repair = new RepairStatus(false, 0, 0, 0, 0, 0, 0, 0, notCaughtUpCount, 0, 0, 0);
+    var repair =
+        new RepairStatus(
+            false,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            notCaughtUpCount,
+            0,
+            0,
+            0,
+            new WorkProgress(0, 0, 0, 0L),
+            null,
+            null);
     reports.put(
         new NodeId(name),
         new NodeReport(
@@ -82,7 +99,7 @@ class HealthRulesTest {
         .evaluateStatus(
             members.get(0).descriptor(),
             transfers,
-            new QuorumStatus(hasQuorum, false, null, List.of(), 0),
+            new QuorumStatus(hasQuorum, false, null, List.of(), 0, null),
             List.of());
   }
 

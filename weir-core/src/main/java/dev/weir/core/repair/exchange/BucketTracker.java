@@ -95,6 +95,11 @@ final class BucketTracker {
     return missingVersionCount;
   }
 
+  /** Gives the estimate of a round whose buckets cannot be compared. */
+  void setMissingVersionCount(long count) {
+    missingVersionCount = count;
+  }
+
   boolean isBehind() {
     return !confirmedBuckets.isEmpty();
   }

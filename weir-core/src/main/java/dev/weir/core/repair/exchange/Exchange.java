@@ -91,6 +91,19 @@ public final class Exchange {
     return lagsMs;
   }
 
+  /** Estimates the keys that this node lacks. It ignores partitions with only writes in flight. */
+  public long estimateMissingKeys() {
+    return context.getOwnedPartitions().stream()
+        .filter(index -> isBehind(index) || sync.isRecovering(index) || !catchUp.isCaughtUp(index))
+        .mapToLong(
+            index ->
+                trackers.getOrDefault(index, Map.of()).values().stream()
+                    .mapToLong(BucketTracker::getMissingVersionCount)
+                    .max()
+                    .orElse(0))
+        .sum();
+  }
+
   private boolean isBehind(int partitionIndex) {
     return trackers.getOrDefault(partitionIndex, Map.of()).values().stream()
         .anyMatch(BucketTracker::isBehind);
@@ -158,7 +171,11 @@ public final class Exchange {
             findDifferences(partitionIndex, summary.buckets())
                 .thenAccept(
                     differences -> resolveDifferences(peer, summary, tracker, differences)));
-      } else if (catchUp.isCaughtUp(partitionIndex)) {
+        continue;
+      }
+      tracker.setMissingVersionCount(
+          Math.max(0, summary.keyCount() - context.store().getKeyCount(partitionIndex)));
+      if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
         SyncOptions options = createOptions(partitionIndex);
         startPull(

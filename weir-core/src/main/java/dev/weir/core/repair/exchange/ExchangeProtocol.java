@@ -25,6 +25,7 @@ final class ExchangeProtocol {
       long placementEpoch,
       long watermarkMs,
       long completeTimeMs,
+      long keyCount,
       boolean isBehind,
       List<BucketDigest> buckets) {}
 
@@ -50,12 +51,14 @@ final class ExchangeProtocol {
             Wire.writeVarLong(output, summary.placementEpoch());
             Wire.writeVarLong(output, summary.watermarkMs());
             Wire.writeVarLong(output, summary.completeTimeMs());
+            Wire.writeVarLong(output, summary.keyCount());
             output.writeBoolean(summary.isBehind());
             BUCKETS.encode(summary.buckets(), output);
           },
           input ->
               new Summary(
                   CURSOR.decode(input),
+                  Wire.readVarLong(input),
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),
                   Wire.readVarLong(input),

@@ -89,6 +89,7 @@ final class ExchangeSource {
                       context.getPlacement(partitionIndex).epoch(),
                       context.store().getWatermarkMs(partitionIndex),
                       context.partitions().getCompleteTimeMs(partitionIndex),
+                      context.store().getKeyCount(partitionIndex),
                       isBehind.test(partitionIndex),
                       changes.buckets()));
             });

@@ -128,10 +128,14 @@ public final class PartitionSync {
    * it. The refill of an empty copy does not count, because it can take hours.
    */
   public boolean isPullingMissedWrites(int partitionIndex) {
-    PartitionRepair repair = repairs.get(partitionIndex);
-    return repair != null
-        && repair.isRecovering()
+    return isRecovering(partitionIndex)
         && context.partitions().getCompleteTimeMs(partitionIndex) > 0;
+  }
+
+  /** See {@link PartitionRepair#isRecovering}. */
+  public boolean isRecovering(int partitionIndex) {
+    PartitionRepair repair = repairs.get(partitionIndex);
+    return repair != null && repair.isRecovering();
   }
 
   /**

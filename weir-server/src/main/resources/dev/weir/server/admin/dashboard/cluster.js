@@ -2,6 +2,7 @@ import { createElement, createTable, formatBytes, formatDuration, formatMillis, 
 
 const MAX_DETAILED_NODE_COUNT = 24;
 const MAX_TRANSFER_ROW_COUNT = 8;
+const MAX_TASK_ROW_COUNT = 6;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
 const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "WRITES_FAILING", "READS_FAILING", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL", "CERTIFICATE_EXPIRED"]);
@@ -130,6 +131,23 @@ function renderNodes(rows) {
   getElement("node-detail").textContent = selectedNode ? describeNode(selectedNode) : "Select a node for details.";
 }
 
+function renderTasks(tasks) {
+  const rows = tasks.slice(0, MAX_TASK_ROW_COUNT).map(({ kind, node, running, unit, progress }) => [
+    kind.replace("_", "-") + (node ? ` of ${node}` : ""),
+    running ? "running" : createElement("span", "critical", "failed"),
+    `${formatNumber(progress.done_count)} ${unit}`,
+    `${formatNumber(progress.remaining_count)} ${unit}`,
+    `${formatNumber(progress.rate_per_second)} ${unit}/s`,
+    progress.remaining_seconds ? formatDuration(progress.remaining_seconds) : "-",
+  ]);
+  const notes = tasks
+    .filter((task) => task.error)
+    .map((task) => createElement("p", "critical", `${task.failed_count} copies were not repaired; one cause: ${task.error}`));
+  if (tasks.length > rows.length) notes.push(createElement("p", "secondary", `${tasks.length - rows.length} more nodes are catching up.`));
+  getElement("tasks").hidden = tasks.length === 0;
+  getElement("tasks").replaceChildren(createTable(["Task", "State", "Done", "Left", "Rate", "Time left"], rows), ...notes);
+}
+
 export function renderCluster(status) {
   const repairingCount = status.nodes.filter((node) => node.report?.repair.running).length;
   getElement("overview").textContent = [
@@ -142,6 +160,7 @@ export function renderCluster(status) {
     `updated ${new Date().toLocaleTimeString("en-GB")}`,
   ].filter(Boolean).join(" · ");
   renderHealth(status.health, status.address);
+  renderTasks(status.tasks);
   renderNodes(status.nodes);
 }
 
