@@ -8,7 +8,6 @@ import dev.weir.core.tree.HashTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,15 +68,18 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
             || nextFirstMs / Store.TIME_INDEX_WIDTH_MS == last / Store.TIME_INDEX_WIDTH_MS);
   }
 
-  /** Returns ranges over the selected leaves of a partition of about {@code keyCount} keys. */
-  static List<ScanRange> coverLeaves(IntPredicate isSelected, long keyCount) {
+  /**
+   * Returns ranges over the {@code scanned} leaves that hold keys and differ from the {@code other}
+   * ones, in a partition of about {@code keyCount} keys. An empty leaf does not end a range.
+   */
+  static List<ScanRange> coverLeaves(long[] scanned, long[] other, long keyCount) {
     List<ScanRange> ranges = new ArrayList<>();
     int shift = Long.SIZE - HashTree.LEAF_BITS;
     int first = 0;
     while (first < HashTree.LEAF_COUNT) {
       int end = first;
       while (end < Math.min(HashTree.LEAF_COUNT, first + MAX_JOINED_LEAF_COUNT)
-          && isSelected.test(end)) {
+          && (scanned[end] == 0 ? end > first : scanned[end] != other[end])) {
         end++;
       }
       if (end > first) {

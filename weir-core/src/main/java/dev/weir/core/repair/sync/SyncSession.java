@@ -156,13 +156,9 @@ final class SyncSession {
   /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
   CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
     return readLocalTree(HashTree::copyLeaves)
-        .thenApply(leaves -> coverDifferences(description.leaves(), leaves, description.keyCount()))
+        .thenApply(
+            leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()))
         .thenCompose(ranges -> scanSource(ranges, handler));
-  }
-
-  private static List<ScanRange> coverDifferences(long[] scanned, long[] other, long keyCount) {
-    return ScanRange.coverLeaves(
-        leaf -> scanned[leaf] != other[leaf] && scanned[leaf] != 0, keyCount);
   }
 
   CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
@@ -183,7 +179,8 @@ final class SyncSession {
                 ScanRange.PAGE_COST_BYTES,
                 () -> range.scanPage(context.store(), partitionIndex, cursor));
     return readLocalTree(HashTree::copyLeaves)
-        .thenApply(leaves -> coverDifferences(leaves, description.leaves(), description.keyCount()))
+        .thenApply(
+            leaves -> ScanRange.coverLeaves(leaves, description.leaves(), description.keyCount()))
         .thenCompose(ranges -> scanRanges(ranges, reader, handler));
   }
 
