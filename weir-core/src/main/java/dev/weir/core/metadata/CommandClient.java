@@ -7,8 +7,9 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,9 @@ final class CommandClient {
           NOT_JOINED,
           "node " + context.selfId() + " knows no cluster; run cluster init, or give it --seeds");
     }
-    var reply = new CompletableFuture<CommandServer.Reply>();
-    sendAttempt(command, reply, context.loop().getNanos());
-    return reply.thenCompose(
+    var request = new Request(command);
+    request.sendAttempt();
+    return request.reply.thenCompose(
         body ->
             body.refusal() == null
                 ? awaitEpoch(body.result().epoch()).thenApply(unused -> body.result())
@@ -50,41 +51,53 @@ final class CommandClient {
                     body.refusal(), body.result().message()));
   }
 
-  private void sendAttempt(
-      Command command, CompletableFuture<CommandServer.Reply> reply, long startNanos) {
-    List<NodeId> recipients = knownLeader == null ? membership.listVoters() : List.of(knownLeader);
-    List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (NodeId voter : recipients) {
-      var call = context.rpc().call(voter, CommandServer.RUN_COMMAND, command, CALL_TIMEOUT_MS);
-      calls.add(
-          Futures.toOptional(context.loop(), call)
-              .thenAccept(response -> response.ifPresent(body -> acceptReply(voter, body, reply))));
+  /** One command. A voter that does not answer delays no retry at the others. */
+  private final class Request {
+    final CompletableFuture<CommandServer.Reply> reply = new CompletableFuture<>();
+    private final Command command;
+    private final long startNanos = context.loop().getNanos();
+    private final Set<NodeId> awaitedVoters = new HashSet<>();
+
+    Request(Command command) {
+      this.command = command;
     }
-    Futures.handleOutcome(
-        context.loop(),
-        Futures.awaitAll(calls),
-        unused -> retryIfUnanswered(command, reply, startNanos),
-        context.loop()::fail);
+
+    void sendAttempt() {
+      if (reply.isDone()) {
+        return;
+      }
+      long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos);
+      if (elapsedMs < RETRY_PERIOD_MS) {
+        for (NodeId voter : knownLeader == null ? membership.listVoters() : List.of(knownLeader)) {
+          if (awaitedVoters.add(voter)) {
+            callVoter(voter);
+          }
+        }
+      } else if (awaitedVoters.isEmpty() || elapsedMs >= 2 * CALL_TIMEOUT_MS) {
+        failCommand(reply, elapsedMs);
+      }
+      context.loop().scheduleMillis(RETRY_DELAY_MS, this::sendAttempt);
+    }
+
+    private void callVoter(NodeId voter) {
+      Futures.handleOutcome(
+          context.loop(),
+          context.rpc().call(voter, CommandServer.RUN_COMMAND, command, CALL_TIMEOUT_MS),
+          body -> {
+            knownLeader = voter;
+            membership.onEpochLearned(voter, body.result().epoch());
+            reply.complete(body);
+          },
+          failure -> {
+            awaitedVoters.remove(voter);
+            if (voter.equals(knownLeader)) {
+              knownLeader = null;
+            }
+          });
+    }
   }
 
-  private void acceptReply(
-      NodeId leader, CommandServer.Reply body, CompletableFuture<CommandServer.Reply> reply) {
-    knownLeader = leader;
-    membership.onEpochLearned(leader, body.result().epoch());
-    reply.complete(body);
-  }
-
-  private void retryIfUnanswered(
-      Command command, CompletableFuture<CommandServer.Reply> reply, long startNanos) {
-    if (reply.isDone()) {
-      return;
-    }
-    knownLeader = null;
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos);
-    if (elapsedMs < RETRY_PERIOD_MS) {
-      context.loop().scheduleMillis(RETRY_DELAY_MS, () -> sendAttempt(command, reply, startNanos));
-      return;
-    }
+  private void failCommand(CompletableFuture<CommandServer.Reply> reply, long elapsedMs) {
     reply.completeExceptionally(
         new ClusterOperationException(
             NO_QUORUM,

@@ -65,6 +65,16 @@ class QuorumHealthTest {
   }
 
   @Test
+  void commandReachesLeaderThatIsElectedWhileItsRetryAwaitsTheOldOne() {
+    int raftMessageId = 25;
+    leader.cutPower();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != raftMessageId);
+    cluster.getSimulator().scheduleMillis(4_500, cluster.getNetwork()::heal);
+
+    assertThat(driver.runOperation(it -> it.hangTransfers(null, 1)).changed()).isTrue();
+  }
+
+  @Test
   void lossOfMajorityIsReportedAtOnce() {
     List.of(leader, followers.get(1), followers.get(2)).forEach(SimulatedHost::crash);
 
