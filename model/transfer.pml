@@ -36,7 +36,7 @@
  */
 #define VIEW_CAPACITY (2 * TRANSFER_COUNT + 2)
 #define NO_VIEW 255
-mtype = {STABLE, FENCED, UNSENT, PENDING, HINTED, OK};
+mtype = {STABLE, FENCED, UNSENT, PENDING, DIRECT, HINTED, OK};
 
 typedef View {
   mtype state;
@@ -101,6 +101,7 @@ byte lostReplies;  /* The nodes that lost their disk after they replied to the p
 /* The read. Only replies without the write are kept, since only they can break READ_CURRENT. */
 byte readView = NO_VIEW;
 byte staleReplies;
+bool isReadDirect;
 
 #ifdef MUTANT_COUNT_OTHER_EPOCH
 #define isEpochCounted(node, view) true
@@ -123,7 +124,7 @@ byte staleReplies;
 
 /* Arguments and temporaries of the current step. They are 0 between steps, so they add no states. */
 byte node, peer, view;
-byte loopView, loopNode, countedNodes, quorumPairs, pair;
+byte loopView, loopNode, countedNodes, voters, quorumPairs, pair;
 
 inline appendView(newState, epochIncrement, newReplicas, newNextReplicas) {
   views[newestView + 1].state = newState;
@@ -360,11 +361,61 @@ inline storeWrite(coordinatorView) {
 }
 
 #define canReplyWithoutWrite \
-  (writeState == OK && (readView == NO_VIEW || readView == view) && \
+  (writeState == OK && !isReadDirect && (readView == NO_VIEW || readView == view) && \
    contains(getOwners(view) & caughtUpNodes & ~holders & ~staleReplies, node) && isEpochCounted(node, view))
 
 inline replyWithoutWrite() {
   readView = view;
+  staleReplies = staleReplies | toSet(node)
+}
+
+/* ---- Clients that send to the replicas themselves ---- */
+
+/*
+ * Such a client has no view, and may send to any nodes. Each replica votes by its own view, and any
+ * two equal votes are a quorum. The view of a direct request is that of its first reply.
+ */
+#ifdef MUTANT_VOTE_WHILE_FENCED
+#define isVoter(node) contains(views[durableView[node]].replicas, node)
+#else
+#define isVoter(node) (views[durableView[node]].state == STABLE && contains(views[durableView[node]].replicas, node))
+#endif
+
+#ifdef MUTANT_VOTE_BEFORE_CATCH_UP
+#define hasVote(node) isVoter(node)
+#else
+#define hasVote(node) (isVoter(node) && contains(caughtUpNodes, node))
+#endif
+
+#ifdef MUTANT_COUNT_UNEQUAL_VOTES
+#define isVoteCounted(node, view) hasVote(node)
+#else
+#define isVoteCounted(node, view) (hasVote(node) && getEpoch(node) == views[view].epoch)
+#endif
+
+inline startDirectWrite() {
+  holders = holders | toSet(node);
+  writeView = durableView[node];
+  writeReplies = toSet(node);
+  writeState = DIRECT
+}
+
+#define canFinishDirectWrite \
+  (writeState == DIRECT && !contains(writeReplies, node) && isVoteCounted(node, writeView))
+
+inline finishDirectWrite() {
+  holders = holders | toSet(node);
+  writeState = OK;
+  writeView = 0; writeReplies = 0; lostReplies = 0
+}
+
+#define canVoteWithoutWrite \
+  (writeState == OK && !contains(holders | staleReplies, node) && \
+   (readView == NO_VIEW -> hasVote(node) : isReadDirect && isVoteCounted(node, readView)))
+
+inline voteWithoutWrite() {
+  isReadDirect = true;
+  readView = durableView[node];
   staleReplies = staleReplies | toSet(node)
 }
 
@@ -376,14 +427,16 @@ inline checkSingleOwner() {
   /* Bits 0 to 2: node 3 with node 0, 1 or 2 is a quorum. Bits 3 to 5: the other two nodes are. */
   for (loopView : 0 .. newestView) {
     countedNodes = 0;
+    voters = 0;
     for (loopNode : 0 .. NODE_COUNT - 1) {
-      countedNodes = countedNodes | (isWriteCounted(loopNode, loopView) -> toSet(loopNode) : 0)
+      countedNodes = countedNodes | (isWriteCounted(loopNode, loopView) -> toSet(loopNode) : 0);
+      voters = voters | (isVoteCounted(loopNode, loopView) -> toSet(loopNode) : 0)
     }
     for (loopNode : 0 .. NODE_COUNT - 2) {
       pair = toSet(3) | toSet(loopNode);
       quorumPairs = quorumPairs |
-        (isQuorum(loopView, countedNodes & pair) -> toSet(loopNode) : 0) |
-        (isQuorum(loopView, countedNodes & ~pair) -> toSet(loopNode + 3) : 0)
+        (isQuorum(loopView, countedNodes & pair) || hasTwo(voters & pair) -> toSet(loopNode) : 0) |
+        (isQuorum(loopView, countedNodes & ~pair) || hasTwo(voters & ~pair) -> toSet(loopNode + 3) : 0)
     }
   }
   checkProperty(SINGLE_OWNER, (quorumPairs & (quorumPairs >> 3)) == 0);
@@ -394,9 +447,10 @@ inline checkSingleOwner() {
 }
 
 inline checkWriteAndRead() {
-  checkProperty(WRITE_DURABLE, writeState == UNSENT || writeState == PENDING ||
+  checkProperty(WRITE_DURABLE, (writeState != OK && writeState != HINTED) ||
     (diskLossCount == 0 -> hasTwo(holders) : holders != 0));
-  checkProperty(READ_CURRENT, readView == NO_VIEW || !isQuorum(readView, staleReplies))
+  checkProperty(READ_CURRENT, readView == NO_VIEW ||
+    !(isReadDirect -> hasTwo(staleReplies) : isQuorum(readView, staleReplies)))
 }
 
 /* ---- Steps ---- */
@@ -454,6 +508,9 @@ active proctype runCluster() {
       step("deleteHint", canDeleteHint, deleteHint())
       step("startHintedWrite", canStartWrite, storeWrite(NO_VIEW))
       step("storeWrite", writeState == PENDING && canStoreWrite(writeView), storeWrite(writeView))
+      step("startDirectWrite", canStartWrite && hasVote(node), startDirectWrite())
+      step("finishDirectWrite", canFinishDirectWrite, finishDirectWrite())
+      step("voteWithoutWrite", canVoteWithoutWrite, voteWithoutWrite())
       :: selectView();
         if
         step("persistView", view > durableView[node], persistView(); checkSingleOwner())

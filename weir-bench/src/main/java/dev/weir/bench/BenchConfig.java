@@ -58,10 +58,10 @@ public final class BenchConfig {
   @Option(names = "--read-rate", description = "Dispatcher reads, in keys per second.")
   public double readRate = 1_000;
 
-  @Option(names = "--read-batch-size", description = "Keys per KV.MGET.")
+  @Option(names = "--read-batch-size", description = "Keys per multi-key read.")
   public int readBatchSize = 20;
 
-  @Option(names = "--single-read-share", description = "Share of read keys that use KV.GET.")
+  @Option(names = "--single-read-share", description = "Share of read keys that are read alone.")
   public double singleReadShare = 0.1;
 
   @Option(names = "--vehicles", description = "Number of vehicles.")

@@ -15,6 +15,7 @@ final class PhaseMeasurements {
   double seconds;
   double clientCpuSeconds;
   long clientGcMs;
+  Store.Traffic traffic = Store.Traffic.NONE;
 
   /** The longest delay of a send past its scheduled time. */
   long maxSendLagMicros;
@@ -50,6 +51,7 @@ final class PhaseMeasurements {
     seconds = Math.max(seconds, other.seconds);
     clientCpuSeconds += other.clientCpuSeconds;
     clientGcMs += other.clientGcMs;
+    traffic = traffic.add(other.traffic);
     maxSendLagMicros = Math.max(maxSendLagMicros, other.maxSendLagMicros);
     serverCpuSeconds += other.serverCpuSeconds;
     serverResidentBytes += other.serverResidentBytes;

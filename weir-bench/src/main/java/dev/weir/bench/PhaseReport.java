@@ -34,7 +34,7 @@ public record PhaseReport(
       String name, Figures writes, Figures reads, @Nullable Worst worstSecond) {}
 
   /** The generator processes. A high {@code maxSendLagMs} means that they added to latency. */
-  public record Client(double cpuSeconds, long gcMs, double maxSendLagMs) {}
+  public record Client(double cpuSeconds, long gcMs, double maxSendLagMs, Store.Traffic traffic) {}
 
   /**
    * Sums over the {@code nodeCount} nodes that answered. {@code cpuMicrosPerWrite} is null unless
@@ -64,7 +64,8 @@ public record PhaseReport(
                 total.watchedWrites().toFigures(phase.seconds),
                 total.watchedReads().toFigures(phase.seconds),
                 findWorstSecond(windows, Window::watchedWrites)),
-        new Client(phase.clientCpuSeconds, phase.clientGcMs, phase.maxSendLagMicros / 1e3),
+        new Client(
+            phase.clientCpuSeconds, phase.clientGcMs, phase.maxSendLagMicros / 1e3, phase.traffic),
         phase.serverNodeCount == 0
             ? null
             : new Server(

@@ -52,6 +52,16 @@ final class ReportTable {
             phase.client().cpuSeconds() / phase.seconds(),
             phase.client().gcMs(),
             phase.client().maxSendLagMs()));
+    Store.Traffic traffic = phase.client().traffic();
+    if (traffic.sentBytes() > 0) {
+      addLine(
+          String.format(
+              Locale.ROOT,
+              "  client output: %.1f MB/s in %.0f socket writes/s; %d requests needed no coordinator",
+              traffic.sentBytes() / 1e6 / phase.seconds(),
+              traffic.socketWriteCount() / phase.seconds(),
+              traffic.directCount()));
+    }
     PhaseReport.Server server = phase.server();
     if (server != null && server.cpuMicrosPerWrite() != null) {
       addLine(

@@ -26,6 +26,7 @@ final class ResourceMonitor {
   private long sampleCount;
   private double lastCpuSeconds;
   private long lastGcMs;
+  private Store.Traffic lastTraffic = Store.Traffic.NONE;
 
   private record NodeSample(long sampleIndex, double cpuSeconds) {}
 
@@ -65,6 +66,9 @@ final class ResourceMonitor {
     phase.clientGcMs += gcMs - lastGcMs;
     lastCpuSeconds = cpuSeconds;
     lastGcMs = gcMs;
+    Store.Traffic traffic = store.getTraffic();
+    phase.traffic = phase.traffic.add(traffic.subtract(lastTraffic));
+    lastTraffic = traffic;
     if (!samplesNodes) {
       return CompletableFuture.completedFuture(null);
     }

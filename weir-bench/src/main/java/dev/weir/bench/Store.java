@@ -11,6 +11,27 @@ public interface Store extends DataOperations, AutoCloseable {
   record NodeInfo(
       String name, long epoch, int partitionCount, double cpuSeconds, long residentBytes) {}
 
+  /** What the load's client has sent. {@code directCount} requests needed no coordinator. */
+  record Traffic(long sentBytes, long socketWriteCount, long directCount) {
+    public static final Traffic NONE = new Traffic(0, 0, 0);
+
+    Traffic add(Traffic other) {
+      return new Traffic(
+          sentBytes + other.sentBytes,
+          socketWriteCount + other.socketWriteCount,
+          directCount + other.directCount);
+    }
+
+    Traffic subtract(Traffic other) {
+      return add(new Traffic(-other.sentBytes, -other.socketWriteCount, -other.directCount));
+    }
+  }
+
+  /** Counts since the connection; all 0 if the client does not report them. */
+  default Traffic getTraffic() {
+    return Traffic.NONE;
+  }
+
   /** One future per known node; that of an unreachable node completes exceptionally. */
   List<CompletableFuture<NodeInfo>> getNodeInfos();
 

@@ -3,6 +3,7 @@ package dev.weir.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.bench.findings.MissingReplies;
+import dev.weir.client.ClientStats;
 import dev.weir.client.OverdueListener;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
@@ -83,6 +84,12 @@ public final class WeirStore implements Store {
         || !outages.hadOutageWithin(node.getPort(), OverdueListener.REPLY_LIMIT)) {
       overdueCountsByRunningNode.merge(address, 1L, Long::sum);
     }
+  }
+
+  @Override
+  public Traffic getTraffic() {
+    ClientStats stats = loadClient.getStats();
+    return new Traffic(stats.sentBytes(), stats.flushCount(), stats.directCount());
   }
 
   @Override

@@ -12,4 +12,5 @@ record ClientConfig(
     long maxBatchDelayNanos,
     int maxPendingRequestCount,
     long maxPendingBytes,
+    boolean directRequests,
     OverdueListener overdueListener) {}

@@ -31,6 +31,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   final SendQueue unsentOperations;
   final InFlightTable inFlight = new InFlightTable();
+  final ClockPoller clockPoller;
+
+  /** Whether the latest reply to a direct request had a vote. */
+  boolean isVoting = true;
 
   /** The next command index to consider for a hedge. */
   long hedgeCursor;
@@ -57,6 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.node = node;
     this.dispatcher = dispatcher;
     openNanos = nowNanos;
+    clockPoller = new ClockPoller(nowNanos);
     window = new SendWindow(inFlight, nowNanos);
     unsentOperations = new SendQueue(window, nowNanos);
     overdueDetector =
@@ -130,18 +135,37 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Asks for a clock sample if one is due, and returns whether a copy can be sent now. */
+  boolean prepareDirectRequest(long nowNanos) {
+    if (!closed && isReady() && clockPoller.tryStartPoll(nowNanos)) {
+      writeRequest(clockPoller, false, nowNanos);
+    }
+    return !closed && clockPoller.clock.isCurrent(nowNanos) && window.hasRoomForCopy();
+  }
+
+  void sendCopy(DirectAttempt.Copy copy, boolean mayDelay, long nowNanos) {
+    if (closed) {
+      copy.abandonReply(nowNanos);
+    } else {
+      writeRequest(copy, mayDelay && !inFlight.isEmpty(), nowNanos);
+    }
+  }
+
   private void sendAttempt(Operation<?> operation, long nowNanos) {
+    if (dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos)) {
+      return;
+    }
     operation.sentAttemptCount++;
     operation.possiblyStoredCount++;
     boolean mayDelay = !inFlight.isEmpty() && operation.sentAttemptCount == 1;
     writeRequest(operation, mayDelay, nowNanos);
   }
 
-  private void writeRequest(Operation<?> operation, boolean mayDelay, long nowNanos) {
-    inFlight.add(operation, nowNanos);
-    window.recordSend(operation);
+  private void writeRequest(OutboundRequest request, boolean mayDelay, long nowNanos) {
+    inFlight.add(request, nowNanos);
+    window.recordSend(request);
     try {
-      batcher.append(operation.command, mayDelay, nowNanos);
+      batcher.append(request, mayDelay, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
       // After a missing or partial request, replies would be matched to the wrong operations.
       close(failure.toString());
@@ -234,8 +258,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && pair.elements().get(0) instanceof Reply.Int index)) {
       throw new RespProtocolException("expected [index, reply], got " + envelope);
     }
-    Operation<?> operation = inFlight.get(index.value());
-    if (operation == null) {
+    OutboundRequest request = inFlight.get(index.value());
+    if (request == null) {
       throw new RespProtocolException("no request is in flight for index=" + index.value());
     }
     long latencyNanos = nowNanos - inFlight.getSendNanos(index.value());
@@ -243,11 +267,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean isOverloaded =
         reply instanceof Reply.SimpleError error
             && error.text().startsWith(ErrorCode.OVERLOADED.name());
-    window.recordReply(index.value(), operation, isOverloaded);
+    window.recordReply(index.value(), request, isOverloaded);
     inFlight.remove(index.value());
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
-    if (operation == ping) {
+    if (request instanceof DirectAttempt.Copy copy) {
+      copy.handleReply(this, reply, nowNanos);
+    } else if (!(request instanceof Operation<?> operation)) {
+      clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos);
+    } else if (operation == ping) {
       pingPending = false;
       node.health.recordPingReply(latencyNanos, nowNanos);
     } else if (!operation.done) {

@@ -9,9 +9,17 @@ final class Counters {
   final LongAdder coolDowns = new LongAdder();
   final LongAdder timeouts = new LongAdder();
   final LongAdder flushes = new LongAdder();
+  final LongAdder directResults = new LongAdder();
+  final LongAdder sentBytes = new LongAdder();
 
   ClientStats takeSnapshot() {
     return new ClientStats(
-        hedges.sum(), retries.sum(), coolDowns.sum(), timeouts.sum(), flushes.sum());
+        hedges.sum(),
+        retries.sum(),
+        coolDowns.sum(),
+        timeouts.sum(),
+        flushes.sum(),
+        directResults.sum(),
+        sentBytes.sum());
   }
 }

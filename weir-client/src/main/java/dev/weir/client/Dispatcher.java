@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
+  private final RefusedException fallBackRefusal =
+      new RefusedException(
+          ErrorCode.OVERLOADED, "the replicas gave no quorum, and no node accepts another attempt");
 
   final SingleThreadEventLoop eventLoop;
   final ClientConfig config;
@@ -39,6 +42,8 @@ final class Dispatcher {
   private final HedgePolicy unhedgedRetries = new HedgePolicy();
 
   private final Router router = new Router(address -> new Node(address, this));
+
+  final DirectRouter directRouter = new DirectRouter(this, router);
 
   Dispatcher(
       SingleThreadEventLoop eventLoop,
@@ -146,6 +151,18 @@ final class Dispatcher {
     operation.future.complete(result);
   }
 
+  <T> void completeDirectly(Operation<T> operation, T result, long latencyNanos) {
+    counters.directResults.increment();
+    hedgePolicy.recordLatency(latencyNanos);
+    finishOperation(operation);
+    operation.future.complete(result);
+  }
+
+  /** Ends a direct attempt. A coordinator takes over, unless a hedge has already reached one. */
+  void fallBack(Operation<?> operation, long nowNanos) {
+    handleLostAttempt(operation, fallBackRefusal, nowNanos);
+  }
+
   private void recordLatency(Operation<?> operation, Node node, long latencyNanos, long nowNanos) {
     if (node == operation.hedgeNode && latencyNanos < hedgePolicy.getDelayNanos()) {
       hedgePolicy.refundAttempt();
@@ -181,9 +198,7 @@ final class Dispatcher {
     if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
       return;
     }
-    boolean retryable =
-        failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.OVERLOADED;
-    Node next = retryable ? selectNextNode(operation, nowNanos) : null;
+    Node next = failure.isTemporary() ? selectNextNode(operation, nowNanos) : null;
     // If a replica is cut off from the other two, either of those has the quorum.
     boolean isFailover =
         failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
@@ -201,7 +216,11 @@ final class Dispatcher {
   void handleConnectionLoss(Connection connection, RefusedException failure, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
-      handleLostAttempt(inFlight.get(index), failure, nowNanos);
+      if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
+        copy.abandonReply(nowNanos);
+      } else if (inFlight.get(index) instanceof Operation<?> operation) {
+        handleLostAttempt(operation, failure, nowNanos);
+      }
     }
     while (!connection.unsentOperations.isEmpty()) {
       handleLostAttempt(connection.unsentOperations.poll(), failure, nowNanos);
@@ -240,6 +259,7 @@ final class Dispatcher {
     while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
       failWithTimeout(oldest);
     }
+    directRouter.runTick(nowNanos);
     List<Node> nodes = router.getNodes();
     Node healthiest = null;
     for (Node node : nodes) {
@@ -269,7 +289,7 @@ final class Dispatcher {
     for (;
         index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
         index++) {
-      Operation<?> operation = inFlight.get(index);
+      Operation<?> operation = findOperation(inFlight.get(index));
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
@@ -288,14 +308,23 @@ final class Dispatcher {
     connection.hedgeCursor = index;
   }
 
+  private static @Nullable Operation<?> findOperation(@Nullable OutboundRequest request) {
+    if (request instanceof DirectAttempt.Copy copy) {
+      return copy.getOperation();
+    }
+    return request instanceof Operation<?> operation ? operation : null;
+  }
+
   /** Sends a cooled node's operations to healthier nodes, outside the retry budget. */
   private void failOver(Node node, Connection connection, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
     for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
         index < inFlight.getNextIndex();
         index++) {
-      Operation<?> operation = inFlight.get(index);
-      if (operation != null && !operation.hasHealthyHedge()) {
+      if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
+        copy.abandonReply(nowNanos);
+      } else if (inFlight.get(index) instanceof Operation<?> operation
+          && !operation.hasHealthyHedge()) {
         tryMoveOperation(operation, node, nowNanos);
       }
     }
@@ -343,7 +372,7 @@ final class Dispatcher {
   }
 
   /** Reports a refusal as an unknown outcome if any attempt may have been stored. */
-  private void failOperation(Operation<?> operation, WeirException failure) {
+  void failOperation(Operation<?> operation, WeirException failure) {
     boolean ambiguous = failure instanceof RefusedException && operation.possiblyStoredCount > 0;
     finishOperation(operation);
     operation.future.completeExceptionally(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class InFlightTable {
   private static final int INITIAL_CAPACITY = 64;
 
-  private @Nullable Operation<?>[] operations = new Operation<?>[INITIAL_CAPACITY];
+  private @Nullable OutboundRequest[] requests = new OutboundRequest[INITIAL_CAPACITY];
   private long[] sendTimesNanos = new long[INITIAL_CAPACITY];
   private long oldestIndex;
   private long nextIndex;
@@ -28,18 +28,18 @@ final class InFlightTable {
     return nextIndex;
   }
 
-  void add(Operation<?> operation, long nowNanos) {
-    if (nextIndex - oldestIndex == operations.length) {
+  void add(OutboundRequest request, long nowNanos) {
+    if (nextIndex - oldestIndex == requests.length) {
       growRing();
     }
     int position = getPosition(nextIndex++);
-    operations[position] = operation;
+    requests[position] = request;
     sendTimesNanos[position] = nowNanos;
   }
 
   /** Returns null if {@code index} is answered or was never sent. */
-  @Nullable Operation<?> get(long index) {
-    return index >= oldestIndex && index < nextIndex ? operations[getPosition(index)] : null;
+  @Nullable OutboundRequest get(long index) {
+    return index >= oldestIndex && index < nextIndex ? requests[getPosition(index)] : null;
   }
 
   long getSendNanos(long index) {
@@ -47,25 +47,25 @@ final class InFlightTable {
   }
 
   void remove(long index) {
-    operations[getPosition(index)] = null;
-    while (oldestIndex < nextIndex && operations[getPosition(oldestIndex)] == null) {
+    requests[getPosition(index)] = null;
+    while (oldestIndex < nextIndex && requests[getPosition(oldestIndex)] == null) {
       oldestIndex++;
     }
   }
 
   private int getPosition(long index) {
-    return (int) index & (operations.length - 1);
+    return (int) index & (requests.length - 1);
   }
 
   /** Two copies of the ring in sequence hold each entry at its position under the wider mask. */
   private void growRing() {
-    int capacity = operations.length;
-    operations = Arrays.copyOf(operations, 2 * capacity);
+    int capacity = requests.length;
+    requests = Arrays.copyOf(requests, 2 * capacity);
     sendTimesNanos = Arrays.copyOf(sendTimesNanos, 2 * capacity);
-    System.arraycopy(operations, 0, operations, capacity, capacity);
+    System.arraycopy(requests, 0, requests, capacity, capacity);
     System.arraycopy(sendTimesNanos, 0, sendTimesNanos, capacity, capacity);
     for (long index = nextIndex; index < nextIndex + capacity; index++) {
-      operations[getPosition(index)] = null;
+      requests[getPosition(index)] = null;
     }
   }
 }

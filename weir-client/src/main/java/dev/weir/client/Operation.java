@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,12 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One call and its attempts. Created by the caller's thread, then owned by one event loop. */
-final class Operation<T> {
+final class Operation<T> implements OutboundRequest {
   /** The slot of an operation that names its own targets. */
   static final int NO_SLOT = -1;
-
-  /** The fixed cost of a request, as the number of value bytes that cost about as much memory. */
-  private static final int OVERHEAD_BYTES = 256;
 
   final Command<T> command;
   final CompletableFuture<T> future = new CompletableFuture<>();
@@ -37,8 +35,10 @@ final class Operation<T> {
   /** Attempts that wait for a connection or a reply. */
   int activeAttemptCount;
 
-  /** Attempts that were encoded for a connection. */
+  /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
+
+  boolean hasDirectAttempt;
 
   /** Sent attempts that no {@link RefusedException} has answered. */
   int possiblyStoredCount;
@@ -54,6 +54,23 @@ final class Operation<T> {
     this.slot = slot;
     weightBytes = command.getSizeBytes() + OVERHEAD_BYTES;
     this.targets = targets;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    command.encode(output);
+  }
+
+  @Override
+  public int getWeightBytes() {
+    return weightBytes;
+  }
+
+  /** Turns the unsent attempt on {@code node} into a direct one, which excludes no coordinator. */
+  void replaceWithDirectAttempt(Node node) {
+    cancelAttempt(node);
+    activeAttemptCount++;
+    hasDirectAttempt = true;
   }
 
   boolean hasTried(Node node) {

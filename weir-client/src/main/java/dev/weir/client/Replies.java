@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.StateSummary;
 import java.util.Arrays;
 import java.util.List;
 
@@ -46,6 +50,24 @@ final class Replies {
     Arrays.setAll(siblings, index -> parseSibling(getElements(siblingReplies.get(index))));
     return new ReadResult(
         getText(fields.get(0)), List.of(siblings), ReadSource.valueOf(getText(fields.get(2))));
+  }
+
+  static DirectReply<ReadResult> parseDirectRead(Reply reply) {
+    List<Reply> fields = getElements(reply);
+    var summary =
+        new StateSummary(
+            getInteger(fields.get(1)),
+            getInteger(fields.get(2)),
+            getInteger(fields.get(3)),
+            getInteger(fields.get(4)));
+    ReadResult result =
+        fields.get(5) == Reply.Null.INSTANCE ? null : parseReadResult(fields.get(5));
+    return new DirectReply<>(getInteger(fields.get(0)), summary, result);
+  }
+
+  static ClockSample parseClockSample(Reply reply) {
+    long[] fields = getElements(reply).stream().mapToLong(Replies::getInteger).toArray();
+    return new ClockSample(fields[0], new DirectTime(fields[1], fields[2], fields[3], fields[4]));
   }
 
   static RangePage parseRangePage(Reply reply) {

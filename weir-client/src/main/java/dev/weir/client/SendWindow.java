@@ -34,6 +34,11 @@ final class SendWindow {
     return unreadBytes + refusedBytes < limitBytes;
   }
 
+  /** Queued operations keep the window closed, so the copies of other nodes' may exceed it. */
+  boolean hasRoomForCopy() {
+    return unreadBytes + refusedBytes < 2 * limitBytes;
+  }
+
   /** Returns whether a reply to one more request, such as a PING, would open the window. */
   boolean needsReply() {
     return !isOpen() && refusedBytes < limitBytes;
@@ -43,19 +48,19 @@ final class SendWindow {
     return limitBytes;
   }
 
-  void recordSend(Operation<?> operation) {
-    unreadBytes += operation.weightBytes;
+  void recordSend(OutboundRequest request) {
+    unreadBytes += request.getWeightBytes();
   }
 
   /** Call before {@code index} is removed from the in-flight table. */
-  void recordReply(long index, Operation<?> operation, boolean isOverloaded) {
+  void recordReply(long index, OutboundRequest request, boolean isOverloaded) {
     for (; firstUnreadIndex <= index; firstUnreadIndex++) {
-      unreadBytes -= Objects.requireNonNull(inFlight.get(firstUnreadIndex)).weightBytes;
+      unreadBytes -= Objects.requireNonNull(inFlight.get(firstUnreadIndex)).getWeightBytes();
     }
     if (isOverloaded) {
-      refusedBytes += operation.weightBytes;
+      refusedBytes += request.getWeightBytes();
     } else {
-      servedBytes += operation.weightBytes;
+      servedBytes += request.getWeightBytes();
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,8 +40,9 @@ public final class WeirClient implements AutoCloseable {
   /** Bounds the delay that an unresponsive node adds to {@link WeirClientBuilder#build}. */
   private static final long MAX_CONNECT_WAIT_MS = 500;
 
-  private static final byte[] GET = "KV.GET".getBytes(UTF_8);
-  private static final byte[] STALE = "STALE".getBytes(UTF_8);
+  /** A longer list is a bulk read, for which CPU time matters more than latency. */
+  private static final int MAX_DIRECT_KEY_COUNT = 64;
+
   private static final byte[] LOCAL = "KV.LOCAL".getBytes(UTF_8);
   private static final byte[] LOCAL_SEQUENCES = "KV.LOCALSEQ".getBytes(UTF_8);
   private static final byte[] REPLICAS = "KV.REPLICAS".getBytes(UTF_8);
@@ -51,9 +53,11 @@ public final class WeirClient implements AutoCloseable {
   private final TopologyRefresher refresher;
   final EventLoopGroup eventLoops;
   private final Dispatcher[] dispatchers;
+  private final boolean directRequests;
 
   private WeirClient(ClientConfig config) {
     admission = new Admission(config);
+    directRequests = config.directRequests();
     credentials = config.credentials();
     dispatchers = new Dispatcher[config.eventLoopThreadCount()];
     refresher = new TopologyRefresher(config.seeds(), this::submitToTargets, this::installTopology);
@@ -110,20 +114,23 @@ public final class WeirClient implements AutoCloseable {
 
   /** Reads from a quorum. The result reflects every write that was answered {@code OK} before. */
   public CompletableFuture<ReadResult> get(byte[] key) {
-    return submitByKey(key, new QueryCommand<>(List.of(GET, key), Replies::parseReadResult));
+    return submitByKey(key, new GetCommand(key, /* allowsStale= */ false));
   }
 
   /** As {@link #get}, but without a quorum it returns a result whose source is {@code STALE}. */
   public CompletableFuture<ReadResult> getStale(byte[] key) {
-    return submitByKey(key, new QueryCommand<>(List.of(GET, key, STALE), Replies::parseReadResult));
+    return submitByKey(key, new GetCommand(key, /* allowsStale= */ true));
   }
 
   /**
-   * Reads any number of keys as {@link #get} does, in batches per node.
+   * Reads any number of keys as {@link #get} does. A long list is sent in batches per node.
    *
    * @return one future per key, in the order of {@code keys}; each succeeds or fails by itself
    */
   public List<CompletableFuture<ReadResult>> multiGet(List<byte[]> keys) {
+    if (directRequests && keys.size() <= MAX_DIRECT_KEY_COUNT) {
+      return keys.stream().map(this::get).collect(Collectors.toCollection(ArrayList::new));
+    }
     Topology topology = refresher.getTopology();
     List<CompletableFuture<ReadResult>> futures = new ArrayList<>(keys.size());
     Map<Integer, MultiGetBatch> batchesByNodeIndex = new HashMap<>();

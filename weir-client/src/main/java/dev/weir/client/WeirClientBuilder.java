@@ -22,6 +22,7 @@ public final class WeirClientBuilder {
   private Duration maxBatchDelay = Duration.ZERO;
   private int maxPendingRequestCount = 200_000;
   private long maxPendingBytes = 256L << 20;
+  private boolean directRequests = true;
   private OverdueListener overdueListener = (node, wasResponsive) -> {};
 
   WeirClientBuilder() {}
@@ -110,6 +111,16 @@ public final class WeirClientBuilder {
     return this;
   }
 
+  /**
+   * Sets whether reads and small writes with a writer go to the three replicas, which saves a round
+   * trip and hides one node's pauses. Default: true. Turn it off if the client's link cannot carry
+   * each write three times.
+   */
+  public WeirClientBuilder directRequests(boolean directRequests) {
+    this.directRequests = directRequests;
+    return this;
+  }
+
   /** Sets the observer of requests that a node leaves unanswered for 2 s. Default: none. */
   public WeirClientBuilder overdueListener(OverdueListener overdueListener) {
     this.overdueListener = overdueListener;
@@ -137,6 +148,7 @@ public final class WeirClientBuilder {
             maxBatchDelay.toNanos(),
             maxPendingRequestCount,
             maxPendingBytes,
+            directRequests,
             overdueListener));
   }
 

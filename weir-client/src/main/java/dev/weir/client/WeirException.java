@@ -32,6 +32,11 @@ public abstract sealed class WeirException extends RuntimeException
     return code;
   }
 
+  /** Returns whether another node, or a later attempt, may succeed. */
+  boolean isTemporary() {
+    return code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED;
+  }
+
   /** Returns the message without its leading code. */
   String getDetail() {
     return String.valueOf(getMessage()).substring(code.name().length() + 1);

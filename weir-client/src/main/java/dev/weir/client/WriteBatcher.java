@@ -30,11 +30,11 @@ final class WriteBatcher {
     lastFlushNanos = nowNanos - maxBatchDelayNanos;
   }
 
-  void append(Command<?> command, boolean mayDelay, long nowNanos) {
+  void append(OutboundRequest request, boolean mayDelay, long nowNanos) {
     if (batch == null) {
-      batch = channel.alloc().ioBuffer(previousBatchBytes + command.getSizeBytes());
+      batch = channel.alloc().ioBuffer(previousBatchBytes + request.getWeightBytes());
     }
-    command.encode(batch);
+    request.encode(batch);
     if (batch.readableBytes() >= MAX_BATCH_BYTES) {
       flushBatch();
     } else if (!immediateFlushQueued) {
@@ -72,6 +72,7 @@ final class WriteBatcher {
     previousBatchBytes = Math.min(output.readableBytes(), MAX_BATCH_BYTES);
     lastFlushNanos = System.nanoTime();
     counters.flushes.increment();
+    counters.sentBytes.add(output.readableBytes());
     channel.writeAndFlush(output, channel.voidPromise());
   }
 }

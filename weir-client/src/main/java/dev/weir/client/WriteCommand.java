@@ -3,17 +3,27 @@ package dev.weir.client;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.WriteHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** {@code KV.PUT}, or {@code KV.DEL} if {@code value} is null. */
 record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
-    implements Command<WriteOutcome> {
+    implements DirectCommand<WriteOutcome> {
+  /** Two more copies of this size take a quarter of a millisecond at 1 Gbit/s. */
+  static final int MAX_DIRECT_VALUE_BYTES = 16 << 10;
+
+  private static final long[] NO_RECIPIENTS = {};
   private static final int FRAMING_BYTES = 128;
   private static final byte[] PUT = encodeWord("KV.PUT");
   private static final byte[] DELETE = encodeWord("KV.DEL");
+  private static final byte[] DIRECT_WRITE = encodeWord("DIRECT.WRITE");
   private static final byte[] WRITER = encodeWord("WRITER");
   private static final byte[] SEQ = encodeWord("SEQ");
   private static final byte[] EPOCH = encodeWord("EPOCH");
@@ -46,6 +56,38 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
     if (options.ttlSeconds != 0) {
       RespWriter.writeBulkDecimal(output.writeBytes(TTL), options.ttlSeconds);
     }
+  }
+
+  /** Each replica would generate its own dot for a write without a writer. */
+  @Override
+  public boolean allowsDirect() {
+    return options.writer != null
+        && options.context == null
+        && (value == null || value.length <= MAX_DIRECT_VALUE_BYTES);
+  }
+
+  @Override
+  public void encodeDirect(
+      ByteBuf output, DirectRole role, DirectTime time, long[] recipientHashes) {
+    var header =
+        new WriteHeader(
+            options.epoch,
+            options.sequence,
+            options.ttlSeconds,
+            time,
+            role == DirectRole.PRIMARY ? recipientHashes : NO_RECIPIENTS);
+    RespWriter.writeArrayHeader(output, value == null ? 4 : 5);
+    RespWriter.writeBulkString(output.writeBytes(DIRECT_WRITE), key);
+    RespWriter.writeBulkString(output, Objects.requireNonNull(options.writer));
+    RespWriter.writeBulkString(output, header.encode());
+    if (value != null) {
+      RespWriter.writeBulkString(output, value);
+    }
+  }
+
+  @Override
+  public DirectReply<WriteOutcome> parseDirectReply(Reply reply) {
+    return DirectReply.ofWrite(Replies.getInteger(reply));
   }
 
   @Override

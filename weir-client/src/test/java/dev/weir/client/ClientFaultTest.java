@@ -88,7 +88,7 @@ class ClientFaultTest extends ClientTestBase {
   /** The other keys keep the node healthy, and the failures exceed what the retry budget holds. */
   @Test
   void readsFromAnotherReplicaWhenTheFirstIsCutOffFromIt() {
-    connectClient(builder -> builder.eventLoopThreadCount(1));
+    connectClient(builder -> builder.eventLoopThreadCount(1).directRequests(false));
     firstNode.unavailableKey = key;
     for (int round = 0; round < 2 * HedgePolicy.MAX_BURST_ATTEMPT_COUNT / 4; round++) {
       List<CompletableFuture<ReadResult>> reads =

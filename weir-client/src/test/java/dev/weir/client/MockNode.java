@@ -57,6 +57,9 @@ final class MockNode {
   /** If set, the raw reply to every data command. */
   volatile String fixedReply;
 
+  /** If set, the node gives clock samples, and this is its raw reply to every direct write. */
+  volatile String directReply;
+
   private final MockCluster cluster;
   private final ServerBootstrap bootstrap;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
@@ -149,11 +152,13 @@ final class MockNode {
         return;
       }
       long index = nextIndex++;
-      if (!name.startsWith("KV.")) {
+      if (!name.startsWith("KV.") && !name.equals("DIRECT.WRITE")) {
         otherCommandCount.incrementAndGet();
         RespWriter.writeUnorderedHeader(output, index);
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
+        } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
+          output.writeCharSequence("*5\r\n" + ":1000\r\n".repeat(5), UTF_8);
         } else {
           RespWriter.writeBulkString(output, name);
         }
@@ -179,7 +184,7 @@ final class MockNode {
   }
 
   private void writeDataReply(ByteBuf output, String name, byte[][] arguments) {
-    String reply = fixedReply;
+    String reply = name.equals("DIRECT.WRITE") ? directReply : fixedReply;
     if (reply != null) {
       output.writeCharSequence(reply, UTF_8);
       return;

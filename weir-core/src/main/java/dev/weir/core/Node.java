@@ -8,6 +8,7 @@ import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.health.ClockSampler;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
@@ -58,6 +59,7 @@ public final class Node {
   private final Handoff handoff;
   private final Replica replica;
   private final Coordinator coordinator;
+  private final DirectService direct;
   private final ClusterAdmin admin;
   private final ActivityMonitor activity;
   private final LastCopyTracker lastCopies;
@@ -88,6 +90,7 @@ public final class Node {
             repair.getPartitionSync()::isPullingMissedWrites);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
+    direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
     backupReplica = new BackupReplica(context, topology, scheduler, replica, handoff);
     backup = new BackupCoordinator(context, topology, health::isUsable);
@@ -181,6 +184,10 @@ public final class Node {
 
   public ClusterAdmin getAdmin() {
     return admin;
+  }
+
+  public DirectService getDirect() {
+    return direct;
   }
 
   public Coordinator getCoordinator() {

@@ -47,7 +47,7 @@ final class NodeServices {
       Executor worker) {
     this.context = context;
     node = new Node(context);
-    service = new DataService(loop, node.getCoordinator(), node.getRanges());
+    service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
     respServer =
         new RespServer(
             context.self(),

@@ -96,7 +96,8 @@ class SecurityTest {
         var http = new HttpTestClient(cluster.getPort(0));
         String header = "Authorization: Bearer old";
         assertThat(writer.call("KV.PUT", "{t}k", "stored")).isEqualTo("+OK");
-        for (String command : List.of("KV.PUT {t}k other", "KV.DEL {t}k")) {
+        for (String command :
+            List.of("KV.PUT {t}k other", "KV.DEL {t}k", "DIRECT.WRITE {t}k w header")) {
           assertThat(reader.callForText(command.split(" "))).startsWith("-NOAUTH the read-only");
         }
         for (String method : List.of("PUT", "DELETE")) {

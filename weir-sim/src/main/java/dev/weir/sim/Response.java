@@ -2,6 +2,7 @@ package dev.weir.sim;
 
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a client request, which arrives while the simulation runs. */
@@ -9,16 +10,26 @@ public final class Response<T> implements ResultCallback<T> {
   private @Nullable T result;
   private @Nullable ErrorCode errorCode;
   private String errorMessage = "no answer yet";
+  private Consumer<Response<T>> listener = response -> {};
+
+  /** Returns a callback that passes its result or error to {@code listener}. */
+  public static <T> ResultCallback<T> createCallback(Consumer<Response<T>> listener) {
+    var response = new Response<T>();
+    response.listener = listener;
+    return response;
+  }
 
   @Override
   public void onSuccess(T value) {
     result = value;
+    listener.accept(this);
   }
 
   @Override
   public void onFailure(ErrorCode code, String message) {
     errorCode = code;
     errorMessage = code + " " + message;
+    listener.accept(this);
   }
 
   public boolean isDone() {

@@ -24,6 +24,10 @@ class RandomSimulationTest {
     }
     for (String outcome :
         List.of(
+            "direct write",
+            "direct read",
+            "direct SUPERSEDED",
+            "direct UNAVAILABLE",
             "write OK",
             "write HINTED",
             "read QUORUM",

@@ -32,12 +32,16 @@ final class ConnectionOptions {
   @Option(names = "--batch-delay-ms", description = "How long the client may wait to batch.")
   double batchDelayMs = 0;
 
+  @Option(names = "--coordinated", description = "Send no request directly to the replicas.")
+  boolean coordinated = false;
+
   Store connect() {
     BenchConfig.requireRange("--client-threads", clientThreadCount, 0, 256);
     BenchConfig.requireRange("--batch-delay-ms", batchDelayMs, 0, 1000);
     WeirClientBuilder builder =
         WeirClient.builder()
             .seeds(hosts)
+            .directRequests(!coordinated)
             .passwordFile(passwordFile)
             .trustFile(trustFile)
             .maxBatchDelay(Duration.ofNanos((long) (batchDelayMs * 1e6)));

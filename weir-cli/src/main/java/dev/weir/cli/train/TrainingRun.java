@@ -14,6 +14,7 @@ import dev.weir.cli.local.LocalCluster;
 import dev.weir.cli.local.LocalNode;
 import dev.weir.cli.local.NodeProcesses;
 import dev.weir.cli.local.Ports;
+import dev.weir.client.WeirClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,17 +51,23 @@ final class TrainingRun {
 
   private final LocalCluster cluster;
   private final Path outputFile;
-  private final BenchConfig config = new BenchConfig();
+  private final BenchConfig config;
 
   TrainingRun(Path directory) {
     cluster = new LocalCluster(directory, NODE_TIMEOUT, null, /* detached= */ false);
     outputFile = directory.resolve("server.aot");
     int coreCount = Math.min(MAX_CORE_COUNT, Runtime.getRuntime().availableProcessors());
-    config.writeRate = (double) coreCount * WRITE_RATE_PER_CORE;
+    config = createConfig((double) coreCount * WRITE_RATE_PER_CORE / 2);
+  }
+
+  private static BenchConfig createConfig(double writeRate) {
+    var config = new BenchConfig();
+    config.writeRate = writeRate;
     config.readRate = config.writeRate / 5;
     config.vehicleCount = (int) (config.writeRate * 2);
     config.sharedShare = 0.02;
     config.ttlSeconds = 20;
+    return config;
   }
 
   /** Returns the cache file, in this run's directory. */
@@ -68,17 +75,25 @@ final class TrainingRun {
     int basePort = Ports.findBasePort(NODE_COUNT + 1);
     cluster.start(new ClusterOptions(NODE_COUNT, basePort, PARTITION_COUNT, SETTINGS, 0, 0, true));
     LocalNode spare = cluster.startSpareNode();
-    try (Store store = WeirStore.connect(cluster.getNode("n3").getAddress().toString(), null);
-        BenchRun load = BenchRun.start(config, store, "training", progress -> {})) {
+    String seed = cluster.getNode("n3").getAddress().toString();
+    // Half of the load is coordinated, as that of a stock client is.
+    try (Store store = WeirStore.connect(seed, null);
+        Store coordinatedStore =
+            WeirStore.connect(WeirClient.builder().seeds(seed).directRequests(false));
+        BenchRun load = BenchRun.start(config, store, "training", progress -> {});
+        BenchRun coordinatedLoad =
+            BenchRun.start(
+                createConfig(config.writeRate), coordinatedStore, "training", progress -> {})) {
+      List<BenchRun> loads = List.of(load, coordinatedLoad);
       Polling.sleep(STEP_DURATION);
       LocalNode recorded = restartWithRecording();
       AdminClient admin = cluster.getAdminClient(recorded);
       runWithMonitoring(admin, 5);
-      load.setWriteRate(config.writeRate * BURST_FACTOR);
+      loads.forEach(each -> each.setWriteRate(config.writeRate * BURST_FACTOR));
       runWithMonitoring(admin, 2);
-      load.setWriteRate(config.writeRate / BURST_FACTOR);
+      loads.forEach(each -> each.setWriteRate(config.writeRate / BURST_FACTOR));
       runWithMonitoring(admin, 1);
-      load.setWriteRate(config.writeRate);
+      loads.forEach(each -> each.setWriteRate(config.writeRate));
 
       injectFaults(recorded, admin);
       admin.post("/v1/nodes/" + spare.name() + "/add");

@@ -6,6 +6,7 @@ import dev.weir.bench.BenchConfig;
 import dev.weir.bench.Figures;
 import dev.weir.bench.PhaseReport;
 import dev.weir.bench.Report;
+import dev.weir.bench.Store;
 import dev.weir.bench.Verdict;
 import dev.weir.bench.Verdict.Status;
 import dev.weir.cli.fault.ContinuousRepair;
@@ -120,7 +121,15 @@ class DemoResultTest {
             p99Ms);
     var watched = new PhaseReport.WatchedNode("n2", writes, writes, null);
     return new PhaseReport(
-        name, 1, writes, writes, null, null, watched, new PhaseReport.Client(0, 0, 0), null);
+        name,
+        1,
+        writes,
+        writes,
+        null,
+        null,
+        watched,
+        new PhaseReport.Client(0, 0, 0, Store.Traffic.NONE),
+        null);
   }
 
   @Test

@@ -57,9 +57,9 @@ public final class Coordinator {
 
   private final NodeContext context;
   private final Topology topology;
-  private final Dispatcher dispatcher;
-  private final DeltaFactory deltaFactory;
-  private final ReadBudget readBudget;
+  final Dispatcher dispatcher;
+  final DeltaFactory deltaFactory;
+  final ReadBudget readBudget;
   private final ReadRepair readRepair;
   private final LocalSequenceReader sequenceReader;
   private final Admission writeAdmission;
@@ -67,11 +67,11 @@ public final class Coordinator {
   private final ReadResources readResources;
   private final StartupQueue waitingWrites;
   private final StartupQueue waitingReads;
-  private final RequestMetrics writeMetrics;
-  private final RequestMetrics readMetrics;
+  final RequestMetrics writeMetrics;
+  final RequestMetrics readMetrics;
   private final long startNanos;
   private final long timeoutNanos;
-  private final boolean sendsSpareCopy;
+  final boolean sendsSpareCopy;
 
   public Coordinator(NodeContext context, Topology topology, PeerHealth health) {
     this.context = context;
@@ -281,7 +281,7 @@ public final class Coordinator {
     return new Operation.Start<>(key, view, nowNanos, deadlineStartNanos + timeoutNanos, callback);
   }
 
-  private ClusterView getServingView(Key key) {
+  ClusterView getServingView(Key key) {
     DeltaFactory.checkLength("key", key.getBytes(), Limits.MAX_KEY_BYTES);
     ClusterView view = topology.getView();
     if (view == null) {

@@ -34,8 +34,13 @@ final class DeltaFactory {
 
   /** Throws {@link RefusedException} for an invalid request. */
   KeyState createDelta(long clusterId, WriteRequest request) {
+    return createDelta(clusterId, request, context.stamps().getWriteTime());
+  }
+
+  /** For a request with a writer, every node builds the same delta from the same {@code time}. */
+  KeyState createDelta(long clusterId, WriteRequest request, WriteTime time) {
     validateRequest(request);
-    return createDelta(clusterId, request, context.stamps().getWriteTime(), VersionVector.EMPTY);
+    return createDelta(clusterId, request, time, VersionVector.EMPTY);
   }
 
   /**

@@ -58,7 +58,8 @@ final class Dispatcher {
 
   /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */
   void registerOperation(Operation<?> operation) {
-    (operation instanceof ReadOperation ? readHedges : writeHedges).recordOperation();
+    boolean isRead = operation instanceof ReadOperation || operation instanceof DirectRead;
+    (isRead ? readHedges : writeHedges).recordOperation();
     operations.addLast(operation);
     scheduleTick();
   }
@@ -102,14 +103,16 @@ final class Dispatcher {
 
   private void handleWriteReply(NodeId sender, WriteReply reply) {
     Attempt attempt = takeAttempt(sender, reply.requestId());
-    if (attempt != null && attempt.operation instanceof WriteOperation write) {
+    if (attempt != null && !(attempt.operation instanceof ReadOperation)) {
       long nowNanos = context.loop().getNanos();
       if (reply.result().status() == ApplyResult.Status.DURABLE) {
         attempt.peer.recordDurableWrite(nowNanos - attempt.getSentNanos(), nowNanos);
       } else {
         attempt.peer.recordReply(nowNanos);
       }
-      write.handleReply(attempt, reply, nowNanos);
+      if (attempt.operation instanceof WriteOperation write) {
+        write.handleReply(attempt, reply, nowNanos);
+      }
     }
   }
 

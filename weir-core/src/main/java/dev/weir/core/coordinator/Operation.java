@@ -1,15 +1,19 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.health.Peer;
+import dev.weir.core.health.PeerState;
 import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariants: a node has at most one attempt, so none counts twice. The callback runs once.
  */
-abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
+abstract sealed class Operation<T> permits WriteOperation, ReadOperation, DirectWrite, DirectRead {
   /** What all operations have in common at their start. */
   record Start<T>(
       Key key, ClusterView view, long nowNanos, long deadlineNanos, ResultCallback<T> callback) {}
@@ -90,6 +94,14 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
     takeCallback().onFailure(code, message);
   }
 
+  /** A read changes no replicated state, so a bug in it need not stop the node. */
+  final void failWithInternalError(String step, RuntimeException cause) {
+    dispatcher.context.loop().reportRequestFailure(step, cause);
+    if (isActive()) {
+      fail(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+    }
+  }
+
   private ResultCallback<T> takeCallback() {
     ResultCallback<T> taken = callback;
     if (taken == null) {
@@ -112,6 +124,35 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation {
     }
     Peer peer = dispatcher.health.getPeer(node);
     return getWindow(peer).isFull() ? null : peer;
+  }
+
+  final @Nullable Peer findFirstPeer(List<NodeId> nodes, Predicate<Peer> filter) {
+    for (int i = 0; i < nodes.size(); i++) {
+      Peer peer = findAvailablePeer(nodes.get(i));
+      if (peer != null && filter.test(peer)) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /** A returning peer gets a rising share of the writes. */
+  final boolean isSelected(Peer peer) {
+    return peer.getState() == PeerState.HEALTHY
+        || dispatcher.context.loop().getRandom().nextDouble() < peer.getWriteShare(startNanos);
+  }
+
+  final int getWriteBytes(KeyState delta) {
+    return (int) delta.getValueBytes() + key.getBytes().length;
+  }
+
+  final Attempt sendDelta(Peer peer, KeyState delta, boolean isSpare, long nowNanos) {
+    Attempt attempt = addAttempt(peer);
+    var write =
+        new ReplicaProtocol.Write(
+            attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
+    dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, getWriteBytes(delta), nowNanos);
+    return attempt;
   }
 
   final Attempt addAttempt(Peer peer) {

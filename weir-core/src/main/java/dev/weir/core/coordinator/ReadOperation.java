@@ -85,7 +85,7 @@ final class ReadOperation extends Operation<ReadResult> {
         recordReply(attempt, reply);
         advanceRound(nowNanos);
       } catch (RuntimeException e) {
-        failWithInternalError(e);
+        failWithInternalError("read coordination", e);
       }
     }
   }
@@ -108,15 +108,7 @@ final class ReadOperation extends Operation<ReadResult> {
         advanceRound(nowNanos);
       }
     } catch (RuntimeException e) {
-      failWithInternalError(e);
-    }
-  }
-
-  /** A read changes no replicated state, so a bug in it need not stop the node. */
-  private void failWithInternalError(RuntimeException cause) {
-    dispatcher.context.loop().reportRequestFailure("read coordination", cause);
-    if (isActive()) {
-      fail(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      failWithInternalError("read coordination", e);
     }
   }
 
@@ -339,7 +331,7 @@ final class ReadOperation extends Operation<ReadResult> {
     try {
       succeed(ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, source));
     } catch (RuntimeException e) {
-      failWithInternalError(e);
+      failWithInternalError("read coordination", e);
     }
   }
 

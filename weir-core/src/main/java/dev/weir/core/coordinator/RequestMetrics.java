@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -61,10 +62,19 @@ public final class RequestMetrics {
   /** Returns a callback that records the result and then passes it to {@code callback}. */
   public <T> ResultCallback<T> wrapCallback(
       ResultCallback<T> callback, long receivedNanos, Function<T, Enum<?>> getOutcome) {
+    return wrapCallback(callback, receivedNanos, getOutcome, code -> true);
+  }
+
+  private <T> ResultCallback<T> wrapCallback(
+      ResultCallback<T> callback,
+      long receivedNanos,
+      Function<T, Enum<?>> getOutcome,
+      Predicate<ErrorCode> isCounted) {
     unansweredCount++;
     return new ResultCallback<>() {
       @Override
       public void onSuccess(T result) {
+        unansweredCount--;
         countOutcome(getOutcome.apply(result));
         recordLatency(Math.max(0, loop.getNanos() - receivedNanos));
         callback.onSuccess(result);
@@ -72,7 +82,10 @@ public final class RequestMetrics {
 
       @Override
       public void onFailure(ErrorCode code, String message) {
-        countOutcome(code);
+        unansweredCount--;
+        if (isCounted.test(code)) {
+          countOutcome(code);
+        }
         callback.onFailure(code, message);
       }
 
@@ -81,6 +94,13 @@ public final class RequestMetrics {
         callback.onStalled();
       }
     };
+  }
+
+  /** After any other error of a direct request, the node that takes it over counts it. */
+  <T> ResultCallback<T> wrapDirectCallback(
+      ResultCallback<T> callback, long receivedNanos, Enum<?> outcome) {
+    return wrapCallback(
+        callback, receivedNanos, result -> outcome, code -> code == ErrorCode.SUPERSEDED);
   }
 
   private void recordLatency(long latencyNanos) {
@@ -126,7 +146,6 @@ public final class RequestMetrics {
   }
 
   private void countOutcome(Enum<?> outcome) {
-    unansweredCount--;
     outcomeCounts.computeIfAbsent(outcome, unused -> new long[1])[0]++;
   }
 }

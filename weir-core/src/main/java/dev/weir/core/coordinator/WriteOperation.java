@@ -4,11 +4,8 @@ import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
 import dev.weir.core.context.StampState;
 import dev.weir.core.health.Peer;
-import dev.weir.core.health.PeerState;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
-import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.KeyState;
@@ -67,7 +64,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.request = request;
     this.hasContext = request.context() != null;
     this.delta = delta;
-    this.sizeBytes = (int) delta.getValueBytes() + key.getBytes().length;
+    this.sizeBytes = getWriteBytes(delta);
   }
 
   void start(boolean sendsSpareCopy) {
@@ -290,12 +287,6 @@ final class WriteOperation extends Operation<WriteOutcome> {
     delta = KeyState.EMPTY;
   }
 
-  /** A returning peer gets a rising share of the writes. */
-  private boolean isSelected(Peer peer) {
-    return peer.getState() == PeerState.HEALTHY
-        || dispatcher.context.loop().getRandom().nextDouble() < peer.getWriteShare(startNanos);
-  }
-
   private boolean areAllAttemptsUsable() {
     for (int i = 0; i < attempts.size(); i++) {
       if (!attempts.get(i).peer.isUsable()) {
@@ -328,23 +319,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
         NodeId node = attempts.get(i).peer.getId();
         if (first == null) {
           first = node;
-        } else if (!sharesHost(first, node)) {
+        } else if (!view.sharesHost(first, node)) {
           return true;
         }
       }
     }
     return false;
-  }
-
-  boolean sharesHost(NodeId left, NodeId right) {
-    if (!view.spansThreeHosts()) {
-      return false;
-    }
-    Member leftMember = view.getMember(left);
-    Member rightMember = view.getMember(right);
-    return leftMember == null
-        || rightMember == null
-        || leftMember.descriptor().host().equals(rightMember.descriptor().host());
   }
 
   private boolean sendToNextNode(long nowNanos) {
@@ -363,22 +343,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return peer != null;
   }
 
-  @Nullable Peer findFirstPeer(List<NodeId> nodes, Predicate<Peer> filter) {
-    for (int i = 0; i < nodes.size(); i++) {
-      Peer peer = findAvailablePeer(nodes.get(i));
-      if (peer != null && filter.test(peer)) {
-        return peer;
-      }
-    }
-    return null;
-  }
-
   private void sendWrite(Peer peer, boolean isSpare, long nowNanos) {
-    Attempt attempt = addAttempt(peer);
-    var write =
-        new ReplicaProtocol.Write(
-            attempt.requestId, placement.partitionIndex(), key, delta, isSpare);
-    dispatcher.sendAttempt(attempt, ReplicaProtocol.WRITE, write, sizeBytes, nowNanos);
+    Attempt attempt = sendDelta(peer, delta, isSpare, nowNanos);
     possibleCopyCount += attempt.isPending() ? 1 : 0;
   }
 

@@ -84,6 +84,7 @@ public final class PeerHealth {
   private long lastTickNanos;
   private int skippedHeartbeatCount;
   private long coolDownCount;
+  private boolean hasDirectWrites;
 
   public PeerHealth(NodeContext context, Topology topology) {
     this.context = context;
@@ -114,6 +115,12 @@ public final class PeerHealth {
       peers.put(node, peer);
     }
     return peer;
+  }
+
+  /** Records this node's durable-write latency for a write that a client sent to it directly. */
+  public void recordDirectWrite(long latencyNanos, long nowNanos) {
+    getPeer(context.selfId()).recordDurableWrite(latencyNanos, nowNanos);
+    hasDirectWrites = true;
   }
 
   public List<Peer> listTrackedPeers() {
@@ -209,6 +216,10 @@ public final class PeerHealth {
     sendHeartbeats();
     peers.values().removeIf(peer -> isObsolete(peer, nowNanos));
     medianLatencyNanos = computeMedianLatencyNanos();
+    // Direct writes give no sample of any peer, so each interval then needs a probe.
+    long maxSampleAgeNanos =
+        hasDirectWrites ? MILLISECONDS.toNanos(INTERVAL_MS / 2) : IDLE_PROBE_NANOS;
+    hasDirectWrites = false;
     for (Peer peer : List.copyOf(peers.values())) {
       peer.closeInterval(Math.max(minSlowNanos, 3 * medianLatencyNanos));
       if (!wasPaused) {
@@ -219,7 +230,7 @@ public final class PeerHealth {
           !peer.isUsable()
               || (peer.isSuspect() && nowNanos - peer.lastSampleNanos > minSlowNanos)
               || (isMonitored(peer)
-                  && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > IDLE_PROBE_NANOS));
+                  && (!peer.hasSample() || nowNanos - peer.lastSampleNanos > maxSampleAgeNanos));
       if (needsSample && !peer.isProbePending) {
         sendProbe(peer, nowNanos);
       }

@@ -113,23 +113,38 @@ public final class Replica {
       context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
       return;
     }
+    applyWrite(
+        placement,
+        write.key(),
+        write.delta(),
+        write.isSpare(),
+        result -> sendWriteReply(coordinator, requestId, partitionIndex, result));
+  }
+
+  /** Stores a client's write whose times the stamp clock has accepted. */
+  public void applyWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    int partitionIndex = placement.partitionIndex();
+    boolean isOwner = placement.isOwner(context.selfId());
     writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
-    Key key = write.key();
-    long valueBytes = write.delta().getValueBytes();
-    boolean isSpare = write.isSpare();
+    long valueBytes = delta.getValueBytes();
     long startNanos = context.loop().getNanos();
     context
         .store()
         .apply(
             partitionIndex,
             key,
-            write.delta(),
+            delta,
             isOwner ? Origin.CLIENT : Origin.HINT,
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              sendWriteReply(coordinator, requestId, partitionIndex, result);
+              callback.accept(result);
             });
   }
 

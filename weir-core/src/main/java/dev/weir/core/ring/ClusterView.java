@@ -191,6 +191,18 @@ public final class ClusterView {
     return roster.spansThreeHosts();
   }
 
+  /** Returns whether copies on the two nodes count as one. Below three hosts, none do. */
+  public boolean sharesHost(NodeId left, NodeId right) {
+    if (!spansThreeHosts()) {
+      return false;
+    }
+    Member leftMember = getMember(left);
+    Member rightMember = getMember(right);
+    return leftMember == null
+        || rightMember == null
+        || leftMember.descriptor().host().equals(rightMember.descriptor().host());
+  }
+
   /**
    * Returns, sorted, the other nodes that are a replica or transfer target of a partition of which
    * {@code node} is one too. Banned nodes are left out.

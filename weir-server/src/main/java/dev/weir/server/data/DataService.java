@@ -1,6 +1,7 @@
 package dev.weir.server.data;
 
 import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.RequestMetrics;
 import dev.weir.core.coordinator.ResultCallback;
@@ -26,11 +27,14 @@ import java.util.Map;
 public final class DataService {
   private final NettyEventLoop loop;
   private final Coordinator coordinator;
+  private final DirectService direct;
   private final RangeCoordinator ranges;
   private final RequestMetrics rangeMetrics;
   private boolean isDraining;
 
-  public DataService(NettyEventLoop loop, Coordinator coordinator, RangeCoordinator ranges) {
+  public DataService(
+      NettyEventLoop loop, Coordinator coordinator, DirectService direct, RangeCoordinator ranges) {
+    this.direct = direct;
     this.loop = loop;
     this.coordinator = coordinator;
     this.ranges = ranges;
@@ -39,10 +43,18 @@ public final class DataService {
 
   /** Call once per client command, before its writes and reads. Throws during a drain. */
   public void admitRequest(long receivedNanos) {
+    checkNotDraining();
+    loop.getBatchingPolicy().recordRequest(receivedNanos, !isIdle());
+  }
+
+  public void checkNotDraining() {
     if (isDraining) {
       throw new RequestException(ErrorCode.OVERLOADED, "this node is shutting down; use another");
     }
-    loop.getBatchingPolicy().recordRequest(receivedNanos, !isIdle());
+  }
+
+  public DirectService getDirect() {
+    return direct;
   }
 
   public void write(
@@ -101,6 +113,8 @@ public final class DataService {
   }
 
   public boolean isIdle() {
-    return coordinator.getInFlightCount() == 0 && rangeMetrics.getUnansweredCount() == 0;
+    return coordinator.getInFlightCount() == 0
+        && direct.getInFlightCount() == 0
+        && rangeMetrics.getUnansweredCount() == 0;
   }
 }

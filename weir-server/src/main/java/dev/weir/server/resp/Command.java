@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands, most frequent first. */
 enum Command {
+  DIRECT_WRITE(Kind.WRITE, 3, 4),
   KV_PUT(Kind.WRITE, 2, 12),
+  DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
   KV_MGET(Kind.KEYLESS_READ, 1, Integer.MAX_VALUE),
   KV_DEL(Kind.WRITE, 1, 9),
@@ -22,6 +24,7 @@ enum Command {
   KV_UNORDERED(Kind.BARRIER, 0, 0),
   SET(Kind.WRITE, 0, Integer.MAX_VALUE),
   DEL(Kind.WRITE, 0, Integer.MAX_VALUE),
+  DIRECT_CLOCK(Kind.OTHER, 0, 0),
   PING(Kind.OTHER, 0, 1),
   ECHO(Kind.OTHER, 1, 1),
   AUTH(Kind.BARRIER, 1, 2),

@@ -96,6 +96,9 @@ record CommandDispatcher(
       case KV_PUT -> data.startWrite(session, call, arguments, arguments[2]);
       case KV_DEL -> data.startWrite(session, call, arguments, null);
       case KV_GET, KV_LOCAL, GET -> data.startRead(session, call, command, arguments);
+      case DIRECT_WRITE -> data.direct.startWrite(session, call, arguments);
+      case DIRECT_READ -> data.direct.startRead(session, call, arguments);
+      case DIRECT_CLOCK -> data.direct.startClockSample(session, call);
       case KV_MGET -> data.startMultiRead(session, call, arguments);
       case KV_RANGE -> data.startRangeRead(session, call, arguments);
       case KV_LOCALSEQ -> data.startSequenceRead(session, call, arguments);

@@ -49,12 +49,15 @@ final class DataCommands {
   static final ReplyWriter QUEUE_FULL =
       new Refusal("too many requests in flight on this connection");
 
+  final DirectCommands direct;
+
   private final EventLoop loop;
   private final DataService service;
 
   DataCommands(EventLoop loop, DataService service) {
     this.loop = loop;
     this.service = service;
+    direct = new DirectCommands(this, service);
   }
 
   /** {@code value} is null for a delete. */
@@ -153,7 +156,7 @@ final class DataCommands {
     }
   }
 
-  private boolean admitCall(Session session, Call call) {
+  boolean admitCall(Session session, Call call) {
     service.admitRequest(call.receipt.deadlineStartNanos());
     return session.sequencer.getOperationCount() < MAX_OPERATION_COUNT
         && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;

@@ -6,6 +6,7 @@ import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.Simulator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +28,7 @@ final class ClockHistory {
   private final Simulator simulator;
   private final HealthHistory health;
   private final Map<SimulatedHost, Long> correctionNanos = new LinkedHashMap<>();
-  private final Map<RequestInterval, SimulatedHost> openIntervals = new LinkedHashMap<>();
+  private final Map<RequestInterval, List<SimulatedHost>> openIntervals = new LinkedHashMap<>();
 
   /** The hosts whose monotonic clocks have run since the cluster was formed. */
   private final Set<SimulatedHost> uninterruptedHosts;
@@ -58,7 +59,7 @@ final class ClockHistory {
             .anyMatch(host -> host.isRunning() && host.getLoop().isSuspended());
     suspensionEndNanos =
         hasSuspendedHost ? Long.MAX_VALUE : Math.min(suspensionEndNanos, simulator.getNanos());
-    openIntervals.forEach(this::recordClockFaults);
+    openIntervals.forEach(this::recordAllClockFaults);
   }
 
   RequestInterval openInterval(SimulatedHost coordinator) {
@@ -68,9 +69,18 @@ final class ClockHistory {
             HealthHistory.isMember(coordinator, cluster.getView())
                 ? health.getClusterHealthySinceNanos()
                 : Long.MAX_VALUE);
-    openIntervals.put(interval, coordinator);
-    recordClockFaults(interval, coordinator);
+    setClockHosts(interval, List.of(coordinator));
     return interval;
+  }
+
+  /** Names the hosts whose clocks the request uses. */
+  void setClockHosts(RequestInterval interval, List<SimulatedHost> hosts) {
+    openIntervals.put(interval, hosts);
+    recordAllClockFaults(interval, hosts);
+  }
+
+  private void recordAllClockFaults(RequestInterval interval, List<SimulatedHost> hosts) {
+    hosts.forEach(host -> recordClockFaults(interval, host));
   }
 
   void closeInterval(RequestInterval interval) {

@@ -19,6 +19,7 @@ import dev.weir.sim.runtime.Simulator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -30,6 +31,7 @@ final class RequestSender {
   private final Counters counters;
   private final HealthHistory health;
   private final ClockHistory clocks;
+  private final DirectRouting direct;
 
   RequestSender(
       SimulatedCluster cluster, Counters counters, HealthHistory health, ClockHistory clocks) {
@@ -39,6 +41,7 @@ final class RequestSender {
     this.counters = counters;
     this.health = health;
     this.clocks = clocks;
+    this.direct = new DirectRouting(cluster);
   }
 
   /** Returns a request that the caller sends at once, unless no node is responsive. */
@@ -50,7 +53,7 @@ final class RequestSender {
         : Optional.of(new Request(RandomChoices.pickRandom(random, hosts)));
   }
 
-  /** One request to one coordinator. */
+  /** One request to one coordinator, or to the replicas. */
   final class Request {
     final RequestInterval interval;
     private final SimulatedHost host;
@@ -64,6 +67,59 @@ final class RequestSender {
       this.interval = clocks.openInterval(host);
     }
 
+    private boolean trySendDirectWrite(
+        Object description, WriteRequest request, Consumer<Response<WriteOutcome>> onResponse) {
+      return request.writer() != null
+          && request.context() == null
+          && trySendDirect(
+              request.key(),
+              description,
+              (recipients, callback) -> direct.client.write(recipients, request, callback),
+              onResponse);
+    }
+
+    private boolean trySendDirectRead(Key key, Consumer<ReadResult> onResult) {
+      return this.<ReadResult>trySendDirect(
+          key,
+          "read",
+          (recipients, callback) -> direct.client.read(recipients, key, callback),
+          response -> {
+            if (response.isSuccess()) {
+              onResult.accept(response.getResult());
+            }
+          });
+    }
+
+    private <T> boolean trySendDirect(
+        Key key,
+        Object description,
+        BiConsumer<List<SimulatedHost>, ResultCallback<T>> call,
+        Consumer<Response<T>> onResponse) {
+      List<SimulatedHost> recipients = direct.selectRecipients(key);
+      if (recipients.isEmpty()) {
+        return false;
+      }
+      clocks.setClockHosts(interval, recipients);
+      call.accept(
+          recipients,
+          Response.createCallback(
+              response -> {
+                counters.increment("direct " + getOutcome(response));
+                simulator.trace(
+                    () ->
+                        key
+                            + ": "
+                            + description
+                            + " to "
+                            + recipients
+                            + " -> "
+                            + describeResponse(response));
+                clocks.closeInterval(interval);
+                onResponse.accept(response);
+              }));
+      return true;
+    }
+
     /** Returns another request to the same coordinator. */
     Request openPipelinedRequest() {
       return new Request(host);
@@ -71,6 +127,9 @@ final class RequestSender {
 
     void sendWrite(
         Object description, WriteRequest request, Consumer<Response<WriteOutcome>> onResponse) {
+      if (trySendDirectWrite(description, request, onResponse)) {
+        return;
+      }
       List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
       this.<WriteOutcome>send(
           () -> request.key() + ": " + description,
@@ -86,6 +145,9 @@ final class RequestSender {
     }
 
     void sendRead(Key key, boolean allowsStale, Consumer<ReadResult> onResult) {
+      if (trySendDirectRead(key, onResult)) {
+        return;
+      }
       this.<ReadResult>send(
           () -> key + ": read",
           callback -> node.getCoordinator().read(key, allowsStale, loop.getNanos(), callback),
@@ -177,6 +239,13 @@ final class RequestSender {
   /** A refused write whose context may still take effect has the code {@code UNAVAILABLE}. */
   static boolean isSuperseded(Response<?> response) {
     return response.getErrorMessage().contains(" is replaced by ");
+  }
+
+  private static String getOutcome(Response<?> response) {
+    if (!response.isSuccess()) {
+      return String.valueOf(response.getErrorCode());
+    }
+    return response.getResult() instanceof ReadResult ? "read" : "write";
   }
 
   private static boolean hasTooManySiblings(Response<?> response) {

@@ -11,6 +11,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
+import dev.weir.sim.DirectClient;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.KeyOracle;
@@ -232,6 +233,8 @@ final class Workload {
           } else if (RequestSender.isSuperseded(response)) {
             reportViolation(
                 tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
+          } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
+            scheduleWhileRunning(0, () -> sendWrite(tracked, write, MAX_RETRY_COUNT));
           }
         });
   }

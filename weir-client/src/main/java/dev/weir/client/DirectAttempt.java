@@ -1,0 +1,174 @@
+package dev.weir.client;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.direct.DirectQuorum;
+import dev.weir.protocol.direct.DirectQuorum.Decision;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.NodeClock;
+import dev.weir.protocol.direct.Vote;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends one operation to its replicas, and does what {@link DirectQuorum} decides. It counts as one
+ * active attempt of the operation, and each copy counts as possibly stored. Event loop only.
+ */
+final class DirectAttempt<T> {
+  /** The request to one replica. */
+  static final class Copy implements OutboundRequest {
+    private final DirectAttempt<?> attempt;
+    private final DirectRole role;
+    private boolean isFinished;
+
+    private Copy(DirectAttempt<?> attempt, DirectRole role) {
+      this.attempt = attempt;
+      this.role = role;
+    }
+
+    Operation<?> getOperation() {
+      return attempt.operation;
+    }
+
+    /** A refusal stops the node's direct requests even if the other replicas were enough. */
+    void handleReply(Connection connection, Reply reply, long nowNanos) {
+      if (reply instanceof Reply.SimpleError error) {
+        WeirException failure = WeirException.fromReply(error);
+        if (failure.isTemporary()) {
+          connection.clockPoller.recordRefusal(nowNanos);
+        }
+        attempt.handleError(this, failure, nowNanos);
+      } else {
+        attempt.handleResult(this, connection, reply, nowNanos);
+      }
+    }
+
+    /** Stops waiting for the reply, because the node is cooled down or the connection is lost. */
+    void abandonReply(long nowNanos) {
+      if (attempt.tryFinishCopy(this)) {
+        attempt.applyDecision(attempt.quorum.recordFailure(), nowNanos);
+      }
+    }
+
+    @Override
+    public void encode(ByteBuf output) {
+      attempt.command.encodeDirect(output, role, attempt.time, attempt.recipientHashes);
+    }
+
+    @Override
+    public int getWeightBytes() {
+      return attempt.operation.weightBytes;
+    }
+  }
+
+  private final Dispatcher dispatcher;
+  private final Operation<T> operation;
+  private final DirectCommand<T> command;
+  private final List<Connection> recipients;
+  private final long[] recipientHashes;
+  private final DirectTime time;
+  private final DirectQuorum<Connection, T> quorum;
+  private final long startNanos;
+  private int unfinishedCount;
+  private boolean lacksVote;
+  private boolean isRequestInvalid;
+  private boolean hasFallenBack;
+
+  DirectAttempt(
+      Dispatcher dispatcher,
+      Operation<T> operation,
+      DirectCommand<T> command,
+      List<Connection> recipients,
+      long nowNanos) {
+    this.dispatcher = dispatcher;
+    this.operation = operation;
+    this.command = command;
+    this.recipients = recipients;
+    recipientHashes = new long[recipients.size()];
+    List<NodeClock> clocks = new ArrayList<>(recipients.size());
+    for (int index = 0; index < recipients.size(); index++) {
+      clocks.add(recipients.get(index).clockPoller.clock);
+      recipientHashes[index] = clocks.get(index).getNodeHash();
+    }
+    time = NodeClock.computeWriteTime(clocks, nowNanos);
+    quorum = new DirectQuorum<>(recipients.size(), nowNanos);
+    startNanos = nowNanos;
+  }
+
+  void sendCopies(long nowNanos) {
+    for (int index = 0; index < recipients.size(); index++) {
+      DirectRole role = index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY;
+      sendCopy(recipients.get(index), role, nowNanos);
+    }
+  }
+
+  private void sendCopy(Connection connection, DirectRole role, long nowNanos) {
+    unfinishedCount++;
+    operation.possiblyStoredCount++;
+    connection.sendCopy(new Copy(this, role), role != DirectRole.FETCH, nowNanos);
+  }
+
+  /** Returns whether the outcome of {@code copy} still matters. */
+  private boolean tryFinishCopy(Copy copy) {
+    if (copy.isFinished) {
+      return false;
+    }
+    copy.isFinished = true;
+    unfinishedCount--;
+    return !operation.done && !hasFallenBack;
+  }
+
+  private void handleResult(Copy copy, Connection connection, Reply reply, long nowNanos) {
+    DirectReply<T> parsed;
+    try {
+      parsed = command.parseDirectReply(reply);
+    } catch (RuntimeException malformed) {
+      connection.close("malformed reply: " + malformed);
+      copy.abandonReply(nowNanos);
+      return;
+    }
+    connection.isVoting = parsed.vote() != Vote.NONE;
+    lacksVote |= !connection.isVoting;
+    if (tryFinishCopy(copy)) {
+      applyDecision(quorum.recordReply(connection, parsed, nowNanos), nowNanos);
+    }
+  }
+
+  private void handleError(Copy copy, WeirException failure, long nowNanos) {
+    if (failure instanceof RefusedException) {
+      operation.possiblyStoredCount--;
+      isRequestInvalid |= !failure.isTemporary();
+    }
+    if (!tryFinishCopy(copy)) {
+      return;
+    }
+    Decision decision =
+        failure.getCode() == ErrorCode.SUPERSEDED
+            ? quorum.recordSuperseded()
+            : quorum.recordFailure();
+    if (decision == Decision.SUPERSEDED) {
+      dispatcher.counters.directResults.increment();
+      dispatcher.failOperation(operation, failure);
+    } else {
+      applyDecision(decision, nowNanos);
+    }
+  }
+
+  private void applyDecision(Decision decision, long nowNanos) {
+    if (decision == Decision.SUCCEED) {
+      dispatcher.completeDirectly(operation, quorum.getResult(), nowNanos - startNanos);
+    } else if (decision == Decision.FETCH) {
+      sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
+    } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {
+      // An invalid request waits for all refusals, so that it is not reported as possibly stored.
+      hasFallenBack = true;
+      if (lacksVote) {
+        dispatcher.directRouter.suspendRange(operation.slot, nowNanos);
+      }
+      dispatcher.fallBack(operation, nowNanos);
+    }
+  }
+}

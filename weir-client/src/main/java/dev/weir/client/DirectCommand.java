@@ -1,0 +1,17 @@
+package dev.weir.client;
+
+import dev.weir.protocol.Reply;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+import io.netty.buffer.ByteBuf;
+
+/** A command that has a second form, which the client sends to each replica itself. */
+interface DirectCommand<T> extends Command<T> {
+  boolean allowsDirect();
+
+  void encodeDirect(ByteBuf output, DirectRole role, DirectTime time, long[] recipientHashes);
+
+  /** As {@link #parseReply}, for the reply of one replica. */
+  DirectReply<T> parseDirectReply(Reply reply);
+}

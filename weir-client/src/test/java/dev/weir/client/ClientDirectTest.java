@@ -1,0 +1,93 @@
+package dev.weir.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.Vote;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
+class ClientDirectTest extends ClientTestBase {
+  private final List<MockNode> replicas = cluster.nodes.subList(0, 3);
+
+  @BeforeEach
+  void connectAndSampleClocks() {
+    connectClient();
+    cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << index) + "\r\n";
+    }
+    waitUntil(
+        () ->
+            putValue() == WriteOutcome.OK
+                && replicas.stream().allMatch(node -> countDirectWrites(node) > 0));
+  }
+
+  @Test
+  void twoReplicasCompleteWritesWhileTheFirstDoesNotReply() {
+    dropCoordinatedWrites();
+    firstNode.dropFilter = arguments -> true;
+
+    assertAcknowledged(putMany(100, WRITER));
+    assertThat(client.getStats().directCount()).isGreaterThan(100);
+  }
+
+  @Test
+  void writesThatNeedACoordinatorGetOne() {
+    byte[] largeValue = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES + 1];
+
+    assertThat(client.put(key, VALUE, WriteOptions.NONE).join()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(client.put(key, VALUE, WRITER.withContext("c")).join())
+        .isEqualTo(WriteOutcome.HINTED);
+    assertThat(client.put(key, largeValue, WRITER).join()).isEqualTo(WriteOutcome.HINTED);
+  }
+
+  @Test
+  void fallsBackWithoutTwoVotesAndReturnsWhenTheyAreBack() {
+    String vote = firstNode.directReply;
+    firstNode.directReply = ":0\r\n";
+    replicas.get(1).kill();
+    assertThat(putValue()).isEqualTo(WriteOutcome.HINTED);
+
+    firstNode.directReply = vote;
+    waitUntil(() -> putValue() == WriteOutcome.OK);
+  }
+
+  @Test
+  void reportsSupersededWithoutACoordinator() {
+    dropCoordinatedWrites();
+    replicas.forEach(node -> node.directReply = "-SUPERSEDED replaced by sequence 9\r\n");
+
+    assertThat(
+            assertFailure(
+                client.put(key, VALUE, WRITER), ConflictException.class, ErrorCode.SUPERSEDED))
+        .hasMessageContaining("sequence 9");
+  }
+
+  @Test
+  void reportsRefusalOnlyIfNoReplicaStoredTheWrite() {
+    String vote = firstNode.directReply;
+    cluster.nodes.forEach(node -> node.fixedReply = "-NOAUTH read-only\r\n");
+    replicas.forEach(node -> node.directReply = node.fixedReply);
+    assertFailure(client.put(key, VALUE, WRITER), RefusedException.class, ErrorCode.NOAUTH);
+
+    firstNode.directReply = vote;
+    assertFailure(
+        client.put(key, VALUE, WRITER), OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+  }
+
+  private void dropCoordinatedWrites() {
+    cluster.nodes.forEach(node -> node.dropFilter = arguments -> arguments[0][0] == 'K');
+  }
+
+  private WriteOutcome putValue() {
+    return client.put(key, VALUE, WRITER).join();
+  }
+
+  private static long countDirectWrites(MockNode node) {
+    return node.commands.stream().filter(command -> command.startsWith("DIRECT.WRITE")).count();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateSummaries;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.StateSummary;
+import dev.weir.protocol.direct.Vote;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's part of a direct read. Its reply has a vote only if that held throughout. */
+final class DirectRead extends Operation<DirectReply<ReadResult>> {
+  private static final DirectReply<ReadResult> UNCOUNTED =
+      new DirectReply<>(Vote.NONE, StateSummary.EMPTY, null);
+
+  private final DirectService service;
+  private final NodeContext context;
+  private final DirectRole role;
+  private final int partitionIndex;
+  private final long startVote;
+  private final long startWatermarkMs;
+  private ReadBudget.@Nullable Reservation reservation;
+
+  DirectRead(DirectService service, Start<DirectReply<ReadResult>> start, DirectRole role) {
+    super(service.coordinator.dispatcher, start);
+    this.service = service;
+    this.role = role;
+    context = dispatcher.context;
+    partitionIndex = placement.partitionIndex();
+    startVote = service.votes.getVote(partitionIndex);
+    startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
+  }
+
+  void start() {
+    long maxValueBytes =
+        switch (role) {
+          case PRIMARY ->
+              ReadBudget.getUnreservedLimitBytes(service.readAdmission.getActiveCount());
+          case SECONDARY -> 0;
+          case FETCH -> ReadBudget.MIN_UNRESERVED_LIMIT_BYTES;
+        };
+    service.readAdmission.acquire(0);
+    if (startVote == Vote.NONE) {
+      succeed(UNCOUNTED);
+    } else {
+      dispatcher.registerOperation(this);
+      runStep(() -> readStore(maxValueBytes));
+    }
+  }
+
+  /** A read changes no state, so an exception in {@code step} fails that read alone. */
+  private void runStep(Runnable step) {
+    try {
+      if (isActive()) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      failWithInternalError("direct read", e);
+    }
+  }
+
+  private void readStore(long maxValueBytes) {
+    context
+        .store()
+        .read(
+            partitionIndex,
+            key,
+            maxValueBytes,
+            state -> runStep(() -> handleState(state, maxValueBytes)));
+  }
+
+  private void handleState(@Nullable KeyState state, long maxValueBytes) {
+    if (state == null) {
+      expire();
+    } else if (service.votes.getVote(partitionIndex) != startVote
+        || !context.clock().isConfirmed()) {
+      succeed(UNCOUNTED);
+    } else if (state.getValueBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
+      reservation =
+          service.coordinator.readBudget.reserve(
+              state.getValueBytes(), () -> runStep(() -> readStore(Long.MAX_VALUE)));
+    } else {
+      ReadResult result = state.getValueBytes() > maxValueBytes ? null : createResult(state);
+      succeed(new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result));
+    }
+  }
+
+  private ReadResult createResult(KeyState state) {
+    long watermarkMs = service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs);
+    ReadTime time = context.stamps().getReadTime();
+    return ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, ReadSource.QUORUM);
+  }
+
+  @Override
+  void advance(long nowNanos) {}
+
+  @Override
+  void expire() {
+    fail(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));
+  }
+
+  @Override
+  void releaseResources() {
+    service.readAdmission.release(0);
+    if (reservation != null) {
+      reservation.release();
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.weir.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.Replica;
+import dev.weir.core.replica.VoteIssuer;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.WriteTime;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+
+/**
+ * Serves the requests that a client sends to each replica itself. A refusal makes the client use
+ * the other replicas or a coordinator, so nothing here waits or retries
+ * (journal/direct-requests.md).
+ *
+ * <p>Invariant: no time from a client advances this node's stamp clock or horizon.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class DirectService {
+  /** How far a write's times may be from this node's. It includes the wait in queues. */
+  public static final long MAX_TIME_ERROR_MS = 500;
+
+  final Coordinator coordinator;
+  final Replica replica;
+  final VoteIssuer votes;
+
+  /** Separate from the coordinator's, whose requests must not wait for this node's disk. */
+  final Admission writeAdmission;
+
+  final Admission readAdmission;
+
+  private final NodeContext context;
+  private final long timeoutNanos;
+
+  public DirectService(Coordinator coordinator, Replica replica) {
+    this.coordinator = coordinator;
+    this.replica = replica;
+    context = coordinator.dispatcher.context;
+    votes = new VoteIssuer(context.selfId(), coordinator.dispatcher.topology, replica);
+    int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
+    long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
+    writeAdmission = new Admission("direct writes", maxCount, maxBytes);
+    readAdmission = new Admission("direct reads", maxCount, Long.MAX_VALUE);
+    // Leaves most of the client's time to a coordinator.
+    timeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)) / 3;
+  }
+
+  /** A client sends direct requests only to the nodes that have recently given it a sample. */
+  public void sampleClock(ResultCallback<ClockSample> callback) {
+    try {
+      checkAvailability();
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    WriteTime now = context.stamps().getWriteTime();
+    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.maxStampMs(), now.wallMs());
+    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time));
+  }
+
+  /**
+   * Stores a write that has a writer and no context, and gives its vote once it is durable.
+   *
+   * @param recipientHashes empty unless this node is the primary
+   */
+  public void write(
+      WriteRequest request,
+      DirectTime time,
+      long[] recipientHashes,
+      long receivedNanos,
+      ResultCallback<Long> callback) {
+    ResultCallback<Long> metered =
+        recipientHashes.length == 0
+            ? callback
+            : coordinator.writeMetrics.wrapDirectCallback(callback, receivedNanos, WriteOutcome.OK);
+    Operation.Start<Long> start;
+    KeyState delta;
+    try {
+      start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      delta =
+          coordinator.deltaFactory.createDelta(
+              start.view().getClusterId(), request, acceptTime(time));
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    new DirectWrite(this, start, delta).start(delta, recipientHashes);
+  }
+
+  public void read(
+      Key key,
+      DirectRole role,
+      long receivedNanos,
+      ResultCallback<DirectReply<ReadResult>> callback) {
+    ResultCallback<DirectReply<ReadResult>> metered =
+        role == DirectRole.PRIMARY
+            ? coordinator.readMetrics.wrapDirectCallback(callback, receivedNanos, ReadSource.QUORUM)
+            : callback;
+    Operation.Start<DirectReply<ReadResult>> start;
+    try {
+      start = admitRequest(key, readAdmission, receivedNanos, metered);
+    } catch (RefusedException e) {
+      callback.onFailure(e.code, e.reason);
+      return;
+    }
+    new DirectRead(this, start, role).start();
+  }
+
+  public int getInFlightCount() {
+    return writeAdmission.getActiveCount() + readAdmission.getActiveCount();
+  }
+
+  static long hashNode(NodeId node) {
+    return Hashing.xxh3_64().hashCharsToLong(node.name());
+  }
+
+  private <T> Operation.Start<T> admitRequest(
+      Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
+    ClusterView view = coordinator.getServingView(key);
+    checkAvailability();
+    admission.checkCapacity();
+    long nowNanos = context.loop().getNanos();
+    if (nowNanos - receivedNanos >= timeoutNanos) {
+      throw createRefusal("it waited too long to start");
+    }
+    return new Operation.Start<>(key, view, nowNanos, nowNanos + timeoutNanos, callback);
+  }
+
+  /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
+  private void checkAvailability() {
+    if (!context.stamps().hasHeardFromPeer() || !context.clock().isConfirmed()) {
+      throw createRefusal("no peer has confirmed its clocks");
+    }
+    if (coordinator.dispatcher.health.isLocalDiskSlow()) {
+      throw createRefusal("its disk is slow");
+    }
+  }
+
+  private WriteTime acceptTime(DirectTime time) {
+    WriteTime now = context.stamps().getWriteTime();
+    boolean isAccepted =
+        time.stampMs() <= now.stampMs()
+            && time.horizonMs() <= now.horizonMs()
+            && isNear(time.stampMs(), now.stampMs())
+            && isNear(time.maxStampMs(), now.maxStampMs())
+            && isNear(time.wallMs(), now.wallMs())
+            && context.stamps().tryAcceptWrite(time.stampMs(), time.horizonMs());
+    if (!isAccepted) {
+      throw createRefusal("the write has " + time + ", and the node has " + now);
+    }
+    return new WriteTime(time.stampMs(), time.horizonMs(), time.maxStampMs(), time.wallMs());
+  }
+
+  private static boolean isNear(long timeMs, long ownTimeMs) {
+    return timeMs >= ownTimeMs - MAX_TIME_ERROR_MS && timeMs <= ownTimeMs + MAX_TIME_ERROR_MS;
+  }
+
+  /** {@code OVERLOADED} is the code of a temporary refusal that has stored nothing. */
+  private RefusedException createRefusal(String reason) {
+    return new RefusedException(
+        ErrorCode.OVERLOADED, "node " + context.selfId() + " refuses a direct request: " + reason);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.health.Peer;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Transfer;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.direct.Vote;
+import java.util.List;
+
+/**
+ * One replica's copy of a direct write. The primary also forwards the copies that the client does
+ * not send; no reply waits for those.
+ */
+final class DirectWrite extends Operation<Long> {
+  private final DirectService service;
+  private final Dot dot;
+  private final int sizeBytes;
+
+  DirectWrite(DirectService service, Start<Long> start, KeyState delta) {
+    super(service.coordinator.dispatcher, start);
+    this.service = service;
+    dot = delta.versions().get(0).dot();
+    sizeBytes = getWriteBytes(delta);
+  }
+
+  void start(KeyState delta, long[] recipientHashes) {
+    service.writeAdmission.acquire(sizeBytes);
+    if (recipientHashes.length > 0) {
+      forwardCopies(delta, recipientHashes);
+    }
+    if (placement.isOwner(dispatcher.context.selfId())) {
+      dispatcher.registerOperation(this);
+      service.replica.applyWrite(placement, key, delta, /* isSpare= */ false, this::handleResult);
+    } else {
+      succeed(Vote.NONE);
+    }
+  }
+
+  private void forwardCopies(KeyState delta, long[] recipientHashes) {
+    boolean lacksCopy = false;
+    List<NodeId> replicas = placement.replicas();
+    for (int index = 0; index < replicas.size(); index++) {
+      lacksCopy |= !tryReachOwner(replicas.get(index), delta, recipientHashes);
+    }
+    Transfer transfer = placement.transfer();
+    if (transfer != null) {
+      tryReachOwner(transfer.target(), delta, recipientHashes);
+    }
+    if (lacksCopy && service.coordinator.sendsSpareCopy) {
+      Peer fallback = findFirstPeer(placement.fallbacks(), Peer::isUsable);
+      if (fallback != null) {
+        sendDelta(fallback, delta, /* isSpare= */ true, startNanos);
+      }
+    }
+  }
+
+  /** Returns whether {@code owner} gets the write, from the client or from this node. */
+  private boolean tryReachOwner(NodeId owner, KeyState delta, long[] recipientHashes) {
+    long ownerHash = DirectService.hashNode(owner);
+    for (long hash : recipientHashes) {
+      if (hash == ownerHash) {
+        return true;
+      }
+    }
+    Peer peer = findAvailablePeer(owner);
+    return peer != null
+        && isSelected(peer)
+        && sendDelta(peer, delta, /* isSpare= */ false, startNanos).isPending();
+  }
+
+  private void handleResult(ApplyResult result) {
+    long nowNanos = dispatcher.context.loop().getNanos();
+    if (result.status() == ApplyResult.Status.DURABLE) {
+      dispatcher.health.recordDirectWrite(nowNanos - startNanos, nowNanos);
+    }
+    if (!onTick(nowNanos)) {
+      return;
+    }
+    switch (result.status()) {
+      case DURABLE -> succeed(service.votes.getVote(placement.partitionIndex()));
+      case SUPERSEDED ->
+          fail(
+              ErrorCode.SUPERSEDED,
+              DeltaFactory.describeSuperseded(
+                  dot, result.currentEpoch(), result.currentSequence()));
+      case SUPERSEDED_UNTIL_WATERMARK, TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> succeed(Vote.NONE);
+      case FAILED -> expire();
+    }
+  }
+
+  @Override
+  void advance(long nowNanos) {}
+
+  @Override
+  void expire() {
+    fail(
+        ErrorCode.UNAVAILABLE,
+        "the write to the disk of node " + dispatcher.context.selfId() + " failed or timed out");
+  }
+
+  @Override
+  void releaseResources() {
+    service.writeAdmission.release(sizeBytes);
+  }
+}

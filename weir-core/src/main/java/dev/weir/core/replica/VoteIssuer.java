@@ -1,0 +1,69 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.Topology;
+import dev.weir.protocol.direct.Vote;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what this node's replies to direct requests are worth. A client has no view, so the
+ * replica makes the checks that a coordinator would make with its own.
+ *
+ * <p>Invariant: two votes are a quorum only if a coordinator with the view of their epoch would
+ * count the same two replies as one.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class VoteIssuer {
+  private final NodeId selfId;
+  private final Topology topology;
+  private final Replica replica;
+  private @Nullable ClusterView cachedView;
+
+  /** By partition in {@link #cachedView}; 0 if this node has no vote. */
+  private int[] hostMasks = new int[0];
+
+  public VoteIssuer(NodeId selfId, Topology topology, Replica replica) {
+    this.selfId = selfId;
+    this.topology = topology;
+    this.replica = replica;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Views are immutable.
+  public long getVote(int partitionIndex) {
+    ClusterView view = topology.getView();
+    long epoch = replica.getQuorumEpoch(partitionIndex);
+    if (view == null || epoch == ReplicaProtocol.NO_EPOCH) {
+      return Vote.NONE;
+    }
+    if (view != cachedView) {
+      cachedView = view;
+      hostMasks = new int[view.getPartitionCount()];
+      for (int index : view.getOwnedPartitions(selfId)) {
+        hostMasks[index] = computeHostMask(view, view.getPlacement(index));
+      }
+    }
+    int hostMask = hostMasks[partitionIndex];
+    return hostMask == 0 ? Vote.NONE : Vote.createVote(view.getClusterId(), epoch, hostMask);
+  }
+
+  /**
+   * A fenced placement needs a joint quorum. A ban does not raise the epoch, and the banned replica
+   * may not know of it, so the other two must not vote.
+   */
+  private int computeHostMask(ClusterView view, Placement placement) {
+    if (placement.isFenced() || placement.replicas().stream().anyMatch(view::isBanned)) {
+      return 0;
+    }
+    List<NodeId> replicas = placement.replicas().stream().sorted().toList();
+    int hostMask = 0;
+    for (int index = 0; index < replicas.size(); index++) {
+      NodeId node = replicas.get(index);
+      hostMask |= node.equals(selfId) || view.sharesHost(node, selfId) ? 1 << index : 0;
+    }
+    return hostMask;
+  }
+}

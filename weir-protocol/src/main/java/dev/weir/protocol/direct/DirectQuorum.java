@@ -1,0 +1,100 @@
+package dev.weir.protocol.direct;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one direct request from the replicas' replies. It recognizes the usual outcomes only, and
+ * leaves all others to a coordinator. It does no I/O and reads no clock, so the client and the
+ * simulator both run it.
+ *
+ * <p>The caller records one reply or failure for each request, until the decision is final.
+ *
+ * @param <N> the caller's handle for a node
+ */
+public final class DirectQuorum<N, T> {
+  /** Below the 2 s for which a replica that lost its disk waits for writes in flight. */
+  public static final long MAX_REPLY_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
+  /** What the caller does next. */
+  public enum Decision {
+    WAIT,
+    /** Send a {@link DirectRole#FETCH} to {@link DirectQuorum#getSource}. */
+    FETCH,
+    /** Final: answer with {@link DirectQuorum#getResult}. */
+    SUCCEED,
+    /** Final: answer with the error that was just recorded. */
+    SUPERSEDED,
+    /** Final: send the request to a coordinator. */
+    FALL_BACK
+  }
+
+  private record Counted<N, T>(N node, DirectReply<T> reply) {}
+
+  private final long startNanos;
+  private final List<Counted<N, T>> counted = new ArrayList<>(4);
+  private @Nullable Counted<N, T> confirmed;
+  private int pendingCount;
+  private int supersededCount;
+  private boolean hasFetched;
+
+  /** {@code startNanos} precedes the first of the {@code requestCount} sends. */
+  public DirectQuorum(int requestCount, long startNanos) {
+    this.pendingCount = requestCount;
+    this.startNanos = startNanos;
+  }
+
+  public Decision recordReply(N node, DirectReply<T> reply, long nowNanos) {
+    if (reply.vote() == Vote.NONE || nowNanos - startNanos > MAX_REPLY_AGE_NANOS) {
+      return recordFailure();
+    }
+    var latest = new Counted<>(node, reply);
+    for (int index = 0; index < counted.size(); index++) {
+      tryConfirm(counted.get(index), latest);
+      tryConfirm(latest, counted.get(index));
+    }
+    counted.add(latest);
+    return finishRequest();
+  }
+
+  public Decision recordSuperseded() {
+    return ++supersededCount == 2 ? Decision.SUPERSEDED : finishRequest();
+  }
+
+  /** Records any other error, or that the caller has stopped waiting for one reply. */
+  public Decision recordFailure() {
+    return finishRequest();
+  }
+
+  public N getSource() {
+    return Objects.requireNonNull(confirmed).node();
+  }
+
+  public T getResult() {
+    return Objects.requireNonNull(Objects.requireNonNull(confirmed).reply().result());
+  }
+
+  private void tryConfirm(Counted<N, T> candidate, Counted<N, T> other) {
+    if ((confirmed == null || candidate.reply().result() != null)
+        && candidate.reply().isConfirmedBy(other.reply())) {
+      confirmed = candidate;
+    }
+  }
+
+  private Decision finishRequest() {
+    if (confirmed != null && confirmed.reply().result() != null) {
+      return Decision.SUCCEED;
+    }
+    if (confirmed != null && !hasFetched) {
+      hasFetched = true;
+      return Decision.FETCH;
+    }
+    pendingCount--;
+    return pendingCount > 0 && Math.max(counted.size(), supersededCount) + pendingCount >= 2
+        ? Decision.WAIT
+        : Decision.FALL_BACK;
+  }
+}

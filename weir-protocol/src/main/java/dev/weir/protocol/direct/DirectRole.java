@@ -1,0 +1,11 @@
+package dev.weir.protocol.direct;
+
+/** What one recipient of a direct request does. A constant's name is its wire form. */
+public enum DirectRole {
+  /** Counts the request in its metrics, returns a read's values, and forwards a write's copies. */
+  PRIMARY,
+  /** Stores the write, or summarizes its state. */
+  SECONDARY,
+  /** Returns a read's values if they are small, because those of the primary are late or old. */
+  FETCH
+}

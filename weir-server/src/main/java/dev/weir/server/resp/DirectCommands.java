@@ -1,0 +1,183 @@
+package dev.weir.server.resp;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RespVersion;
+import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.WriteHeader;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.RequestException;
+import dev.weir.server.data.WriteArguments;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code DIRECT.*} commands. They have no order among each other, so a write takes no key lock.
+ * Each method returns a refusal, or null after it has taken over the call.
+ *
+ * <p>Thread ownership: the event loop only.
+ */
+record DirectCommands(DataCommands data, DataService service) {
+  private static final List<DirectRole> ROLES = List.of(DirectRole.values());
+
+  @Nullable ReplyWriter startClockSample(Session session, Call call) {
+    service.checkNotDraining();
+    service.getDirect().sampleClock(new Finisher<>(session, call, DirectCommands::describeSample));
+    return null;
+  }
+
+  @Nullable ReplyWriter startWrite(Session session, Call call, byte[][] arguments) {
+    if (!data.admitCall(session, call)) {
+      return DataCommands.QUEUE_FULL;
+    }
+    WriteHeader header = parseHeader(arguments[3]);
+    byte[] writer = arguments[2];
+    byte[] value = arguments.length > 4 ? arguments[4] : null;
+    WriteArguments.checkWriterAndTtl(writer, value == null && header.ttlSeconds() != 0);
+    var request =
+        new WriteRequest(
+            new Key(arguments[1]),
+            value,
+            writer,
+            header.epoch(),
+            header.sequence(),
+            null,
+            header.ttlSeconds());
+    service
+        .getDirect()
+        .write(
+            request,
+            header.time(),
+            header.recipientHashes(),
+            call.receipt.receivedNanos(),
+            new Finisher<>(session, call, ReplyWriter::ofInteger));
+    return null;
+  }
+
+  @Nullable ReplyWriter startRead(Session session, Call call, byte[][] arguments) {
+    if (!data.admitCall(session, call)) {
+      return DataCommands.QUEUE_FULL;
+    }
+    session.sequencer.submitOperation(
+        new Read(service, session, call, new Key(arguments[1]), parseRole(arguments[2])));
+    return null;
+  }
+
+  private static WriteHeader parseHeader(byte[] argument) {
+    try {
+      return WriteHeader.decode(argument);
+    } catch (IllegalArgumentException e) {
+      throw new RequestException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static DirectRole parseRole(byte[] argument) {
+    for (DirectRole role : ROLES) {
+      if (Arguments.matchesKeyword(argument, role.name())) {
+        return role;
+      }
+    }
+    throw new RequestException(
+        "expected one of " + ROLES + ", but found " + Arguments.quoteArgument(argument));
+  }
+
+  private static ReplyWriter describeSample(ClockSample sample) {
+    return ReplyWriter.ofArray(
+        ReplyWriter.ofInteger(sample.nodeHash()),
+        ReplyWriter.ofInteger(sample.time().stampMs()),
+        ReplyWriter.ofInteger(sample.time().horizonMs()),
+        ReplyWriter.ofInteger(sample.time().maxStampMs()),
+        ReplyWriter.ofInteger(sample.time().wallMs()));
+  }
+
+  private static void writeReadReply(
+      ByteBuf output, RespVersion version, DirectReply<ReadResult> reply) {
+    RespWriter.writeArrayHeader(output, 6);
+    RespWriter.writeInteger(output, reply.vote());
+    RespWriter.writeInteger(output, reply.summary().digest());
+    RespWriter.writeInteger(output, reply.summary().writerHash());
+    RespWriter.writeInteger(output, reply.summary().sequence());
+    RespWriter.writeInteger(output, reply.summary().boundMs());
+    if (reply.result() == null) {
+      RespWriter.writeNull(output, version);
+    } else {
+      DataCommands.writeResult(output, version, reply.result());
+    }
+  }
+
+  /** Answers {@code call} with the result or the error. */
+  private record Finisher<T>(Session session, Call call, Function<T, ReplyWriter> describer)
+      implements ResultCallback<T> {
+    @Override
+    public void onSuccess(T result) {
+      finishCall(describer.apply(result));
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      finishCall(ReplyWriter.ofError(code, message));
+    }
+
+    private void finishCall(ReplyWriter reply) {
+      session.replies.releaseRequestBytes(call);
+      session.replies.finishCall(call, reply);
+    }
+  }
+
+  /** The sequencer's window bounds the memory of a connection's reads. */
+  private static final class Read extends KeySequencer.Operation
+      implements ResultCallback<DirectReply<ReadResult>> {
+    private final DataService service;
+    private final Session session;
+    private final Call call;
+    private final Key key;
+    private final DirectRole role;
+
+    Read(DataService service, Session session, Call call, Key key, DirectRole role) {
+      super(key.getHash(), false);
+      this.service = service;
+      this.session = session;
+      this.call = call;
+      this.key = key;
+      this.role = role;
+    }
+
+    @Override
+    void start() {
+      service.getDirect().read(key, role, call.receipt.receivedNanos(), this);
+    }
+
+    @Override
+    public void onSuccess(DirectReply<ReadResult> reply) {
+      boolean hasMemory = true;
+      if (reply.result() != null) {
+        long replyBytes = DataCommands.estimateResultBytes(reply.result());
+        hasMemory = session.replies.tryReserve(call, replyBytes);
+        session.sequencer.recordResult(replyBytes);
+      }
+      finishRead(
+          hasMemory
+              ? (output, version) -> writeReadReply(output, version, reply)
+              : ReplyQueue.REPLIES_FULL);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      finishRead(ReplyWriter.ofError(code, message));
+    }
+
+    private void finishRead(ReplyWriter reply) {
+      session.replies.finishCall(call, reply);
+      session.sequencer.finishOperation(this);
+    }
+  }
+}

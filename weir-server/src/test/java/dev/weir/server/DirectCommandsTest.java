@@ -1,0 +1,59 @@
+package dev.weir.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.WriteHeader;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DirectCommandsTest extends SharedCluster {
+  @BeforeEach
+  void waitForClock() throws Exception {
+    TestSupport.waitUntil(
+        "the node gives a sample", () -> client.call("DIRECT.CLOCK") instanceof List);
+  }
+
+  private String createHeader(long sequence, long ttlSeconds) throws IOException {
+    long[] sample =
+        client.callForList("DIRECT.CLOCK").stream().mapToLong(Long.class::cast).toArray();
+    var time = new DirectTime(sample[1], sample[2], sample[3], sample[4]);
+    var header = new WriteHeader(0, sequence, ttlSeconds, time, new long[] {sample[0]});
+    return new String(header.encode(), ISO_8859_1);
+  }
+
+  @Test
+  void writesReadsAndDeletesWithOneVote() throws IOException {
+    Object vote = client.call("DIRECT.WRITE", "direct", "w", createHeader(5, 0), "stored");
+    List<?> primary = client.callForList("DIRECT.READ", "direct", "PRIMARY");
+    List<?> secondary = client.callForList("DIRECT.READ", "direct", "SECONDARY");
+
+    assertThat(vote).isNotEqualTo(0L).isEqualTo(primary.get(0));
+    assertThat(primary.get(5))
+        .isEqualTo(client.call("KV.GET", "direct"))
+        .asString()
+        .contains("stored");
+    assertThat(secondary.subList(0, 5)).isEqualTo(primary.subList(0, 5));
+    assertThat(secondary.get(5)).isNull();
+    assertThat(client.callForText("DIRECT.WRITE", "direct", "w", createHeader(4, 0)))
+        .startsWith("-SUPERSEDED");
+    assertThat(client.call("DIRECT.WRITE", "direct", "w", createHeader(6, 0))).isEqualTo(vote);
+    assertThat(client.callForList("KV.LOCAL", "direct").get(1)).isEqualTo(List.of());
+  }
+
+  @Test
+  void refusesInvalidArguments() throws IOException {
+    assertThat(client.callForText("DIRECT.WRITE", "k", "w", "short", "v"))
+        .startsWith("-ERR the header has 5 bytes");
+    assertThat(client.callForText("DIRECT.WRITE", "k", "", createHeader(1, 0), "v"))
+        .startsWith("-ERR WRITER must not be empty");
+    assertThat(client.callForText("DIRECT.WRITE", "k", "w", createHeader(1, 9)))
+        .startsWith("-ERR a delete takes no TTL");
+    assertThat(client.callForText("DIRECT.WRITE", "k", "w", createHeader(-1, 0), "v"))
+        .startsWith("-ERR sequence -1");
+    assertThat(client.callForText("DIRECT.READ", "k", "other")).startsWith("-ERR expected one of");
+  }
+}

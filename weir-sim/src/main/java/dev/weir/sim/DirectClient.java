@@ -1,0 +1,176 @@
+package dev.weir.sim;
+
+import dev.weir.core.coordinator.DirectService;
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.ResultCallback;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.ClockSample;
+import dev.weir.protocol.direct.DirectQuorum;
+import dev.weir.protocol.direct.DirectReply;
+import dev.weir.protocol.direct.DirectRole;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.NodeClock;
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.Simulator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs the Java client's {@link DirectQuorum} and {@link NodeClock} against simulated nodes. Where
+ * that client would fall back to a coordinator, a request fails with {@link #NO_RESULT}.
+ */
+public final class DirectClient {
+  public static final String NO_RESULT = "the direct request has no result";
+
+  /** A connection to one process. */
+  private record Link(SimulatedLoop loop, DirectService service, NodeClock clock) {}
+
+  private interface Call<R> {
+    void run(Link link, DirectRole role, ResultCallback<R> callback);
+  }
+
+  private final Simulator simulator;
+  private final LongSupplier messageDelayNanos;
+  private final Map<SimulatedHost, Link> links = new HashMap<>();
+
+  public DirectClient(Simulator simulator, LongSupplier messageDelayNanos) {
+    this.simulator = simulator;
+    this.messageDelayNanos = messageDelayNanos;
+  }
+
+  public void pollClocks(List<SimulatedHost> hosts) {
+    long sentNanos = simulator.getNanos();
+    for (Link link : getLinks(hosts.stream().filter(SimulatedHost::isRunning).toList())) {
+      this.<ClockSample>sendMessage(
+          link,
+          link.service::sampleClock,
+          response -> {
+            if (response.isSuccess()) {
+              link.clock.recordSample(response.getResult(), sentNanos, simulator.getNanos());
+            }
+          });
+    }
+  }
+
+  public boolean hasCurrentClock(SimulatedHost host) {
+    return host.isRunning() && getLink(host).clock.isCurrent(simulator.getNanos());
+  }
+
+  /** The first of {@code recipients} is the primary. All have a current clock. */
+  public void write(
+      List<SimulatedHost> recipients, WriteRequest request, ResultCallback<WriteOutcome> callback) {
+    List<NodeClock> clocks = getLinks(recipients).stream().map(Link::clock).toList();
+    DirectTime time = NodeClock.computeWriteTime(clocks, simulator.getNanos());
+    long[] hashes = clocks.stream().mapToLong(NodeClock::getNodeHash).toArray();
+    Call<Long> call =
+        (link, role, onVote) -> {
+          long[] recipientHashes = role == DirectRole.PRIMARY ? hashes : new long[0];
+          link.service.write(request, time, recipientHashes, link.loop.getNanos(), onVote);
+        };
+    new Attempt<>(getLinks(recipients), call, DirectReply::ofWrite, callback).start();
+  }
+
+  public void read(List<SimulatedHost> recipients, Key key, ResultCallback<ReadResult> callback) {
+    Call<DirectReply<ReadResult>> call =
+        (link, role, onReply) -> link.service.read(key, role, link.loop.getNanos(), onReply);
+    new Attempt<>(getLinks(recipients), call, reply -> reply, callback).start();
+  }
+
+  private List<Link> getLinks(List<SimulatedHost> hosts) {
+    return hosts.stream().map(this::getLink).toList();
+  }
+
+  private Link getLink(SimulatedHost host) {
+    Link link = links.get(host);
+    if (link == null || link.loop.isKilled()) {
+      link = new Link(host.getLoop(), host.getNode().getDirect(), new NodeClock());
+      links.put(host, link);
+    }
+    return link;
+  }
+
+  private <R> void sendMessage(
+      Link link, Consumer<ResultCallback<R>> call, Consumer<Response<R>> onResponse) {
+    var callback =
+        Response.<R>createCallback(
+            response ->
+                simulator.schedule(
+                    messageDelayNanos.getAsLong(), () -> onResponse.accept(response)));
+    simulator.schedule(
+        messageDelayNanos.getAsLong(), () -> link.loop.execute(() -> call.accept(callback)));
+  }
+
+  private final class Attempt<R, T> {
+    private final List<Link> recipients;
+    private final Call<R> call;
+    private final Function<R, DirectReply<T>> parser;
+    private final ResultCallback<T> callback;
+    private final DirectQuorum<Link, T> quorum;
+    private boolean isFinished;
+
+    Attempt(
+        List<Link> recipients,
+        Call<R> call,
+        Function<R, DirectReply<T>> parser,
+        ResultCallback<T> callback) {
+      this.recipients = recipients;
+      this.call = call;
+      this.parser = parser;
+      this.callback = callback;
+      quorum = new DirectQuorum<>(recipients.size(), simulator.getNanos());
+    }
+
+    void start() {
+      for (int index = 0; index < recipients.size(); index++) {
+        sendCopy(recipients.get(index), index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY);
+      }
+      simulator.schedule(
+          SimulatedCluster.REQUEST_TIMEOUT.toNanos(),
+          () -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT));
+    }
+
+    private void sendCopy(Link link, DirectRole role) {
+      DirectClient.this.<R>sendMessage(
+          link, onReply -> call.run(link, role, onReply), reply -> handleReply(link, reply));
+    }
+
+    private void handleReply(Link link, Response<R> reply) {
+      if (isFinished) {
+        return;
+      }
+      switch (recordReply(link, reply)) {
+        case WAIT -> {}
+        case FETCH -> sendCopy(quorum.getSource(), DirectRole.FETCH);
+        case SUCCEED -> {
+          isFinished = true;
+          callback.onSuccess(quorum.getResult());
+        }
+        case SUPERSEDED -> failRequest(ErrorCode.SUPERSEDED, reply.getErrorMessage());
+        case FALL_BACK -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT);
+      }
+    }
+
+    private DirectQuorum.Decision recordReply(Link link, Response<R> reply) {
+      if (reply.isSuccess()) {
+        return quorum.recordReply(link, parser.apply(reply.getResult()), simulator.getNanos());
+      }
+      return reply.getErrorCode() == ErrorCode.SUPERSEDED
+          ? quorum.recordSuperseded()
+          : quorum.recordFailure();
+    }
+
+    private void failRequest(ErrorCode code, String message) {
+      if (!isFinished) {
+        isFinished = true;
+        callback.onFailure(code, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.weir.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.Coordinator;
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.RequestMetrics;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.health.PeerState;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.WriteTime;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.direct.DirectTime;
+import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DirectRequestTest {
+  private static final String KEY = "vehicle";
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().build();
+  private final DirectClient client = new DirectClient(cluster.getSimulator(), () -> 200_000);
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost first = replicas.get(0);
+  private final SimulatedHost second = replicas.get(1);
+  private final SimulatedHost third = replicas.get(2);
+
+  @BeforeEach
+  void pollClocks() {
+    client.pollClocks(cluster.getHostsAndClones());
+    cluster.runFor(Duration.ofMillis(5));
+  }
+
+  @Test
+  void replicasWithDifferentClocksStoreOneDeltaAndCountEachRequestOnce() {
+    second.setClockSkewMs(300);
+    third.setClockSkewMs(-300);
+    pollClocks();
+
+    assertThat(writeSequence(replicas, 2).getResult()).isEqualTo(WriteOutcome.OK);
+    assertThat(writeSequence(replicas, 1).getErrorMessage()).contains("replaced by sequence 2");
+    assertThat(readValues(replicas)).containsExactly("v2");
+    cluster.runFor(Duration.ofMillis(20));
+
+    assertThat(getState(first)).isEqualTo(getState(second)).isEqualTo(getState(third));
+    assertThat(countOutcome(Coordinator.Status::writes, "OK")).isEqualTo(1);
+    assertThat(countOutcome(Coordinator.Status::writes, "SUPERSEDED")).isEqualTo(1);
+    assertThat(countOutcome(Coordinator.Status::reads, "QUORUM")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,0,0,0",
+    "-501,0,0,0",
+    "0,1,0,0",
+    "0,0,501,0",
+    "0,0,-501,0",
+    "0,0,0,501",
+    "0,0,0,-501"
+  })
+  void refusesOutlyingTimes(long stampMs, long horizonMs, long maxStampMs, long wallMs) {
+    WriteTime now = first.getNode().getContext().stamps().getWriteTime();
+
+    Response<Long> vote = writeWithTimeErrors(stampMs, horizonMs, maxStampMs, wallMs);
+
+    assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(first.getNode().getContext().stamps().getWriteTime()).isEqualTo(now);
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(getState(first).isEmpty()).isTrue();
+    assertThat(cluster.waitForResponse(writeWithTimeErrors(0, 0, 0, 0)).getResult()).isNotZero();
+  }
+
+  @Test
+  void stalledDiskAnswersWithinAThirdOfTheTimeout() {
+    first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+
+    Response<Long> vote = writeWithTimeErrors(0, 0, 0, 0);
+    cluster.runFor(Duration.ofMillis(510));
+
+    assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(writeWithTimeErrors(0, 0, 0, 0).getErrorMessage()).contains("disk is slow");
+  }
+
+  @Test
+  void primaryForwardsToSkippedReplicaOrElseToFallback() {
+    writeSequence(List.of(first, second), 1);
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(getState(third)).isEqualTo(getState(first));
+
+    third.crash();
+    cluster.runFor(Duration.ofMillis(300));
+    writeSequence(List.of(first, second), 2);
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(cluster.getDurableValues(cluster.getFallbacks(KEY).get(0), KEY))
+        .containsExactly("v2");
+  }
+
+  @Test
+  void readFetchesFromAnotherReplicaIfPrimaryIsBehindOrPaused() {
+    writeSequence(replicas, 1);
+    cluster.isolateHost(first);
+    writeSequence(List.of(second, third), 2);
+
+    assertThat(readValues(List.of(first, second))).containsExactly("v2");
+    first.getLoop().pause();
+    assertThat(readValues(replicas)).containsExactly("v2");
+  }
+
+  @Test
+  void replicaThatIsCatchingUpStoresWritesButDoesNotVote() {
+    writeSequence(replicas, 1);
+    third.crash();
+    first.replaceDisk(new DiskImage());
+    first.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    pollClocks();
+
+    assertNoResult(writeSequence(List.of(first, second), 2));
+    assertNoResult(readKey(List.of(first, second)));
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(cluster.getDurableValues(first, KEY)).containsExactly("v2");
+  }
+
+  @Test
+  void bannedReplicaThatHasNotLearnedOfItsBanCompletesNoQuorum() {
+    cluster.isolateHost(third);
+    assertThat(writeSequence(List.of(first, third), 1).isSuccess()).isTrue();
+
+    var removal =
+        cluster.submitCall(
+            first, node -> node.getOperations().removeNode(third.getId(), true, true, false));
+    while (!first.getView().isBanned(third.getId())) {
+      assertThat(removal).isNotCompletedExceptionally();
+      pollClocks();
+    }
+
+    assertNoResult(writeSequence(List.of(first, third), 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowOrPausedNodeIsCooledWithin500MsWithoutCoordinatedWrites(boolean isPaused) {
+    runLoad(1_000);
+    if (isPaused) {
+      third.getLoop().pause();
+    } else {
+      third.getDisk().setSyncLatency(Duration.ofMillis(40));
+    }
+
+    runLoad(500);
+
+    assertThat(first.getNode().getHealth().getState(third.getId())).isEqualTo(PeerState.COOLING);
+  }
+
+  private void runLoad(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 5) {
+      client.write(replicas, createRequest(cluster.getSimulator().getNanos()), new Response<>());
+      pollClocks();
+    }
+  }
+
+  private static WriteRequest createRequest(long sequence) {
+    byte[] value = ("v" + sequence).getBytes(UTF_8);
+    return new WriteRequest(Key.of(KEY), value, "w".getBytes(UTF_8), sequence, null, 3_600);
+  }
+
+  private Response<Long> writeWithTimeErrors(
+      long stampMs, long horizonMs, long maxStampMs, long wallMs) {
+    WriteTime now = first.getNode().getContext().stamps().getWriteTime();
+    var time =
+        new DirectTime(
+            now.stampMs() + stampMs,
+            now.horizonMs() + horizonMs,
+            now.maxStampMs() + maxStampMs,
+            now.wallMs() + wallMs);
+    var vote = new Response<Long>();
+    long nowNanos = first.getLoop().getNanos();
+    first.getNode().getDirect().write(createRequest(1), time, new long[0], nowNanos, vote);
+    return vote;
+  }
+
+  private Response<WriteOutcome> writeSequence(List<SimulatedHost> recipients, long sequence) {
+    var response = new Response<WriteOutcome>();
+    client.write(recipients, createRequest(sequence), response);
+    return cluster.waitForResponse(response);
+  }
+
+  private Response<ReadResult> readKey(List<SimulatedHost> recipients) {
+    var response = new Response<ReadResult>();
+    client.read(recipients, Key.of(KEY), response);
+    return cluster.waitForResponse(response);
+  }
+
+  private List<String> readValues(List<SimulatedHost> recipients) {
+    return SimulatedCluster.decodeValues(readKey(recipients).getResult().siblings());
+  }
+
+  private KeyState getState(SimulatedHost host) {
+    return host.getStore().getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+  }
+
+  private long countOutcome(Function<Coordinator.Status, RequestMetrics.Status> kind, String name) {
+    return cluster.getHosts().stream()
+        .map(host -> kind.apply(host.getNode().getCoordinator().getStatus()))
+        .mapToLong(status -> status.outcomeCounts().getOrDefault(name, 0L))
+        .sum();
+  }
+
+  private static void assertNoResult(Response<?> response) {
+    assertThat(response.getErrorMessage()).contains(DirectClient.NO_RESULT);
+  }
+}
