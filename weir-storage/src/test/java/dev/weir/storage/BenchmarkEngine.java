@@ -14,7 +14,7 @@ interface BenchmarkEngine extends Closeable {
   record Totals(long keyCount, long syncCount, long diskBytes) {}
 
   static int getPartitionIndex(Key key) {
-    return (int) (key.getHash() >>> 40) % PARTITION_COUNT;
+    return (int) (key.getOrderHash() >>> 40) % PARTITION_COUNT;
   }
 
   void applyWrite(Key key, KeyState delta, Consumer<ApplyResult> callback);

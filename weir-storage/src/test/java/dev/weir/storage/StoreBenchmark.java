@@ -1,8 +1,11 @@
 package dev.weir.storage;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -10,6 +13,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -18,10 +22,12 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.rocksdb.RocksDBException;
 
@@ -34,6 +40,7 @@ public final class StoreBenchmark {
   private static final long TICK_NANOS = 500_000;
   private static final long FAILURES_PER_REPORT = 100_000;
   private static final long WATERMARK_LAG_MS = 10_000;
+  private static final long SUFFIX_BASE = 1_000_000_000_000L;
 
   /** A simulated clock starts here, and stays behind the wall clock. */
   private static final long SIMULATED_START_MS = 1_600_000_000_000L;
@@ -49,7 +56,10 @@ public final class StoreBenchmark {
   private final long ttlMs;
   private final int valueBytes;
 
-  /** From 8; writer ids are 4 bytes shorter. */
+  /** How long an expired key's index row must stay. */
+  private final long graceMs;
+
+  /** From 8; writer ids are 4 bytes shorter. 0 selects the fleet's tagged text keys. */
   private final int keyBytes;
 
   /** Writes per second; 0 keeps {@code window} writes in flight. */
@@ -58,6 +68,7 @@ public final class StoreBenchmark {
   private final int window;
   private final long readRate;
   private final ThreadLoop loop = new ThreadLoop();
+  private final Path directory;
   private final BenchmarkEngine engine;
   private final SplittableRandom random = new SplittableRandom();
   private final byte[] randomBytes = new byte[1 << 16];
@@ -73,6 +84,7 @@ public final class StoreBenchmark {
     hotKeyCount = getOption(options, "hot_keys", 100_000);
     historyPercent = (int) getOption(options, "history_percent", 0);
     ttlMs = 1000 * getOption(options, "ttl_s", 86_400);
+    graceMs = 1000 * getOption(options, "grace_s", 0);
     valueBytes = (int) getOption(options, "value_bytes", 1024);
     keyBytes = (int) getOption(options, "key_bytes", 16);
     rate = getOption(options, "rate", 0);
@@ -80,7 +92,7 @@ public final class StoreBenchmark {
     readRate = getOption(options, "read_rate", 0);
     clockRate = getOption(options, "clock_rate", 0);
     new SplittableRandom(1).nextBytes(randomBytes); // A later run verifies this run's values.
-    Path directory = Path.of(options.get("directory"));
+    directory = Path.of(options.get("directory"));
     String layout = options.get("rocksdb_layout");
     engine =
         layout == null
@@ -175,6 +187,12 @@ public final class StoreBenchmark {
 
   /** History keys have positive numbers, and hot keys negative ones. */
   private Key createKey(long number) {
+    if (keyBytes == 0) {
+      return Key.of(
+          number < 0
+              ? "{vehicle:" + ~number + "}:latest"
+              : "{vehicle:" + number % hotKeyCount + "}:" + (SUFFIX_BASE + number % SUFFIX_BASE));
+    }
     return new Key(ByteBuffer.allocate(keyBytes).putLong(keyBytes - Long.BYTES, number).array());
   }
 
@@ -184,9 +202,14 @@ public final class StoreBenchmark {
     }
     sequence++;
     boolean isHistory = random.nextInt(100) < historyPercent;
-    long vehicle = random.nextLong(hotKeyCount);
+    long vehicle = isHistory ? sequence % hotKeyCount : random.nextLong(hotKeyCount);
     Key key = isHistory ? createKey(sequence) : createKey(~vehicle);
-    var writer = new Actor(true, ByteBuffer.allocate(keyBytes - 4).putInt((int) vehicle).array());
+    var writer =
+        new Actor(
+            true,
+            keyBytes == 0
+                ? ("v" + vehicle).getBytes(US_ASCII)
+                : ByteBuffer.allocate(keyBytes - 4).putInt((int) vehicle).array());
     byte[] value = getExpectedValue(sequence);
     long nowMs = getNowMs();
     Version version =
@@ -197,7 +220,8 @@ public final class StoreBenchmark {
             value);
     engine.applyWrite(
         key,
-        KeyState.ofWrite(version, VersionVector.EMPTY),
+        KeyState.ofWrite(
+            version, Bounds.computeBoundMs(version, nowMs, graceMs), VersionVector.EMPTY),
         result -> {
           long nowNanos = System.nanoTime();
           if (result.status() == ApplyResult.Status.DURABLE) {
@@ -214,7 +238,7 @@ public final class StoreBenchmark {
   }
 
   private byte[] getExpectedValue(long writeSequence) {
-    int offset = (int) (writeSequence * 61 % (randomBytes.length - valueBytes));
+    int offset = (int) (Math.floorMod(writeSequence * 61, (long) randomBytes.length - valueBytes));
     return Arrays.copyOfRange(randomBytes, offset, offset + valueBytes);
   }
 
@@ -272,7 +296,14 @@ public final class StoreBenchmark {
     long firstCpuNanos = readProcessNanos();
     long firstReadBytes = readProcessField("io", "read_bytes");
     long firstWrittenBytes = readProcessField("io", "write_bytes");
-    Thread.sleep(1000 * durationSeconds);
+    var totalBytes = new LongSummaryStatistics();
+    var indexBytes = new LongSummaryStatistics();
+    long startNanos = System.nanoTime();
+    for (int second = 1; second <= durationSeconds; second++) {
+      TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
+      totalBytes.accept(sumFileBytes(directory.toFile()));
+      indexBytes.accept(sumFileBytes(directory.resolve("index").toFile()));
+    }
     long cpuNanos = readProcessNanos() - firstCpuNanos;
     Map<String, Long> threadNanos = readThreadNanos();
     threadNanos.replaceAll((name, nanos) -> nanos - firstNanos.getOrDefault(name, 0L));
@@ -298,7 +329,19 @@ public final class StoreBenchmark {
             System.out.printf(" %s=%.2f", name, nanos / writeCount / 1000);
           }
         });
-    System.out.println();
+    System.out.printf(
+        "%n  files mean/max %.0f/%d MiB, of which index %.0f/%d MiB%n",
+        totalBytes.getAverage() / (1 << 20),
+        totalBytes.getMax() >> 20,
+        indexBytes.getAverage() / (1 << 20),
+        indexBytes.getMax() >> 20);
+  }
+
+  private static long sumFileBytes(File file) {
+    File[] entries = file.listFiles();
+    return entries == null
+        ? file.length()
+        : Arrays.stream(entries).mapToLong(StoreBenchmark::sumFileBytes).sum();
   }
 
   private static String formatLatencies(Histogram nanos) {
