@@ -222,18 +222,6 @@ final class ClientWrites {
     }
   }
 
-  /**
-   * Merges the logged writes of {@code key} without their lookup, and returns its new state. A
-   * collection calls this first, because a replay applies the two in log order.
-   */
-  KeyState mergeLoggedWrites(PartitionKey key, KeyState current) {
-    if (!firstWriteByKey.containsKey(key)) {
-      return current;
-    }
-    mergeWrites(key, current);
-    return index.getCurrentState(key, current);
-  }
-
   private void mergeWrite(Write write, KeyState current) {
     if (write.isAnswered) {
       index.mergeDelta(write.key, current, write.delta);

@@ -102,7 +102,7 @@ public final class LogStore implements Store, AutoCloseable {
     scanner = new KeyScanner(resources, index);
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
-    collector = new TombstoneCollector(resources, index, log, clientWrites);
+    collector = new TombstoneCollector(resources, index);
     cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     maintenance =
         new Maintenance(

@@ -12,7 +12,6 @@ import dev.weir.storage.log.ValueLog;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The payloads of frames. An instance owns a scratch buffer for encoding.
@@ -24,9 +23,8 @@ import org.jspecify.annotations.Nullable;
  * DELTA          body = a key state whose locations are the value frames just before it
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
- * COLLECTION     body = the watermarkMs:i64 at which the key was collected,
- *                then optionally the key's state in the database
- * FORMAT_1_COLLECTION  as COLLECTION, by the rules of format 1; no longer written
+ * FORMAT_1_COLLECTION  body = the watermarkMs:i64 at which the key was collected, then
+ *                      optionally its state in the database; no longer written
  * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
@@ -42,7 +40,6 @@ final class RecordFormat {
   static final byte FIRST_DELTA = 7;
   static final byte FORMAT_1_COLLECTION = 8;
   static final byte FORMAT_1_DISCARD = 9;
-  static final byte COLLECTION = 10;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -115,16 +112,6 @@ final class RecordFormat {
 
   void appendWatermark(CommitLog log, int partitionIndex, long watermarkMs) {
     appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
-  }
-
-  /** {@code storedState} spares a replay the lookup: the key is uncached, and has this state. */
-  void appendCollection(
-      CommitLog log, PartitionKey owner, long watermarkMs, @Nullable KeyState storedState) {
-    encodeHead(COLLECTION, owner.partitionIndex(), owner.key().getBytes()).writeLong(watermarkMs);
-    if (storedState != null) {
-      KeyStateCodec.WITH_LOCATIONS.encode(storedState, head);
-    }
-    appendRecord(log, head);
   }
 
   void appendSync(CommitLog log) {

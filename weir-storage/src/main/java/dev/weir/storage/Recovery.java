@@ -202,10 +202,6 @@ final class Recovery {
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
             isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
       }
-      case RecordFormat.COLLECTION -> {
-        long watermarkMs = frame.body().getLong();
-        replayPruning(frame, state -> state.collect(watermarkMs));
-      }
       case RecordFormat.FORMAT_1_COLLECTION -> {
         long watermarkMs = frame.body().getLong();
         replayPruning(frame, state -> Format1.collectState(state, watermarkMs));

@@ -8,7 +8,6 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.log.CommitLog;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.io.IOException;
@@ -60,8 +59,6 @@ final class TombstoneCollector {
 
   private final StoreResources resources;
   private final KeyIndex index;
-  private final CommitLog log;
-  private final ClientWrites clientWrites;
 
   /** Each partition's watermark at the start of its last scan. */
   private final Int2LongMap scannedWatermarksMs = new Int2LongOpenHashMap();
@@ -72,12 +69,9 @@ final class TombstoneCollector {
   /** The key count at the start of the last step, less the keys that it removed. */
   private long lastKeyCount;
 
-  TombstoneCollector(
-      StoreResources resources, KeyIndex index, CommitLog log, ClientWrites clientWrites) {
+  TombstoneCollector(StoreResources resources, KeyIndex index) {
     this.resources = resources;
     this.index = index;
-    this.log = log;
-    this.clientWrites = clientWrites;
   }
 
   private long countDueKeys() {
@@ -192,14 +186,9 @@ final class TombstoneCollector {
     }
   }
 
-  /** Logs the collection, because a later write may be logged as the first one of its key. */
+  /** Not logged: no merge depends on a collection, so one that a crash undoes is only repeated. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
-    KeyState state = clientWrites.mergeLoggedWrites(key, index.getCurrentState(key, scannedState));
-    KeyState collected = state.collect(watermarkMs);
-    if (!collected.equals(state)) {
-      boolean isStoredState = index.getCachedState(key) == null;
-      resources.records.appendCollection(log, key, watermarkMs, isStoredState ? state : null);
-      index.replaceState(key, state, collected);
-    }
+    KeyState state = index.getCurrentState(key, scannedState);
+    index.pruneState(key, state, state.collect(watermarkMs));
   }
 }

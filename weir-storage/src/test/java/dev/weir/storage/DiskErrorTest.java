@@ -81,7 +81,7 @@ class DiskErrorTest extends StoreTestBase {
 
   /** Large commits keep all but the first segment's values in the log. */
   @ParameterizedTest
-  @CsvSource({"20, 5, 0", "600, 1, 3"})
+  @CsvSource({"4, 5, 0", "600, 1, 3"})
   void freesExpiredSegmentsWhileDiskIsTooFullForCheckpoint(
       int burstSize, int valueSegmentCount, int logSegmentCount) throws IOException {
     long expiresAtMs = System.currentTimeMillis() - 1;

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReclamationTest extends StoreTestBase {
@@ -100,7 +101,7 @@ class ReclamationTest extends StoreTestBase {
     fixture.setWatermarkMs(START_MS + RETENTION_MS);
     fixture.runMaintenance();
     fixture.writeKeys(0, 2, number -> restarted);
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
 
     fixture.verifyKeys(0, 2, number -> sibling.merge(restarted));
     assertThat(fixture.scanPartition(0)).hasSize(2);
@@ -124,7 +125,7 @@ class ReclamationTest extends StoreTestBase {
     fixture.runMaintenance();
     KeyState restarted = createRestartedPut();
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
 
     assertThat(fixture.read(0, KEY)).isEqualTo(restarted);
   }
@@ -157,7 +158,7 @@ class ReclamationTest extends StoreTestBase {
         KEY, Writes.createDelete(createDot("extra", 2), START_MS + 2, VersionVector.EMPTY));
     fixture.setWatermarkMs(START_MS + RETENTION_MS);
     fixture.runMaintenance();
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
 
     assertThat(fixture.read(0, KEY).versions()).hasSize(Limits.MAX_SIBLING_COUNT);
   }
@@ -280,7 +281,7 @@ class ReclamationTest extends StoreTestBase {
 
     assertThat(fixture.getStatus().keyCount()).isEqualTo(300);
     fixture.loop.call(fixture.store::sync);
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
     assertThat(fixture.scanPartition(0)).hasSize(300);
     fixture.verifyKeys(0, 300, number -> rewritten);
     fixture.verifySummary(0);
@@ -324,7 +325,7 @@ class ReclamationTest extends StoreTestBase {
     fixture.runMaintenance();
     fixture.loop.call(fixture.store::sync);
 
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
 
     assertThat(fixture.read(0, KEY)).isEqualTo(sibling);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
@@ -376,5 +377,18 @@ class ReclamationTest extends StoreTestBase {
     fixture.setWatermarkMs(0);
     assertThat(fixture.scanByTime(0, START_MS + 10 * MINUTE_MS, START_MS + 160 * MINUTE_MS))
         .hasSize(150);
+  }
+
+  /** Commits of 11 values fill their blocks. A commit of one value is mostly padding. */
+  @ParameterizedTest
+  @CsvSource({"11, 1", "1, 4"})
+  void copiesHistoryOnlyWhenTheLogWouldWasteSpace(int commitSize, int valueSegmentCount)
+      throws IOException {
+    KeyState put = createPutAt(0, START_MS + DAY_MS);
+    fixture.writeKeysInBursts(0, 440, commitSize, number -> put);
+    emptyCaches();
+
+    assertThat(fixture.listSegments(".values")).hasSize(valueSegmentCount);
+    fixture.verifyKeys(0, 440, number -> put);
   }
 }

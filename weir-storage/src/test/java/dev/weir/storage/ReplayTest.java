@@ -72,7 +72,7 @@ class ReplayTest extends StoreTestBase {
     fixture.setWatermarkMs(nowMs + ROUND_MS);
     fixture.runMaintenance();
     assertThat(fixture.apply(KEY, restarted)).isEqualTo(ApplyResult.DURABLE);
-    fixture.restartAfterPowerLoss();
+    fixture.restartAndCollect();
 
     assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(restarted));
   }

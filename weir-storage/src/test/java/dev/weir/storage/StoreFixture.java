@@ -81,6 +81,14 @@ final class StoreFixture implements AutoCloseable {
     restart();
   }
 
+  /** A power loss undoes the collections since the last checkpoint, so this repeats them. */
+  void restartAndCollect() throws IOException {
+    ExpiryTime expiryTime = loop.get(store.checkpointer::getExpiryTime);
+    restartAfterPowerLoss();
+    loop.execute(() -> store.setExpiryTime(expiryTime));
+    runMaintenance();
+  }
+
   CompletableFuture<ApplyResult> startApply(
       int partitionIndex, Key key, KeyState delta, Origin origin) {
     var future = new CompletableFuture<ApplyResult>();

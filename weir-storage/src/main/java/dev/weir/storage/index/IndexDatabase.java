@@ -22,7 +22,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
@@ -428,7 +427,7 @@ public final class IndexDatabase implements AutoCloseable {
       return;
     }
     try (var compaction = new CompactionOptions()) {
-      compaction.setCompression(CompressionType.NO_COMPRESSION);
+      compaction.setCompression(IndexOptions.COMPRESSION);
       if (runs.outputLevel() > 0) {
         compaction.setOutputFileSizeLimit(options.getNativeOptions().targetFileSizeBase());
       }

@@ -21,6 +21,9 @@ import org.rocksdb.RocksDB;
 final class IndexOptions implements AutoCloseable {
   static final int SYNC_BYTES = 1 << 20;
 
+  /** Halves the index of history at no measurable CPU cost (journal/history-steady-state.md). */
+  static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
+
   private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
   private static final long BASE_COMPACTION_BYTES_PER_SECOND = 16 << 20;
   private static final long RATE_REFILL_MICROS = 5_000;
@@ -52,7 +55,7 @@ final class IndexOptions implements AutoCloseable {
             .setNumLevels(20)
             .setMaxBackgroundJobs(3)
             .setMaxFileOpeningThreads(2)
-            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setCompressionType(COMPRESSION)
             .setWriteBufferSize(1 << 20)
             .setAllowFAllocate(false)
             .setBytesPerSync(SYNC_BYTES)

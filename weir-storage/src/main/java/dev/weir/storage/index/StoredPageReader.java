@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredPageReader(IndexDatabase database, int partitionIndex) {
   private static final long MAX_SKIP_COUNT = 16_384;
-  private static final long MAX_SKIP_BYTES = 4 << 20;
+
+  /** In compressed bytes, which are a half to a fifth of the rows. */
+  private static final long MAX_SKIP_BYTES = 1 << 20;
 
   /** As {@link StateCache#copyDirtyStates}, for the stored states. */
   public @Nullable Key copyStates(KeyRange range, PageLimit limit, Map<Key, KeyState> states)

@@ -158,8 +158,8 @@ public final class CommitLog {
     return writer.getSubmittedBytes() + appender.getCommitBytes();
   }
 
-  /** A log that keeps expiring values only grows, and prewriting it would double its writes. */
+  /** A burst of expiring values grows the log, and prewriting would double its writes. */
   public boolean needsSpare() {
-    return appender.getSegmentBytes() > segmentBytes / 2 && !stagingPolicy.retainsExpiringValues();
+    return appender.getSegmentBytes() > segmentBytes / 2 && !stagingPolicy.isExpiringBurst();
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,7 +89,9 @@ class IndexDatabaseTest {
     try (var database = openDatabase()) {
       database.setAutomaticCompaction(false);
       database.adjustCompactionRate();
-      database.ingestRows(writer -> writer.put(new byte[] {1}, new byte[1 << 20]), () -> {});
+      byte[] largeValue = new byte[1 << 20];
+      new Random(1).nextBytes(largeValue);
+      database.ingestRows(writer -> writer.put(new byte[] {1}, largeValue), () -> {});
       for (int runCount = 0; runCount < 24; runCount++) {
         database.ingestRows(writer -> writer.delete(new byte[] {1}), () -> {});
       }

@@ -1,0 +1,48 @@
+# A full disk
+
+## Problem
+
+On 2 GiB volumes with default settings, deleting a third of the keys made garbage collection take the last free bytes, after
+which the nodes could not restart. Deleting a sixth freed 1 MiB. The cleaner copied without asking for space, only a
+checkpoint could free what it had emptied, and it ignored segments that were over 80% live.
+
+## Invariant
+
+After all admitted work is written, there is room for a checkpoint and for a copy of the fullest segment's live values. Every
+use of space has a floor that leaves room for the more important ones (docs/storage.md has the table). The unit of the floors is
+the fullest segment's live bytes, and segments shrink with the file system, so the invariant holds on small volumes too.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Space that another process takes | Rely on the spare log segments | Rejected. A small store has none, and the log consumes them. |
+| | A reserve file of the whole `storage.reserved_disk_mib` | Rejected. Java 17 has no `fallocate`, so each node would write 1 GiB. |
+| | A reserve file of the working room, released in steps | Chosen. It costs 36 to 400 MiB. |
+| Index compaction | RocksDB's space limit | Rejected without a trial. It rejects a compaction that does not fit, and selects no smaller one. |
+| | Switch its compactions off, and merge the newest runs that fit | Chosen. |
+| A start without free space | Preallocate what RocksDB writes when it opens | Not possible. The index opens read-only instead, and the next checkpoint reopens it. |
+| Copies of expiring values in the replay | Fail the start | The old behaviour. The index now refers to those values in the log. |
+
+## What the tests found
+
+`FullDiskModelTest` fills a 24 MiB disk at random. Three real nodes on tmpfs volumes of 64 MiB to 1 GiB found the rest.
+
+1. The first design gave the cleaner and the compaction one floor. With a foreign file, 1 of 20 seeds ended with no free
+   byte. The inferred cause: each checkpoint repeats the summaries and the moved keys' rows, which cost more than nearly full
+   segments freed, and no room was left to merge them. Compaction got its own floor, and a segment's garbage must now pay for the
+   index rows of its copy when the whole index cannot be compacted.
+2. A burst of deletes outran the checkpoints, and 1.1% and 3.5% got `UNAVAILABLE` in two runs. A client's delete now waits up to 1.2 s, and a
+   compaction on a full disk runs at 256 MiB/s. After both changes none of 56,000 and 142,621 deletes was refused.
+3. A process that took every free byte each 20 ms drained the reserve file within seconds, because health probes always want
+   room. Releases now back off while the file system stays exhausted. Two attempts at that rule leaked: compactions released without
+   it, and 28 KiB freed by a deleted file counted as the end of the shortage.
+4. The same process made a replay fail, by taking the space that the start had just measured. The replay now continues.
+5. After such a loss, the deletes' floor could exceed all remaining space, which refused the only operation that could free any.
+   While the cleaner has nothing to do, deletes now get its room in small steps.
+
+## Limits
+
+- A process that keeps taking every freed byte wins in the end, because RocksDB cannot write into preallocated files. Reads and starts continue.
+- A delete leaves its index row. A 64 MiB volume with 285,000 keys of 16-byte values stayed full after half were deleted.
+- An expired value in a segment with later expiry times counts as live until its key is collected.
