@@ -75,9 +75,9 @@ public final class LogStore implements Store, AutoCloseable {
     var recovery = new Recovery(resources);
     recovery.recoverState();
     recoveredPosition = recovery.getRecoveredPosition();
-    resources.reserve.releaseSpace(ReserveFile.START_BYTES / 4, 0);
-    incarnation = resources.identity.startIncarnation(resources.directory);
-    resources.reserve.claimSpace(ReserveFile.START_BYTES, 0);
+    incarnation =
+        resources.reserve.callWithSpace(
+            () -> resources.identity.startIncarnation(resources.directory));
     index = recovery.index;
     dataLoss = recovery.dataLoss;
     log =

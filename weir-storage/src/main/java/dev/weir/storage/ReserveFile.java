@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.weir.storage.io.IoExecutor.IoTask;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -20,6 +21,8 @@ import java.util.function.LongSupplier;
 final class ReserveFile {
   /** Only a start releases these last bytes. */
   static final long START_BYTES = 64 << 10;
+
+  private static final int START_ATTEMPT_COUNT = 8;
 
   /** A sync per MiB keeps the disk's queue short for the log. */
   private static final int WRITE_BYTES = 1 << 20;
@@ -77,6 +80,25 @@ final class ReserveFile {
       backoffNanos.updateAndGet(nanos -> Math.min(MAX_BACKOFF_NANOS, BACKOFF_FACTOR * nanos));
     }
     releaseSpace(minFreeBytes, START_BYTES);
+  }
+
+  /**
+   * Runs {@code replaceFile}, which replaces one small file, with the bytes that are kept for a
+   * start. Another process may take a release first, so a failure is retried with the next one.
+   */
+  synchronized <T> T callWithSpace(IoTask<T> replaceFile) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      releaseSpace(START_BYTES / START_ATTEMPT_COUNT, 0);
+      try {
+        T result = replaceFile.run();
+        claimSpace(START_BYTES, 0);
+        return result;
+      } catch (IOException e) {
+        if (attempt == START_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Does not block. */
