@@ -40,6 +40,8 @@ the fullest segment's live bytes, and segments shrink with the file system, so t
 4. The same process made a replay fail, by taking the space that the start had just measured. The replay now continues.
 5. After such a loss, the deletes' floor could exceed all remaining space, which refused the only operation that could free any.
    While the cleaner has nothing to do, deletes now get its room in small steps.
+6. One seed failed in 6 of 40 runs: the cleaner ran 2 MiB ahead of the disk, the foreign file took that space, and the reserve file
+   was too small for the copies that every checkpoint waits for. Unwritten copies are now bounded by a quarter of a segment. This may also have been the cause of the first failure.
 
 ## Limits
 

@@ -140,6 +140,11 @@ final class DiskSpace {
     return isWithinQuota || isCertainGain ? unitBytes / 8 : 0;
   }
 
+  /** Returns whether more copies await their write than the reserve file has room for. */
+  boolean hasCopyBacklog() {
+    return resources.valueWriter.getSubmittedBytes() > unitBytes / 4;
+  }
+
   /** Returns the free space that the reserve file does not take. */
   private long getHeadroomBytes() {
     return index.estimateCheckpointBytes() + getFloorBytes(SpaceUse.COMPACTION) + unitBytes / 4;

@@ -79,6 +79,9 @@ final class Scrubber {
       }
       sweepPartitions = new IntArrayList(index.listPartitionIndexes());
     }
+    if (diskSpace.hasCopyBacklog()) {
+      return CompletableFuture.completedFuture(0L);
+    }
     int partitionIndex = sweepPartitions.getInt(sweepPartitions.size() - 1);
     return scanner
         .readPage(

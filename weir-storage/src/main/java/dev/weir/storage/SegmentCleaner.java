@@ -141,6 +141,9 @@ final class SegmentCleaner {
       }
       return CompletableFuture.completedFuture(0L);
     }
+    if (diskSpace.hasCopyBacklog()) {
+      return Checkpointer.awaitCommits(resources.valueWriter).thenApply(unused -> 1L);
+    }
     return scan.readSlice(sliceBytes, true)
         .thenCompose(
             slice ->
