@@ -49,7 +49,7 @@ class KeyOracleTest {
   void requiresHintedWriteOnlyAfterConvergence() {
     acknowledgeWrite(sendPut("a", null, 0, Set.of(), 0), WriteOutcome.HINTED);
     assertThat(checkRead()).isEmpty();
-    assertThat(oracle.checkConverged(Set.of(), nowNanos)).isPresent();
+    assertThat(oracle.checkConverged(Set.of(), RequestInterval.ofInstant(nowNanos))).isPresent();
   }
 
   @Test

@@ -40,25 +40,22 @@ final class DeltaFactory {
   /** For a request with a writer, every node builds the same delta from the same {@code time}. */
   KeyState createDelta(long clusterId, WriteRequest request, WriteTime time) {
     validateRequest(request);
-    return createDelta(clusterId, request, time, VersionVector.EMPTY);
+    return createDelta(clusterId, request, time, null);
   }
 
   /**
-   * Builds the delta again after a node refused the times of {@code previous}. Without a writer it
-   * gets a new dot that replaces the previous one, which a floor may already cover.
+   * Builds the delta again after a node refused the times of {@code previous}. It keeps its dot, so
+   * that a context which saw an earlier copy replaces it. Only a generated dot with a new horizon
+   * does not: a floor may already cover the previous dot, so a new one replaces that.
    *
    * @throws RefusedException as {@link #createDelta(long, WriteRequest)} does
    */
   KeyState restampDelta(long clusterId, WriteRequest request, KeyState previous, WriteTime time) {
-    return createDelta(
-        clusterId,
-        request,
-        time,
-        request.writer() == null ? previous.vector() : VersionVector.EMPTY);
+    return createDelta(clusterId, request, time, previous);
   }
 
   private KeyState createDelta(
-      long clusterId, WriteRequest request, WriteTime time, VersionVector earlierAttempts) {
+      long clusterId, WriteRequest request, WriteTime time, @Nullable KeyState previous) {
     VersionVector replaced = decodeContext(clusterId, request, time.stampMs());
     byte[] value = request.value();
     byte[] writer = request.writer();
@@ -67,12 +64,17 @@ final class DeltaFactory {
             ? Version.NEVER_EXPIRES
             : TimeUnit.SECONDS.toMillis(request.ttlSeconds());
     Dot dot;
-    if (writer == null) {
+    if (previous != null && previous.versions().get(0).horizonMs() == time.horizonMs()) {
+      dot = previous.versions().get(0).dot();
+    } else if (writer == null) {
       long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
       DotGenerator.Generated generated =
           dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
       dot = generated.dot();
-      replaced = replaced.merge(generated.expired()).merge(earlierAttempts);
+      replaced =
+          replaced
+              .merge(generated.expired())
+              .merge(previous == null ? VersionVector.EMPTY : previous.vector());
     } else {
       dot =
           DotGenerator.createWriterDot(

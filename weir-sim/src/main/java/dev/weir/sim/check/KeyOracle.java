@@ -81,9 +81,8 @@ public final class KeyOracle {
   }
 
   /** After convergence, a replica reflects every acknowledged write. */
-  public Optional<String> checkConverged(Set<String> values, long nowNanos) {
-    return checkReflects(
-        values, RequestInterval.ofInstant(nowNanos), attempt -> attempt.outcome != null);
+  public Optional<String> checkConverged(Set<String> values, RequestInterval read) {
+    return checkReflects(values, read, attempt -> attempt.outcome != null);
   }
 
   /** The answer {@code SUPERSEDED} needs a replacer of {@code attempt}, or of its original. */
@@ -144,7 +143,7 @@ public final class KeyOracle {
                 !it.write.isPermanent()
                     && it.write.ttlSeconds() <= maxTtlSeconds
                     && !it.interval.hasWallClockError()
-                    && !it.interval.followsUnmeasurableOutage());
+                    && !it.interval.hasUnverifiedClock());
   }
 
   private Optional<String> checkReflects(
@@ -222,8 +221,7 @@ public final class KeyOracle {
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
-                    latestNanos
-                            - (it.interval.followsUnmeasurableOutage() ? 0 : it.interval.startNanos)
+                    latestNanos - (it.interval.hasUnverifiedClock() ? 0 : it.interval.startNanos)
                         <= getRetentionNanos(write));
   }
 
@@ -264,7 +262,7 @@ public final class KeyOracle {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
     return ttlNanos > 0
         && !attempt.interval.hasWallClockError()
-        && !attempt.interval.followsUnmeasurableOutage()
+        && !attempt.interval.hasUnverifiedClock()
         && !read.hasWallClockError()
         && read.standstillEndNanos < attempt.interval.startNanos
         && read.startNanos - attempt.interval.endNanos >= ttlNanos + EXPIRY_TOLERANCE_NANOS;

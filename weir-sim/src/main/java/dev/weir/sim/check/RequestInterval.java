@@ -10,7 +10,7 @@ public final class RequestInterval {
   long endNanos = Long.MAX_VALUE;
   long standstillEndNanos = -1;
   private boolean hasWallClockError;
-  private boolean followsUnmeasurableOutage;
+  private boolean hasUnverifiedClock;
 
   public RequestInterval(long startNanos, long clusterHealthySinceNanos) {
     this.startNanos = startNanos;
@@ -33,9 +33,9 @@ public final class RequestInterval {
     hasWallClockError = true;
   }
 
-  /** Records that the coordinator's monotonic clock has stopped, and wall time has been wrong. */
-  public void recordUnmeasurableOutage() {
-    followsUnmeasurableOutage = true;
+  /** Records that wall time has been wrong, and the coordinator has stopped or is cut off. */
+  public void recordUnverifiedClock() {
+    hasUnverifiedClock = true;
   }
 
   /** Records a suspension, until {@code endNanos}, whose length the coordinator may not know. */
@@ -47,8 +47,8 @@ public final class RequestInterval {
     return hasWallClockError;
   }
 
-  boolean followsUnmeasurableOutage() {
-    return followsUnmeasurableOutage;
+  boolean hasUnverifiedClock() {
+    return hasUnverifiedClock;
   }
 
   @Override

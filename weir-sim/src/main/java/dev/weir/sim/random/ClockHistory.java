@@ -93,19 +93,20 @@ final class ClockHistory {
     correctionNanos
         .values()
         .removeIf(nanos -> simulator.getNanos() - nanos > SAMPLE_LIFETIME_NANOS);
-    if (correctionNanos.size() > 1
-        || (correctionNanos.containsKey(coordinator)
-            && health.listConnectedMembers(coordinator).size() < 3)) {
+    if (!hadWallClockError && suspensionEndNanos < 0) {
+      return;
+    }
+    List<SimulatedHost> members = health.listConnectedMembers(coordinator);
+    boolean lacksTwoPeers = members.size() < 3;
+    boolean wasInterrupted = !uninterruptedHosts.contains(coordinator);
+    if (correctionNanos.size() > 1 || (correctionNanos.containsKey(coordinator) && lacksTwoPeers)) {
       interval.recordWallClockError();
     }
-    if (hadWallClockError && !uninterruptedHosts.contains(coordinator)) {
-      interval.recordUnmeasurableOutage();
+    if (hadWallClockError && (wasInterrupted || lacksTwoPeers)) {
+      interval.recordUnverifiedClock();
     }
     // Only a peer that kept running can tell a suspension from a forward step of the wall clocks.
-    if (suspensionEndNanos >= 0
-        && !uninterruptedHosts.contains(coordinator)
-        && health.listConnectedMembers(coordinator).stream()
-            .noneMatch(uninterruptedHosts::contains)) {
+    if (wasInterrupted && members.stream().noneMatch(uninterruptedHosts::contains)) {
       interval.recordStandstill(suspensionEndNanos);
     }
   }

@@ -53,6 +53,13 @@ final class RequestSender {
         : Optional.of(new Request(RandomChoices.pickRandom(random, hosts)));
   }
 
+  /** Returns the present as the clocks of {@code host} may show it. */
+  RequestInterval createInstant(SimulatedHost host) {
+    RequestInterval interval = clocks.openInterval(host);
+    clocks.closeInterval(interval);
+    return interval;
+  }
+
   /** One request to one coordinator, or to the replicas. */
   final class Request {
     final RequestInterval interval;

@@ -109,13 +109,17 @@ final class Workload {
         KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
         checkConvergedValues(
             tracked,
+            replica,
             "converged replica " + replica + " holds ",
             getValueNames(
                 ConvergenceChecker.getLiveVersions(state, simulator.getWallClockMillis())));
       }
       var read = cluster.waitForResponse(cluster.submitRead(replicas.get(0), name, false));
       checkConvergedValues(
-          tracked, "read after convergence returned ", getValueNames(read.getResult().siblings()));
+          tracked,
+          replicas.get(0),
+          "read after convergence returned ",
+          getValueNames(read.getResult().siblings()));
     }
   }
 
@@ -142,11 +146,12 @@ final class Workload {
     }
   }
 
-  private void checkConvergedValues(TrackedKey tracked, String source, Set<String> values) {
+  private void checkConvergedValues(
+      TrackedKey tracked, SimulatedHost host, String source, Set<String> values) {
     reportViolation(
         tracked,
         () -> source + values,
-        tracked.oracle.checkConverged(values, simulator.getNanos()));
+        tracked.oracle.checkConverged(values, sender.createInstant(host)));
   }
 
   private TrackedKey addKey() {

@@ -2,10 +2,16 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,6 +149,37 @@ class StampClockTest extends SingleKeyScenario {
         .isTrue();
     cluster.getNetwork().heal();
     assertReplicasHold("report");
+  }
+
+  @Test
+  void contextThatSawTheFirstCopyReplacesRestampedWriteWithoutWriter() {
+    List<SimulatedHost> lagging = List.of(first, second);
+    lagging.forEach(SimulatedHost::crash);
+    fixture.runSeconds(10);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id == ReplicaProtocol.WRITE.id()
+                    || id == ReplicaProtocol.WRITE_REPLY.id()
+                    || lagging.contains(cluster.getHost(sender))
+                        == lagging.contains(cluster.getHost(receiver)));
+    cluster.getNetwork().delayFrames(first.getId(), ReplicaProtocol.WRITE.id(), 400);
+    second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    lagging.forEach(SimulatedHost::start);
+    fixture.runSeconds(2);
+
+    var write =
+        cluster.submitWrite(
+            first, new WriteRequest(Key.of(KEY), new byte[] {'a'}, null, 0, null, 0));
+    ReadResult read = cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult();
+    assertThat(read.siblings()).hasSize(1);
+    cluster.waitForResponse(write).getResult();
+    cluster.getNetwork().heal();
+    second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    writeKey(first, null, 0, "merged", read.context(), 0).getResult();
+
+    assertReplicasHold("merged");
   }
 
   @Test
