@@ -80,6 +80,10 @@ final class DeltaFactory {
           DotGenerator.createWriterDot(
               writer, request.epoch(), request.sequence(), value, request.context());
     }
+    if (previous != null && value != null && ttlMs != Version.NEVER_EXPIRES) {
+      // The longer TTL wins a merge. Otherwise a copy with the refused times would set the expiry.
+      ttlMs = previous.versions().get(0).getTtlMs() + 1;
+    }
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : time.wallMs() + ttlMs;
     Version version =
         (value == null

@@ -11,7 +11,6 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
-import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -200,10 +199,8 @@ final class FaultInjector {
       case POWER_LOSS -> hostFaults.stopTemporarily(host, host::cutPower);
       case CLUSTER_POWER_LOSS ->
           cluster.getHosts().forEach(each -> hostFaults.stopTemporarily(each, each::cutPower));
-      case PAUSE -> hostFaults.pauseTemporarily(host, SimulatedLoop::pause);
-      case SUSPENSION ->
-          drawHosts(host, 0.15)
-              .forEach(each -> hostFaults.pauseTemporarily(each, SimulatedLoop::suspend));
+      case PAUSE -> hostFaults.pauseHost(host);
+      case SUSPENSION -> drawHosts(host, 0.15).forEach(hostFaults::suspendHost);
       case ISOLATION -> undos.scheduleUndo(end, networkFaults.isolateNodes(List.of(host.getId())));
       case TWO_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(true));
       case ONE_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(false));

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 
 /** The faults of processes, disks and clocks that lose no data. A destroyed node stays down. */
 final class HostFaults {
@@ -54,12 +53,30 @@ final class HostFaults {
   }
 
   /** Has no effect on a host that is stopped or paused already. */
-  void pauseTemporarily(SimulatedHost host, Consumer<SimulatedLoop> pause) {
+  void pauseHost(SimulatedHost host) {
     if (host.isResponsive()) {
       SimulatedLoop loop = host.getLoop();
-      pause.accept(loop);
+      loop.pause();
       undos.scheduleUndo("resume " + host, loop::resume);
     }
+  }
+
+  /** Sometimes the wall clock stops too, as in a paused virtual machine, and is corrected later. */
+  void suspendHost(SimulatedHost host) {
+    if (!host.isResponsive()) {
+      return;
+    }
+    SimulatedLoop loop = host.getLoop();
+    long wallClockMs = loop.getWallClockMillis();
+    loop.suspend();
+    undos.scheduleUndo(
+        "resume " + host,
+        () -> {
+          loop.resume();
+          if (random.nextInt(3) == 0) {
+            setClockSkew(List.of(host), wallClockMs - simulator.getWallClockMillis());
+          }
+        });
   }
 
   void slowDownDisk(SimulatedHost host) {
@@ -117,7 +134,11 @@ final class HostFaults {
 
   /** Gives {@code hosts} one error of either sign. No clock shows a time before 1970. */
   void skewClocks(List<SimulatedHost> hosts, long maxSkewMs) {
-    long skewMs = Math.max(-simulator.getWallClockMillis(), random.nextLong(-maxSkewMs, maxSkewMs));
+    setClockSkew(
+        hosts, Math.max(-simulator.getWallClockMillis(), random.nextLong(-maxSkewMs, maxSkewMs)));
+  }
+
+  private void setClockSkew(List<SimulatedHost> hosts, long skewMs) {
     simulator.trace(() -> "clocks of " + hosts + " are off by " + skewMs + " ms");
     hosts.forEach(host -> host.setClockSkewMs(skewMs));
     undos.scheduleUndo(

@@ -34,6 +34,7 @@ final class KeyClients {
   private final Key key;
   private final SplittableRandom random;
   private final EnabledFaults faults;
+  private final int maxTtlSeconds;
   private final double ttlShare;
   private final double deleteShare;
   private final double contextShare;
@@ -50,7 +51,10 @@ final class KeyClients {
     this.key = key;
     this.random = random;
     this.faults = faults;
-    ttlShare = pickRandom(random, List.of(0.0, 0.0, 0.125, 0.5, 1.0));
+    // A lower sequence is never accepted after a value without a TTL.
+    boolean allowsRestart = faults.isEnabled(Fault.FALLING_SEQUENCE) && random.nextBoolean();
+    maxTtlSeconds = pickRandom(random, List.of(2, MAX_SHORT_TTL_SECONDS, MAX_SHORT_TTL_SECONDS));
+    ttlShare = allowsRestart ? 1 : pickRandom(random, List.of(0.0, 0.0, 0.125, 0.5, 1.0));
     deleteShare = pickRandom(random, List.of(0.0, 0.125, 0.3));
     contextShare = isOnlyKey ? 0 : pickRandom(random, List.of(0.0, 0.25));
     writerChangeShare = isOnlyKey ? 0.01 : pickRandom(random, List.of(1.0, 1.0, 0.15, 0.05));
@@ -154,7 +158,9 @@ final class KeyClients {
   }
 
   private long drawTtlSeconds() {
-    return random.nextInt(8) == 0 ? LONG_TTL_SECONDS : random.nextInt(1, MAX_SHORT_TTL_SECONDS + 1);
+    return maxTtlSeconds == MAX_SHORT_TTL_SECONDS && random.nextInt(8) == 0
+        ? LONG_TTL_SECONDS
+        : random.nextInt(1, maxTtlSeconds + 1);
   }
 
   private byte[] createValue(String name) {

@@ -14,6 +14,7 @@ import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
@@ -121,14 +122,15 @@ class StampClockTest extends SingleKeyScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void expiringWriteAfterSuspensionIsReadable(boolean hasWallClockStopped) {
+  @CsvSource({"false,", "true,", "true,writer"})
+  void expiringWriteAfterSuspensionIsReadable(boolean hasWallClockStopped, String writer) {
     first.getLoop().suspend();
     fixture.runSeconds(120);
     first.setClockSkewMs(hasWallClockStopped ? -120_000 : 0);
     first.getLoop().resume();
 
-    assertThat(writeKey(first, null, 0, "report", null, 60).getResult()).isEqualTo(WriteOutcome.OK);
+    assertThat(writeKey(first, writer, 0, "report", null, 60).getResult())
+        .isEqualTo(WriteOutcome.OK);
     assertReplicasHold("report");
   }
 
