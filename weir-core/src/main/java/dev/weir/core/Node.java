@@ -87,7 +87,7 @@ public final class Node {
                 repair
                     .getPartitionSync()
                     .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
-            repair.getPartitionSync()::isPullingMissedWrites);
+            repair.getPartitionSync()::isRecovering);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);

@@ -102,7 +102,6 @@ class HandoffTest {
 
   @Test
   void confirmsHintsWithoutValuesAfterTheOwnerHasPulled() {
-    cluster.runFor(Duration.ofSeconds(60));
     crashReplicas(2);
     writeKeys(0, 1_000);
     cluster.runFor(Duration.ofSeconds(10));
@@ -112,6 +111,19 @@ class HandoffTest {
     cluster.runUntil(() -> getStatus().removedCount() == 1_000, Duration.ofSeconds(60));
 
     assertThat(fallback.getNode().getRepair().getStatus().bytesSent()).isZero();
+  }
+
+  @Test
+  void deliversHintsToOwnerWhosePullsNeverEnd() {
+    crashReplicas(2);
+    writeKeys(0, 10);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID);
+
+    replicas.get(2).start();
+    cluster.runFor(Duration.ofSeconds(130));
+
+    assertThat(getStatus().removedCount()).isEqualTo(10);
   }
 
   @Test

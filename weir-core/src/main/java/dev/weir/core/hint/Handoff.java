@@ -167,7 +167,6 @@ public final class Handoff {
   }
 
   private void awaitPull(HintedPartition partition, NodeId owner) {
-    var poll = new HintOffer(partition.index, List.of(), true);
     Futures.detachFuture(
         loop,
         Futures.repeatUntilDone(
@@ -176,7 +175,13 @@ public final class Handoff {
                     loop.delayMillis(PULL_POLL_MS)
                         .thenCompose(
                             elapsed ->
-                                context.rpc().call(owner, HintOffer.METHOD, poll, PROBE_TIMEOUT_MS))
+                                context
+                                    .rpc()
+                                    .call(
+                                        owner,
+                                        HintOffer.METHOD,
+                                        partition.createScanOffer(List.of(), loop.getNanos()),
+                                        PROBE_TIMEOUT_MS))
                         .thenApply(epoch -> epoch != HintOffer.DEFERRED))
             .whenComplete((result, failure) -> partition.pullingOwners.remove(owner)));
   }
@@ -275,7 +280,7 @@ public final class Handoff {
             page -> {
               partition.scanCursor = page.nextCursor();
               return deliverOffer(
-                  partition, new HintOffer(partition.index, page.entries(), true), targets);
+                  partition, partition.createScanOffer(page.entries(), loop.getNanos()), targets);
             })
         .exceptionally(this::confirmNoOwner)
         .thenAccept(
@@ -289,6 +294,7 @@ public final class Handoff {
               }
               if (partition.scanCursor == null) {
                 if (partition.scanOwners.equals(partition.owners)) {
+                  partition.deferredSinceNanos = null;
                   waiters.recordScan(partition.index, partition.scanStartNanos);
                 }
                 partition.scanOwners.clear();
@@ -341,7 +347,7 @@ public final class Handoff {
                 confirmedCount += offer.entries().size();
                 confirmedOwners.add(target);
               } else if (epoch == HintOffer.DEFERRED) {
-                partition.pullingOwners.add(target);
+                partition.recordDeferral(target, loop.getNanos());
                 awaitPull(partition, target);
               } else {
                 topology.onEpochMismatch(target);

@@ -4,11 +4,13 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,9 @@ final class HintedPartition {
   /** Beyond this a scan is cheaper than the list, and the list would be unbounded. */
   private static final int MAX_NEW_KEY_COUNT = 4096;
 
+  /** Hints hold back the watermark, so they do not wait for the refill of an empty node. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   final int index;
   final long epoch;
 
@@ -31,6 +36,9 @@ final class HintedPartition {
 
   /** Owners that answered {@link HintOffer#DEFERRED}. They join no scan until their pull ends. */
   final Set<NodeId> pullingOwners = new LinkedHashSet<>();
+
+  /** The time of the first deferral since the last scan that all owners confirmed. */
+  @Nullable Long deferredSinceNanos;
 
   private final Set<Key> newKeys = new LinkedHashSet<>();
   private long newKeysDueNanos;
@@ -59,6 +67,20 @@ final class HintedPartition {
       owners.add(transfer.target());
     }
     laggingOwners = new LinkedHashSet<>(owners);
+  }
+
+  void recordDeferral(NodeId owner, long nowNanos) {
+    pullingOwners.add(owner);
+    if (deferredSinceNanos == null) {
+      deferredSinceNanos = nowNanos;
+    }
+  }
+
+  HintOffer createScanOffer(List<KeyEntry> entries, long nowNanos) {
+    return new HintOffer(
+        index,
+        entries,
+        deferredSinceNanos == null || nowNanos - deferredSinceNanos < MAX_DEFERRAL_NANOS);
   }
 
   void addNewKey(Key key, long dueNanos) {

@@ -39,6 +39,24 @@ class PartitionRepairTest {
   @Test
   void spreadsPartitionsOverSourcesAndListsEachOnce() {
     startCluster(16);
+
+    syncFromBothSources();
+
+    assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
+    assertThat(countSentKeys(fixture.first)).isBetween(3_000L, 7_000L);
+  }
+
+  @Test
+  void doesNotBlameSourcesForSlowLocalDisk() {
+    startCluster(16);
+    fixture.third.getDisk().setSyncLatency(Duration.ofSeconds(2));
+
+    syncFromBothSources();
+
+    assertThat(getStatus(fixture.third).keysScanned()).isLessThan(KEY_COUNT * 13 / 10);
+  }
+
+  private void syncFromBothSources() {
     List<CompletableFuture<SyncResult>> goals = new ArrayList<>();
     for (int partitionIndex = 0; partitionIndex < 16; partitionIndex++) {
       goals.add(addGoal(partitionIndex, fixture.first, RECOVERY));
@@ -46,9 +64,6 @@ class PartitionRepairTest {
     }
 
     goals.forEach(this::waitForResult);
-
-    assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
-    assertThat(countSentKeys(fixture.first)).isBetween(3_000L, 7_000L);
   }
 
   /** The peer stays usable, because only its scans are slow. */

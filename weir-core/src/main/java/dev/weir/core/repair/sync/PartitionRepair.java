@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class PartitionRepair {
-  /** Lower latencies count as this one, as does that of a pull that has not started. */
+  /** Lower latencies count as this one. */
   private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   /** The same for a source that is unreachable or cooled down. */
@@ -85,6 +85,9 @@ final class PartitionRepair {
       candidates.removeIf(pull -> pull.getLatencyNanos() > SLOW_LATENCY_FACTOR * bestNanos);
       if (candidates.stream().anyMatch(Pull::isRunning)) {
         candidates.removeIf(pull -> !pull.isRunning());
+      } else if (!isPreempted) {
+        // A slow pull continues until its replacement has a slot.
+        group.stream().filter(Pull::isRunning).forEach(candidates::add);
       }
       for (Pull pull : group) {
         if (candidates.contains(pull)) {
@@ -144,7 +147,8 @@ final class PartitionRepair {
       this.slots = slots;
       long usableCopyCount =
           context.getOtherReplicas(partitionIndex).stream().filter(context.isPeerUsable()).count();
-      this.slotRequest = slots.createRequest((int) usableCopyCount, this::run);
+      this.slotRequest =
+          slots.createRequest((int) usableCopyCount, this::run, this::getSessionLatencyNanos);
     }
 
     boolean isRunning() {
@@ -155,10 +159,15 @@ final class PartitionRepair {
       return context.isPeerUsable().test(goal.source());
     }
 
+    /** The source's other pulls count too, so an overloaded local node finds no source faster. */
     long getLatencyNanos() {
       return Math.max(
           isSourceUsable() ? MIN_LATENCY_NANOS : MIN_UNUSABLE_LATENCY_NANOS,
-          session == null ? 0 : session.getLatencyNanos());
+          Math.max(getSessionLatencyNanos(), slots.getLatencyNanos()));
+    }
+
+    private long getSessionLatencyNanos() {
+      return session == null ? 0 : session.getLatencyNanos();
     }
 
     void run() {

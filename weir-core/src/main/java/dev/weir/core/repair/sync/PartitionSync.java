@@ -123,15 +123,6 @@ public final class PartitionSync {
                 new SyncRun(session, recoveryPuller.fetcher).pullBuckets(buckets, observer)));
   }
 
-  /**
-   * Returns whether this node is pulling writes that it missed, and so the keys of most hints for
-   * it. The refill of an empty copy does not count, because it can take hours.
-   */
-  public boolean isPullingMissedWrites(int partitionIndex) {
-    return isRecovering(partitionIndex)
-        && context.partitions().getCompleteTimeMs(partitionIndex) > 0;
-  }
-
   /** See {@link PartitionRepair#isRecovering}. */
   public boolean isRecovering(int partitionIndex) {
     PartitionRepair repair = repairs.get(partitionIndex);

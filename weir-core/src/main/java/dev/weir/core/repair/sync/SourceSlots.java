@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 
 /**
  * Limits the pulls of one priority that run from one source. A partition queues at all its sources
@@ -21,7 +22,7 @@ final class SourceSlots {
    *
    * @param sequence unique, and increasing with the time of the request
    */
-  record Request(int usableCopyCount, long sequence, Runnable onGrant) {}
+  record Request(int usableCopyCount, long sequence, Runnable onGrant, LongSupplier latencyNanos) {}
 
   private final EventLoop loop;
   private final TreeSet<Request> queued =
@@ -34,8 +35,13 @@ final class SourceSlots {
     this.loop = loop;
   }
 
-  Request createRequest(int usableCopyCount, Runnable onGrant) {
-    return new Request(usableCopyCount, ++requestCount, onGrant);
+  Request createRequest(int usableCopyCount, Runnable onGrant, LongSupplier latencyNanos) {
+    return new Request(usableCopyCount, ++requestCount, onGrant, latencyNanos);
+  }
+
+  /** Returns the highest latency per page of the running pulls, or 0 without any. */
+  long getLatencyNanos() {
+    return granted.stream().mapToLong(it -> it.latencyNanos().getAsLong()).max().orElse(0);
   }
 
   boolean isGranted(Request request) {
