@@ -86,7 +86,7 @@ final class NodeServices {
     NodeId selfId = context.selfId();
     return view != null
         && (view.isBanned(selfId)
-            || (view.getRoster().hasState(selfId, MemberState.LEAVING)
+            || (view.getMemberList().hasState(selfId, MemberState.LEAVING)
                 && view.getOwnedPartitions(selfId).isEmpty()
                 && context.store().getPartitionsWithData().isEmpty()));
   }

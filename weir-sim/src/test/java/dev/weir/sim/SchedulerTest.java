@@ -167,7 +167,7 @@ class SchedulerTest {
     startScheduler(Map.of());
     syncLatencyNanos = 30_000_000;
     startForegroundWrites();
-    List<WorkClass> classes = List.of(WorkClass.HANDOFF, WorkClass.EXCHANGE, WorkClass.REBUILD);
+    List<WorkClass> classes = List.of(WorkClass.HANDOFF, WorkClass.COMPARISON, WorkClass.REBUILD);
     classes.forEach(this::startBackgroundWork);
     measureFor(Duration.ofSeconds(1));
     measureFor(Duration.ofSeconds(20));
@@ -255,9 +255,9 @@ class SchedulerTest {
     for (int i = 0; i < 64; i++) {
       scheduler.submit(WorkClass.HANDOFF, 0, CompletableFuture::new);
     }
-    startBackgroundWork(WorkClass.EXCHANGE);
+    startBackgroundWork(WorkClass.COMPARISON);
     measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.EXCHANGE)).isGreaterThan(4 * MIB);
+    assertThat(completedBytes.get(WorkClass.COMPARISON)).isGreaterThan(4 * MIB);
   }
 
   @Test
@@ -280,12 +280,14 @@ class SchedulerTest {
     startScheduler(Map.of());
     CompletableFuture<Void> failed =
         scheduler.submit(
-            WorkClass.EXCHANGE, 0, () -> CompletableFuture.failedFuture(new StoreException("EIO")));
+            WorkClass.COMPARISON,
+            0,
+            () -> CompletableFuture.failedFuture(new StoreException("EIO")));
     measureFor(Duration.ofMillis(100));
     assertThatThrownBy(failed::join).hasCauseInstanceOf(StoreException.class);
 
     scheduler.submit(
-        WorkClass.EXCHANGE,
+        WorkClass.COMPARISON,
         0,
         () -> {
           throw new IllegalStateException("violated invariant");

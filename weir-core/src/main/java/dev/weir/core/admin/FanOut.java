@@ -77,7 +77,7 @@ public final class FanOut {
       @Nullable ClusterView view, Command<Q, R> command, Q argument, long timeoutMs) {
     NodeId self = context.selfId();
     RelayTree tree =
-        view == null ? new RelayTree(List.of()) : RelayTree.computeFrom(self, view.getRoster());
+        view == null ? new RelayTree(List.of()) : RelayTree.computeFrom(self, view.getMemberList());
     var query =
         new Query(
             context.loop().getRandom().nextLong(),

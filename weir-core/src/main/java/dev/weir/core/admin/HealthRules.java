@@ -303,7 +303,7 @@ final class HealthRules {
       var node = new NodeId(voter.name());
       NodeReport report = reports.get(node);
       if (voter.role().equals("recovering")
-          && view.getRoster().hasState(node, MemberState.ACTIVE)
+          && view.getMemberList().hasState(node, MemberState.ACTIVE)
           && report != null
           && report.repair().notCaughtUpPartitionCount() == 0) {
         addCheck(

@@ -237,7 +237,7 @@ public final class LastCopyTracker implements DataLossCheck {
           view.getControl().voters().stream()
               .anyMatch(voter -> voter.node().equals(context.selfId()));
       boolean hasNewBan =
-          view.getRoster().getMembers(MemberState.LOST).stream()
+          view.getMemberList().getMembers(MemberState.LOST).stream()
               .anyMatch(member -> !previous.isBanned(member.id()));
       if (hasMoved || (isVoter && hasNewBan)) {
         recordLoss();

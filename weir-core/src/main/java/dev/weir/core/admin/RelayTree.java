@@ -3,8 +3,8 @@ package dev.weir.core.admin;
 import dev.weir.core.metadata.Overlay;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
-import dev.weir.core.ring.Roster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,13 +20,13 @@ record RelayTree(List<Hop> hops) {
   record Branch(NodeId node, RelayTree descendants) {}
 
   /** Returns a tree of shortest {@link Overlay} paths to the other members that are not lost. */
-  static RelayTree computeFrom(NodeId root, Roster roster) {
+  static RelayTree computeFrom(NodeId root, MemberList memberList) {
     Map<NodeId, List<NodeId>> children = new HashMap<>(Map.of(root, new ArrayList<>()));
-    addDescendants(root, roster, children);
+    addDescendants(root, memberList, children);
     // Lost members can disconnect the overlay.
-    for (Member member : roster.getMembers()) {
-      if (addChild(root, member.id(), roster, children)) {
-        addDescendants(member.id(), roster, children);
+    for (Member member : memberList.getMembers()) {
+      if (addChild(root, member.id(), memberList, children)) {
+        addDescendants(member.id(), memberList, children);
       }
     }
     List<Hop> hops = new ArrayList<>();
@@ -35,12 +35,12 @@ record RelayTree(List<Hop> hops) {
   }
 
   private static void addDescendants(
-      NodeId start, Roster roster, Map<NodeId, List<NodeId>> children) {
+      NodeId start, MemberList memberList, Map<NodeId, List<NodeId>> children) {
     Deque<NodeId> queue = new ArrayDeque<>(List.of(start));
     while (!queue.isEmpty()) {
       NodeId parent = queue.removeFirst();
-      for (NodeId neighbour : Overlay.listNeighbours(roster, parent)) {
-        if (addChild(parent, neighbour, roster, children)) {
+      for (NodeId neighbour : Overlay.listNeighbours(memberList, parent)) {
+        if (addChild(parent, neighbour, memberList, children)) {
           queue.addLast(neighbour);
         }
       }
@@ -48,8 +48,8 @@ record RelayTree(List<Hop> hops) {
   }
 
   private static boolean addChild(
-      NodeId parent, NodeId node, Roster roster, Map<NodeId, List<NodeId>> children) {
-    if (roster.hasState(node, MemberState.LOST) || children.containsKey(node)) {
+      NodeId parent, NodeId node, MemberList memberList, Map<NodeId, List<NodeId>> children) {
+    if (memberList.hasState(node, MemberState.LOST) || children.containsKey(node)) {
       return false;
     }
     children.put(node, new ArrayList<>());

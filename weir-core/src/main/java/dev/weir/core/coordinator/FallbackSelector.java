@@ -121,7 +121,7 @@ final class FallbackSelector {
   }
 
   private static boolean acceptsWrite(WriteOperation write, NodeId node) {
-    return write.view.getRoster().hasState(node, MemberState.ACTIVE)
+    return write.view.getMemberList().hasState(node, MemberState.ACTIVE)
         || (write.placement.isOwner(node) && !write.view.isBanned(node));
   }
 
@@ -156,7 +156,7 @@ final class FallbackSelector {
         && nowNanos - nextUntrackedBatchNanos >= 0) {
       nextUntrackedBatchNanos = nowNanos + UNTRACKED_BATCH_INTERVAL_NANOS;
       Set<NodeId> trackedIds = tracked.stream().map(Peer::getId).collect(Collectors.toSet());
-      view.getRoster().getMembers(MemberState.ACTIVE).stream()
+      view.getMemberList().getMembers(MemberState.ACTIVE).stream()
           .map(Member::id)
           .filter(node -> !trackedIds.contains(node))
           .limit(UNTRACKED_BATCH_SIZE)

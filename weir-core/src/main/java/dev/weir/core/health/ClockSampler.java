@@ -147,7 +147,7 @@ public final class ClockSampler {
   private void selectSources(ClusterView view, Map<NodeId, String> hostsBySource) {
     view.getPeers(context.selfId()).forEach(peer -> addSource(view, peer, hostsBySource));
     List<Member> members = view.getMembers();
-    int ownIndex = view.getRoster().getIndex(context.selfId());
+    int ownIndex = view.getMemberList().getIndex(context.selfId());
     for (int i = 1; i <= members.size() && hostsBySource.size() < MIN_SOURCE_COUNT; i++) {
       addSource(view, members.get(Math.floorMod(ownIndex + i, members.size())).id(), hostsBySource);
     }

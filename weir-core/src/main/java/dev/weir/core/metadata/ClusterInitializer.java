@@ -12,10 +12,10 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ControlState;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.PlacementSolver;
 import dev.weir.core.ring.RingOrder;
-import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
@@ -172,15 +172,16 @@ final class ClusterInitializer {
         return CompletableFuture.completedFuture(
             OperationResult.of(false, "would form " + summary + ": " + responses.keySet()));
       }
-      var roster = new Roster(RingOrder.arrangeNodes(nodes), List.of());
-      var control = new ControlState(VoterSelector.chooseInitialVoters(roster), 1, HangFault.NONE);
+      var memberList = new MemberList(RingOrder.arrangeNodes(nodes), List.of());
+      var control =
+          new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE);
       long clusterId = context.loop().getRandom().nextLong() | 1;
-      return PlacementSolver.forNewCluster(roster, partitionCount)
+      return PlacementSolver.forNewCluster(memberList, partitionCount)
           .solveInSlices(context.loop())
           .thenCompose(
               placements ->
                   reserveAndPublish(
-                      new ClusterView(clusterId, 1, roster, control, placements), summary));
+                      new ClusterView(clusterId, 1, memberList, control, placements), summary));
     }
   }
 

@@ -34,7 +34,7 @@ final class Discovery {
   private static final int MAX_CONTACT_COUNT = 16;
 
   /** {@code epoch} is 0 if the responder is unjoined too. */
-  record AnnounceReply(long epoch, Standing standing, List<NodeDescriptor> voters) {}
+  record AnnounceReply(long epoch, JoinStatus joinStatus, List<NodeDescriptor> voters) {}
 
   /**
    * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
@@ -98,12 +98,12 @@ final class Discovery {
     ClusterView view = views.getView();
     return unjoined.values().stream()
         .map(Announcement::node)
-        .filter(node -> view == null || isJoinable(Standing.of(view, node)))
+        .filter(node -> view == null || isJoinable(JoinStatus.of(view, node)))
         .toList();
   }
 
-  private static boolean isJoinable(Standing standing) {
-    return standing == Standing.UNKNOWN || standing == Standing.ADDRESS_CONFLICT;
+  private static boolean isJoinable(JoinStatus joinStatus) {
+    return joinStatus == JoinStatus.UNKNOWN || joinStatus == JoinStatus.ADDRESS_CONFLICT;
   }
 
   /** Returns the voters of the cluster that this unjoined node's seeds belong to, if any. */
@@ -143,7 +143,7 @@ final class Discovery {
     }
     ClusterView view = views.getView();
     if (view == null) {
-      return new AnnounceReply(0, Standing.UNKNOWN, List.of());
+      return new AnnounceReply(0, JoinStatus.UNKNOWN, List.of());
     }
     List<NodeDescriptor> voters =
         view.getControl().voters().stream()
@@ -151,7 +151,7 @@ final class Discovery {
             .filter(Objects::nonNull)
             .map(Member::descriptor)
             .toList();
-    return new AnnounceReply(view.getEpoch(), Standing.of(view, node), voters);
+    return new AnnounceReply(view.getEpoch(), JoinStatus.of(view, node), voters);
   }
 
   private void announceTo(NodeId node) {
@@ -177,7 +177,7 @@ final class Discovery {
         announceTo(voter.id());
       }
     }
-    switch (reply.standing()) {
+    switch (reply.joinStatus()) {
       case MEMBER -> gossip.onEpochAnnounced(responder, reply.epoch());
       case BANNED ->
           reportProblem("was removed from the cluster for good; start it under a new name");

@@ -4,7 +4,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.ring.Voter;
 import java.util.List;
@@ -42,7 +42,7 @@ public final class Membership implements Topology {
   private final Discovery discovery;
   private final AddressGuard addressGuard;
   private final Set<NodeId> foreignNodes = new TreeSet<>();
-  private Roster registeredRoster = new Roster(List.of(), List.of());
+  private MemberList registeredMemberList = new MemberList(List.of(), List.of());
 
   /** Throws {@link IllegalArgumentException} if the data directory belongs to another node. */
   public Membership(NodeContext context) {
@@ -117,20 +117,20 @@ public final class Membership implements Topology {
   private void configureNetwork() {
     ClusterView view = getView();
     addressGuard.followView(view);
-    if (view == null || view.getRoster().equals(registeredRoster)) {
+    if (view == null || view.getMemberList().equals(registeredMemberList)) {
       return;
     }
     context.messenger().setClusterId(view.getClusterId());
     for (Member member : view.getMembers()) {
-      Member previous = registeredRoster.getMember(member.id());
+      Member previous = registeredMemberList.getMember(member.id());
       if (previous == null || !previous.descriptor().equals(member.descriptor())) {
         context.network().registerAddress(member.descriptor());
       }
     }
-    if (view.isBanned(context.selfId()) && !registeredRoster.isBanned(context.selfId())) {
+    if (view.isBanned(context.selfId()) && !registeredMemberList.isBanned(context.selfId())) {
       LOGGER.warn("node {} has been removed from the cluster for good", context.selfId());
     }
-    registeredRoster = view.getRoster();
+    registeredMemberList = view.getMemberList();
   }
 
   private void onForeignFrame(NodeId sender, long clusterId) {

@@ -7,10 +7,10 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.RingOrder;
-import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks and applies the commands that change the roster, on the metadata leader. */
+/** Checks and applies the commands that change the member list, on the metadata leader. */
 final class MembershipCommands {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipCommands.class);
 
@@ -46,7 +46,7 @@ final class MembershipCommands {
     command.nodes().forEach(node -> checkNotBanned(view, node.id()));
     List<NodeDescriptor> added =
         command.nodes().stream()
-            .filter(node -> !view.getRoster().hasState(node.id(), MemberState.ACTIVE))
+            .filter(node -> !view.getMemberList().hasState(node.id(), MemberState.ACTIVE))
             .distinct()
             .toList();
     if (added.isEmpty()) {
@@ -54,31 +54,31 @@ final class MembershipCommands {
     }
     List<NodeDescriptor> unknown =
         added.stream().filter(node -> view.getMember(node.id()) == null).toList();
-    var roster = new Roster(RingOrder.insertNodes(view, unknown), view.getBannedIds());
+    var memberList = new MemberList(RingOrder.insertNodes(view, unknown), view.getBannedIds());
     for (NodeDescriptor node : added) {
       if (!unknown.contains(node)) {
-        roster = roster.withMember(new Member(node, MemberState.ACTIVE));
+        memberList = memberList.withMember(new Member(node, MemberState.ACTIVE));
       }
     }
-    return changeRoster(view, roster, "add " + formatNames(added), command.dryRun());
+    return changeMemberList(view, memberList, "add " + formatNames(added), command.dryRun());
   }
 
   CompletableFuture<OperationResult> removeNode(Command.RemoveNode command) {
     ClusterView view = leader.getView();
     NodeId node = command.node();
     if (view.isBanned(node)
-        || (!command.force() && view.getRoster().hasState(node, MemberState.LEAVING))) {
+        || (!command.force() && view.getMemberList().hasState(node, MemberState.LEAVING))) {
       return confirmUnchanged(
           "node " + node + (view.isBanned(node) ? " is removed" : " is leaving") + " already");
     }
-    Roster roster = markDeparting(view, view.getRoster(), node, command.force());
+    MemberList memberList = markDeparting(view, view.getMemberList(), node, command.force());
     if (command.force()) {
-      checkSurvivors(roster, view.getPlacements());
+      checkSurvivors(memberList, view.getPlacements());
       return checkDataLoss(view, node, command.acceptDataLoss())
           .thenCompose(
               note ->
-                  changeRoster(
-                      view, roster, "remove " + node + " by force" + note, command.dryRun()));
+                  changeMemberList(
+                      view, memberList, "remove " + node + " by force" + note, command.dryRun()));
     }
     return checkReachable(node)
         .thenCompose(
@@ -90,7 +90,7 @@ final class MembershipCommands {
                         + node
                         + " does not answer, so it cannot hand over its data; start it, or use --force if it is destroyed");
               }
-              return changeRoster(view, roster, "remove " + node, command.dryRun());
+              return changeMemberList(view, memberList, "remove " + node, command.dryRun());
             });
   }
 
@@ -109,7 +109,7 @@ final class MembershipCommands {
               .thenCompose(note -> updateNode(update));
     }
     if (view.getMember(replacement) != null) {
-      if (view.isBanned(node) || view.getRoster().hasState(node, MemberState.LEAVING)) {
+      if (view.isBanned(node) || view.getMemberList().hasState(node, MemberState.LEAVING)) {
         return confirmUnchanged("node " + node + " is replaced already");
       }
       throw new ClusterOperationException(
@@ -118,23 +118,24 @@ final class MembershipCommands {
     getMember(view, node);
     List<Member> members = new ArrayList<>(view.getMembers());
     members.add(
-        view.getRoster().getIndex(node), new Member(command.replacement(), MemberState.ACTIVE));
+        view.getMemberList().getIndex(node), new Member(command.replacement(), MemberState.ACTIVE));
     return checkReachable(node)
         .thenCompose(
             reachable -> {
               boolean lost = !reachable || view.isBanned(node);
-              Roster roster =
-                  markDeparting(view, new Roster(members, view.getBannedIds()), node, lost);
+              MemberList memberList =
+                  markDeparting(view, new MemberList(members, view.getBannedIds()), node, lost);
               String action =
                   "replace %s%s by %s"
                       .formatted(
                           node, lost ? " (unreachable, so removed by force)" : "", replacement);
-              checkSurvivors(roster, view.getPlacements());
+              checkSurvivors(memberList, view.getPlacements());
               return lost && !view.isBanned(node)
                   ? checkDataLoss(view, node, command.acceptDataLoss())
                       .thenCompose(
-                          note -> changeRoster(view, roster, action + note, command.dryRun()))
-                  : changeRoster(view, roster, action, command.dryRun());
+                          note ->
+                              changeMemberList(view, memberList, action + note, command.dryRun()))
+                  : changeMemberList(view, memberList, action, command.dryRun());
             });
   }
 
@@ -147,9 +148,9 @@ final class MembershipCommands {
     if (member.descriptor().equals(node)) {
       return confirmUnchanged("node " + node.id() + " is at " + address + " already");
     }
-    Roster roster = view.getRoster().withMember(new Member(node, member.state()));
-    return changeRoster(
-        view, roster, "move node " + node.id() + " to " + address, command.dryRun());
+    MemberList memberList = view.getMemberList().withMember(new Member(node, member.state()));
+    return changeMemberList(
+        view, memberList, "move node " + node.id() + " to " + address, command.dryRun());
   }
 
   /** Every command that gives up a member's disk passes here. Returns a note for its message. */
@@ -174,9 +175,10 @@ final class MembershipCommands {
             });
   }
 
-  private static Roster markDeparting(ClusterView view, Roster roster, NodeId node, boolean lost) {
-    Roster updated =
-        roster.withMember(
+  private static MemberList markDeparting(
+      ClusterView view, MemberList memberList, NodeId node, boolean lost) {
+    MemberList updated =
+        memberList.withMember(
             new Member(
                 getMember(view, node).descriptor(), lost ? MemberState.LOST : MemberState.LEAVING));
     if (updated.getMembers(MemberState.ACTIVE).size() < Placement.REPLICA_COUNT) {
@@ -193,13 +195,13 @@ final class MembershipCommands {
    * Two banned replicas of one partition may both be alive behind a network partition. They would
    * form a quorum that the survivor cannot fence.
    */
-  private static void checkSurvivors(Roster roster, List<Placement> placements) {
-    if (roster.getMembers(MemberState.LOST).size() < 2) {
+  private static void checkSurvivors(MemberList memberList, List<Placement> placements) {
+    if (memberList.getMembers(MemberState.LOST).size() < 2) {
       return;
     }
     placements.forEach(
         placement -> {
-          List<NodeId> banned = placement.replicas().stream().filter(roster::isBanned).toList();
+          List<NodeId> banned = placement.replicas().stream().filter(memberList::isBanned).toList();
           if (banned.size() > 1) {
             throw new ClusterOperationException(
                 REFUSED,
@@ -237,29 +239,29 @@ final class MembershipCommands {
     return leader.submitEdit(editor -> OperationResult.of(false, message));
   }
 
-  private CompletableFuture<OperationResult> changeRoster(
-      ClusterView view, Roster roster, String action, boolean dryRun) {
-    return PlacementGoal.solve(loop, roster, view)
+  private CompletableFuture<OperationResult> changeMemberList(
+      ClusterView view, MemberList memberList, String action, boolean dryRun) {
+    return PlacementGoal.solve(loop, memberList, view)
         .thenCompose(
             goal ->
                 leader.submitEdit(
                     editor -> {
-                      if (!editor.getRoster().getMembers().equals(view.getMembers())) {
+                      if (!editor.getMemberList().getMembers().equals(view.getMembers())) {
                         // Not a refusal, so the sender retries.
                         throw new OperationException(
                             "the membership changed while planning to " + action);
                       }
-                      return applyRoster(editor, roster, goal, action, dryRun);
+                      return applyMemberList(editor, memberList, goal, action, dryRun);
                     }));
   }
 
-  private OperationResult applyRoster(
-      ViewEditor editor, Roster roster, PlacementGoal goal, String action, boolean dryRun) {
+  private OperationResult applyMemberList(
+      ViewEditor editor, MemberList memberList, PlacementGoal goal, String action, boolean dryRun) {
     List<Placement> placements = editor.buildView().getPlacements();
-    checkSurvivors(roster, placements);
+    checkSurvivors(memberList, placements);
     List<OperationResult.Move> moves = new ArrayList<>();
     for (Placement placement : placements) {
-      for (PlacementGoal.Step step : goal.listSteps(placement, roster)) {
+      for (PlacementGoal.Step step : goal.listSteps(placement, memberList)) {
         moves.add(
             new OperationResult.Move(
                 placement.partitionIndex(), step.source().name(), step.target().name()));
@@ -270,7 +272,7 @@ final class MembershipCommands {
             .formatted(dryRun ? "would" : "started to", action, moves.size());
     if (!dryRun) {
       LOGGER.info("{}", message);
-      editor.setRoster(roster);
+      editor.setMemberList(memberList);
       leader.getPlanner().setGoal(goal, editor);
     }
     return new OperationResult(!dryRun, 0, message, moves);

@@ -3,7 +3,7 @@ package dev.weir.core.metadata;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
-import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.Futures;
@@ -144,7 +144,7 @@ final class MetadataLeader {
     editor.setVoters(voterSelector.getVoters());
     planner.planTransfers(editor);
     departures.deleteDepartedMembers(editor);
-    solveIfNeeded(editor.getRoster());
+    solveIfNeeded(editor.getMemberList());
     ClusterView next = editor.buildView();
     boolean changed = next.getEpoch() > editor.getBase().getEpoch();
     if (!changed && outcomes.isEmpty()) {
@@ -204,19 +204,19 @@ final class MetadataLeader {
   /**
    * A membership command brings its own goal, so this runs once a term and after an address change.
    */
-  private void solveIfNeeded(Roster roster) {
-    if (solving || planner.hasGoalFor(roster)) {
+  private void solveIfNeeded(MemberList memberList) {
+    if (solving || planner.hasGoalFor(memberList)) {
       return;
     }
     solving = true;
     continueAfter(
-        PlacementGoal.solve(context.loop(), roster, getView())
+        PlacementGoal.solve(context.loop(), memberList, getView())
             .thenCompose(goal -> submitEdit(editor -> adoptGoal(goal, editor))),
         () -> solving = false);
   }
 
   private OperationResult adoptGoal(PlacementGoal goal, ViewEditor editor) {
-    if (goal.isValidFor(editor.getRoster()) && !planner.hasGoalFor(editor.getRoster())) {
+    if (goal.isValidFor(editor.getMemberList()) && !planner.hasGoalFor(editor.getMemberList())) {
       planner.setGoal(goal, editor);
     }
     return OperationResult.of(false, "computed the placement goal");

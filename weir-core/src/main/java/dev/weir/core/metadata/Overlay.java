@@ -2,7 +2,7 @@ package dev.weir.core.metadata;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
-import dev.weir.core.ring.Roster;
+import dev.weir.core.ring.MemberList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,9 +18,9 @@ public final class Overlay {
   private Overlay() {}
 
   /** Returns a new, mutable set. */
-  public static Set<NodeId> listNeighbours(Roster roster, NodeId node) {
-    List<Member> members = roster.getMembers();
-    int ownIndex = roster.getIndex(node);
+  public static Set<NodeId> listNeighbours(MemberList memberList, NodeId node) {
+    List<Member> members = memberList.getMembers();
+    int ownIndex = memberList.getIndex(node);
     Set<NodeId> neighbours = new LinkedHashSet<>();
     for (int distance = 1; distance <= members.size() / 2; distance *= BASE) {
       neighbours.add(members.get(Math.floorMod(ownIndex + distance, members.size())).id());

@@ -9,8 +9,8 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
-import dev.weir.core.transfer.NodeReport;
 import dev.weir.core.transfer.TransferMonitor;
+import dev.weir.core.transfer.TransferReport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +37,7 @@ final class TransferCommands {
           boolean advanced =
               placement != null
                   && editor
-                      .getRoster()
+                      .getMemberList()
                       .hasState(placement.requireTransfer().target(), MemberState.ACTIVE)
                   && editor.advanceTransfer(command.transferId(), command.finished());
           return OperationResult.of(advanced, "");
@@ -89,7 +89,7 @@ final class TransferCommands {
   }
 
   private static OperationResult applyForce(
-      ViewEditor editor, Command.ForceTransfer command, Map<NodeId, NodeReport> reports) {
+      ViewEditor editor, Command.ForceTransfer command, Map<NodeId, TransferReport> reports) {
     Placement placement = editor.findTransfer(command.transferId());
     if (placement == null) {
       return describeFinished(editor, command.transferId());
@@ -107,8 +107,8 @@ final class TransferCommands {
               + " does not answer and may lack acknowledged writes; abort it instead");
     }
     for (NodeId other : others) {
-      NodeReport report = reports.get(other);
-      if (report == null || !report.caughtUp() || editor.getRoster().isBanned(other)) {
+      TransferReport report = reports.get(other);
+      if (report == null || !report.caughtUp() || editor.getMemberList().isBanned(other)) {
         throw new ClusterOperationException(
             REFUSED,
             refusal

@@ -130,7 +130,7 @@ final class ViewGossip {
   }
 
   private Set<NodeId> listNeighbours(ClusterView view) {
-    return Overlay.listNeighbours(view.getRoster(), context.selfId());
+    return Overlay.listNeighbours(view.getMemberList(), context.selfId());
   }
 
   private void pullIfBehind() {
@@ -165,7 +165,7 @@ final class ViewGossip {
   private void applyUpdates(NodeId source, List<byte[]> updates) {
     if (views.getView() == null && !updates.isEmpty()) {
       ClusterView first = ViewCodec.applyUpdate(null, updates.get(0));
-      if (first == null || Standing.of(first, context.self()) != Standing.MEMBER) {
+      if (first == null || JoinStatus.of(first, context.self()) != JoinStatus.MEMBER) {
         return;
       }
       LOGGER.info("joined the cluster of node {} at epoch={}", source, first.getEpoch());

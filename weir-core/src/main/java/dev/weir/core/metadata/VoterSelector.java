@@ -5,8 +5,8 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
-import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.runtime.Futures;
 import io.microraft.MembershipChangeMode;
@@ -51,28 +51,28 @@ final class VoterSelector {
     this.log = log;
   }
 
-  static List<Voter> chooseInitialVoters(Roster roster) {
+  static List<Voter> chooseInitialVoters(MemberList memberList) {
     List<Voter> voters = new ArrayList<>();
-    while (voters.size() < getRequiredCount(roster)) {
-      voters.add(new Voter(findCandidate(roster, voters, Set.of()).orElseThrow(), 1));
+    while (voters.size() < getRequiredCount(memberList)) {
+      voters.add(new Voter(findCandidate(memberList, voters, Set.of()).orElseThrow(), 1));
     }
     return voters;
   }
 
-  private static int getRequiredCount(Roster roster) {
-    return roster.getMembers(MemberState.ACTIVE).size() >= 5 ? 5 : 3;
+  private static int getRequiredCount(MemberList memberList) {
+    return memberList.getMembers(MemberState.ACTIVE).size() >= 5 ? 5 : 3;
   }
 
   /** Returns the active non-voter that shares a host, and then a zone, with the fewest voters. */
   private static Optional<NodeId> findCandidate(
-      Roster roster, List<Voter> voters, Set<NodeId> excluded) {
+      MemberList memberList, List<Voter> voters, Set<NodeId> excluded) {
     List<NodeDescriptor> taken =
         voters.stream()
-            .map(it -> roster.getMember(it.node()))
+            .map(it -> memberList.getMember(it.node()))
             .filter(Objects::nonNull)
             .map(Member::descriptor)
             .toList();
-    return roster.getMembers(MemberState.ACTIVE).stream()
+    return memberList.getMembers(MemberState.ACTIVE).stream()
         .map(Member::descriptor)
         .filter(node -> !taken.contains(node) && !excluded.contains(node.id()))
         .min(
@@ -111,10 +111,10 @@ final class VoterSelector {
   }
 
   private CompletableFuture<?> makeNextChange(ClusterView view, List<Voter> voters) {
-    Roster roster = view.getRoster();
+    MemberList memberList = view.getMemberList();
     for (Voter voter : voters) {
       if (!log.getCommittedMembers().getVotingMembers().contains(new RaftMember(voter))) {
-        if (needsReplacement(roster, voter)) {
+        if (needsReplacement(memberList, voter)) {
           return changeMembers(voter, MembershipChangeMode.REMOVE_MEMBER);
         }
         return absentSinceNanos.containsKey(voter)
@@ -126,26 +126,26 @@ final class VoterSelector {
         Collections.max(
             voters,
             Comparator.<Voter, Boolean>comparing(absentSinceNanos::containsKey)
-                .thenComparing(voter -> needsReplacement(roster, voter))
+                .thenComparing(voter -> needsReplacement(memberList, voter))
                 .thenComparing(voter -> !voter.equals(log.getSelf())));
-    int requiredCount = getRequiredCount(roster);
+    int requiredCount = getRequiredCount(memberList);
     if (voters.size() > requiredCount) {
       return changeMembers(worst, MembershipChangeMode.REMOVE_MEMBER);
     }
     boolean needsLearner =
         voters.size() < requiredCount
-            || voters.stream().anyMatch(it -> needsReplacement(roster, it));
+            || voters.stream().anyMatch(it -> needsReplacement(memberList, it));
     return needsLearner ? addLearner(view, voters) : CompletableFuture.completedFuture(null);
   }
 
-  private boolean needsReplacement(Roster roster, Voter voter) {
+  private boolean needsReplacement(MemberList memberList, Voter voter) {
     long now = context.loop().getNanos();
-    return !roster.hasState(voter.node(), MemberState.ACTIVE)
+    return !memberList.hasState(voter.node(), MemberState.ACTIVE)
         || now - absentSinceNanos.getOrDefault(voter, now) > REPLACE_AFTER_NANOS;
   }
 
   private CompletableFuture<?> addLearner(ClusterView view, List<Voter> voters) {
-    Optional<NodeId> candidate = findCandidate(view.getRoster(), voters, unreachableCandidates);
+    Optional<NodeId> candidate = findCandidate(view.getMemberList(), voters, unreachableCandidates);
     if (candidate.isEmpty()) {
       unreachableCandidates.clear();
       return CompletableFuture.completedFuture(null);

@@ -176,7 +176,7 @@ final class ManualRepair {
         () ->
             round != latestRound
                 || !context.getPlacement(partitionIndex).isReplica(context.node().selfId());
-    SyncOptions options = SyncOptions.of(WorkClass.EXCHANGE).withCancellation(isObsolete);
+    SyncOptions options = SyncOptions.of(WorkClass.COMPARISON).withCancellation(isObsolete);
     return sync.syncFrom(
             partitionIndex, source, round.isFull ? options.withLeafComparison() : options)
         .thenRun(() -> {})

@@ -6,8 +6,4 @@ import java.util.List;
 public record VerifyResult(int partitionCount, List<Failure> failures) {
   /** This node lacks a write that {@code peer} holds, or the comparison could not be completed. */
   public record Failure(int partitionIndex, String peer, String reason) {}
-
-  public boolean isConsistent() {
-    return failures.isEmpty();
-  }
 }

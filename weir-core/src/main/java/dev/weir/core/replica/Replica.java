@@ -151,7 +151,7 @@ public final class Replica {
   /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
   private boolean isActiveMember() {
     ClusterView view = topology.getView();
-    return view != null && view.getRoster().hasState(context.selfId(), MemberState.ACTIVE);
+    return view != null && view.getMemberList().hasState(context.selfId(), MemberState.ACTIVE);
   }
 
   private void sendWriteReply(

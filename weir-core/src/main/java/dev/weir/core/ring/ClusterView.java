@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
   private final long clusterId;
   private final long epoch;
-  private final Roster roster;
+  private final MemberList memberList;
   private final ControlState control;
   private final Placement[] placements;
   private final int slotShift;
@@ -40,15 +40,19 @@ public final class ClusterView {
       Collection<Member> members,
       Collection<NodeId> bannedIds,
       List<Placement> placements) {
-    this(clusterId, epoch, new Roster(members, bannedIds), ControlState.EMPTY, placements);
+    this(clusterId, epoch, new MemberList(members, bannedIds), ControlState.EMPTY, placements);
   }
 
   public ClusterView(
-      long clusterId, long epoch, Roster roster, ControlState control, List<Placement> placements) {
+      long clusterId,
+      long epoch,
+      MemberList memberList,
+      ControlState control,
+      List<Placement> placements) {
     checkPartitionCount(placements.size());
     this.clusterId = clusterId;
     this.epoch = epoch;
-    this.roster = roster;
+    this.memberList = memberList;
     this.control = control;
     this.placements = placements.toArray(new Placement[0]);
     this.slotShift = Integer.numberOfTrailingZeros(Slots.SLOT_COUNT / placements.size());
@@ -67,9 +71,12 @@ public final class ClusterView {
 
   /** Returns the view at {@code newEpoch}, in which {@code changed} replace their predecessors. */
   public ClusterView withChanges(
-      long newEpoch, Roster newRoster, ControlState newControl, Collection<Placement> changed) {
-    var next = new ClusterView(clusterId, newEpoch, newRoster, newControl, getPlacements());
-    if (newRoster.getBannedIds().equals(roster.getBannedIds())) {
+      long newEpoch,
+      MemberList newMemberList,
+      ControlState newControl,
+      Collection<Placement> changed) {
+    var next = new ClusterView(clusterId, newEpoch, newMemberList, newControl, getPlacements());
+    if (newMemberList.getBannedIds().equals(memberList.getBannedIds())) {
       next.shareCache.putAll(shareCache);
     }
     for (Placement placement : changed) {
@@ -93,8 +100,8 @@ public final class ClusterView {
     placement.getNextReplicas().forEach(shareCache::remove);
   }
 
-  public Roster getRoster() {
-    return roster;
+  public MemberList getMemberList() {
+    return memberList;
   }
 
   public ControlState getControl() {
@@ -158,15 +165,15 @@ public final class ClusterView {
 
   /** Returns the members in ring order. The list is the same object until they change. */
   public List<Member> getMembers() {
-    return roster.getMembers();
+    return memberList.getMembers();
   }
 
   public @Nullable Member getMember(NodeId node) {
-    return roster.getMember(node);
+    return memberList.getMember(node);
   }
 
   public boolean isBanned(NodeId node) {
-    return roster.isBanned(node);
+    return memberList.isBanned(node);
   }
 
   /** Returns the owners that are not banned: usable ones first, and among them {@code selfId}. */
@@ -183,12 +190,12 @@ public final class ClusterView {
   }
 
   public List<NodeId> getBannedIds() {
-    return roster.getBannedIds();
+    return memberList.getBannedIds();
   }
 
   /** Returns whether the two acknowledged copies of a write must be on distinct hosts. */
   public boolean spansThreeHosts() {
-    return roster.spansThreeHosts();
+    return memberList.spansThreeHosts();
   }
 
   /** Returns whether copies on the two nodes count as one. Below three hosts, none do. */

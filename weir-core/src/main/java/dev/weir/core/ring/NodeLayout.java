@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The placement constraints of one roster, with nodes as integers. Active nodes are numbered in
- * ring order from 0, and departing nodes follow them.
+ * The placement constraints of one member list, with nodes as integers. Active nodes are numbered
+ * in ring order from 0, and departing nodes follow them.
  */
 final class NodeLayout {
   /** Replicas are at most this many ring positions apart, which bounds a node's peers to 16. */
@@ -43,13 +43,13 @@ final class NodeLayout {
   private final double[] shares;
   private final int span;
 
-  NodeLayout(Roster roster) {
-    List<Member> active = roster.getMembers(MemberState.ACTIVE);
+  NodeLayout(MemberList memberList) {
+    List<Member> active = memberList.getMembers(MemberState.ACTIVE);
     activeCount = active.size();
     active.forEach(member -> ids.add(member.id()));
-    positions = new int[roster.getMembers().size()];
+    positions = new int[memberList.getMembers().size()];
     int position = 0;
-    for (Member member : roster.getMembers()) {
+    for (Member member : memberList.getMembers()) {
       if (member.state() == MemberState.ACTIVE) {
         positions[position] = position;
         position++;
@@ -217,7 +217,7 @@ final class NodeLayout {
     return ids.get(node);
   }
 
-  /** Returns -1 for a node outside the roster. */
+  /** Returns -1 for a node outside the member list. */
   int getNumber(NodeId id) {
     return numbersById.getOrDefault(id, -1);
   }

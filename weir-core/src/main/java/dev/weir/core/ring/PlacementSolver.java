@@ -18,8 +18,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Computes the placements that a roster should have, as close as possible to the current ones. It
- * repairs replica sets that violate a constraint, equalizes replicas, then first replicas, and
+ * Computes the placements that a member list should have, as close as possible to the current ones.
+ * It repairs replica sets that violate a constraint, equalizes replicas, then first replicas, and
  * chooses fallbacks. The result is deterministic, and carries no epochs or transfers.
  */
 public final class PlacementSolver {
@@ -59,8 +59,8 @@ public final class PlacementSolver {
   /** Each phase runs one step per call, and returns false when it has finished. */
   private final Deque<BooleanSupplier> phases = new ArrayDeque<>();
 
-  private PlacementSolver(Roster roster, int partitionCount, List<Placement> current) {
-    this.layout = new NodeLayout(roster);
+  private PlacementSolver(MemberList memberList, int partitionCount, List<Placement> current) {
+    this.layout = new NodeLayout(memberList);
     this.partitionCount = partitionCount;
     this.current = current;
     this.table = new ReplicaTable(layout, partitionCount);
@@ -74,13 +74,13 @@ public final class PlacementSolver {
     addLoopPhase(partitionCount, index -> result.add(buildPlacement(index)));
   }
 
-  public static PlacementSolver forNewCluster(Roster roster, int partitionCount) {
-    return new PlacementSolver(roster, partitionCount, List.of());
+  public static PlacementSolver forNewCluster(MemberList memberList, int partitionCount) {
+    return new PlacementSolver(memberList, partitionCount, List.of());
   }
 
   /** Starts from the replica sets that hold once the running transfers have committed. */
-  public static PlacementSolver forChange(Roster roster, List<Placement> current) {
-    return new PlacementSolver(roster, current.size(), current);
+  public static PlacementSolver forChange(MemberList memberList, List<Placement> current) {
+    return new PlacementSolver(memberList, current.size(), current);
   }
 
   public static int getDefaultPartitionCount(int nodeCount) {

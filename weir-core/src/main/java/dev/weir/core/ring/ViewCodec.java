@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The binary form of a view update, on the wire, in the metadata log and on disk. A snapshot is an
  * update with base epoch 0; a delta holds what changed since its base epoch.
  *
- * <p>Layout: format version, cluster id, base epoch, epoch, the roster if it changed, the control
- * state, changed placements. A placement names nodes by their index in the roster.
+ * <p>Layout: format version, cluster id, base epoch, epoch, the member list if it changed, the
+ * control state, changed placements. A placement names nodes by their index in the member list.
  */
 public final class ViewCodec {
   private static final int FORMAT_VERSION = 1;
@@ -40,7 +40,8 @@ public final class ViewCodec {
   @SuppressWarnings("ReferenceEquality") // Views share what is unchanged.
   public static byte[] encodeDelta(ClusterView base, ClusterView next) {
     List<Placement> changed = next.listChangedPlacements(base);
-    return encodeUpdate(base.getEpoch(), next, base.getRoster() != next.getRoster(), changed);
+    return encodeUpdate(
+        base.getEpoch(), next, base.getMemberList() != next.getMemberList(), changed);
   }
 
   /** Returns whether {@code update} applies to any older view, and not to one epoch only. */
@@ -49,18 +50,18 @@ public final class ViewCodec {
   }
 
   private static byte[] encodeUpdate(
-      long baseEpoch, ClusterView view, boolean includesRoster, List<Placement> placements) {
+      long baseEpoch, ClusterView view, boolean includesMemberList, List<Placement> placements) {
     ByteBuf output = Wire.createBuffer(256 + 20 * placements.size());
     output.writeByte(FORMAT_VERSION).writeLong(view.getClusterId());
     Wire.writeVarLong(output, baseEpoch);
     Wire.writeVarLong(output, view.getEpoch());
-    output.writeBoolean(includesRoster);
-    if (includesRoster) {
+    output.writeBoolean(includesMemberList);
+    if (includesMemberList) {
       MEMBERS.encode(view.getMembers(), output);
       NODE_IDS.encode(view.getBannedIds(), output);
     }
     CONTROL.encode(view.getControl(), output);
-    createPlacementsCodec(view.getRoster()).encode(placements, output);
+    createPlacementsCodec(view.getMemberList()).encode(placements, output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -81,18 +82,19 @@ public final class ViewCodec {
     if (base != null && (base.getClusterId() != clusterId || base.getEpoch() >= epoch)) {
       return null;
     }
-    Roster roster =
-        input.readBoolean() ? new Roster(MEMBERS.decode(input), NODE_IDS.decode(input)) : null;
+    MemberList memberList =
+        input.readBoolean() ? new MemberList(MEMBERS.decode(input), NODE_IDS.decode(input)) : null;
     ControlState control = CONTROL.decode(input);
-    if (baseEpoch == 0 && roster != null) {
+    if (baseEpoch == 0 && memberList != null) {
       return new ClusterView(
-          clusterId, epoch, roster, control, createPlacementsCodec(roster).decode(input));
+          clusterId, epoch, memberList, control, createPlacementsCodec(memberList).decode(input));
     }
     if (base == null || base.getEpoch() != baseEpoch) {
       return null;
     }
-    roster = roster == null ? base.getRoster() : roster;
-    return base.withChanges(epoch, roster, control, createPlacementsCodec(roster).decode(input));
+    memberList = memberList == null ? base.getMemberList() : memberList;
+    return base.withChanges(
+        epoch, memberList, control, createPlacementsCodec(memberList).decode(input));
   }
 
   private static void writeMember(Member member, ByteBuf output) {
@@ -113,39 +115,39 @@ public final class ViewCodec {
     return new Member(descriptor, Wire.readEnum(input, MemberState.values()));
   }
 
-  private static Codec<List<Placement>> createPlacementsCodec(Roster roster) {
+  private static Codec<List<Placement>> createPlacementsCodec(MemberList memberList) {
     return Codec.listOf(
         Codec.of(
-            (placement, output) -> writePlacement(placement, roster, output),
-            input -> readPlacement(roster, input)));
+            (placement, output) -> writePlacement(placement, memberList, output),
+            input -> readPlacement(memberList, input)));
   }
 
-  private static void writePlacement(Placement placement, Roster roster, ByteBuf output) {
+  private static void writePlacement(Placement placement, MemberList memberList, ByteBuf output) {
     Wire.writeVarLong(output, placement.partitionIndex());
     Wire.writeVarLong(output, placement.epoch());
-    writeNodes(placement.replicas(), roster, output);
-    writeNodes(placement.fallbacks(), roster, output);
+    writeNodes(placement.replicas(), memberList, output);
+    writeNodes(placement.fallbacks(), memberList, output);
     Transfer transfer = placement.transfer();
     output.writeBoolean(transfer != null);
     if (transfer != null) {
-      writeNodes(List.of(transfer.source(), transfer.target()), roster, output);
+      writeNodes(List.of(transfer.source(), transfer.target()), memberList, output);
       Wire.writeVarLong(output, transfer.id());
       Wire.writeVarLong(output, transfer.state().ordinal());
       output.writeBoolean(transfer.forced());
     }
   }
 
-  private static Placement readPlacement(Roster roster, ByteBuf input) {
+  private static Placement readPlacement(MemberList memberList, ByteBuf input) {
     return new Placement(
         Wire.readVarInt(input),
         Wire.readVarLong(input),
-        readNodes(roster, input),
-        readNodes(roster, input),
-        input.readBoolean() ? readTransfer(roster, input) : null);
+        readNodes(memberList, input),
+        readNodes(memberList, input),
+        input.readBoolean() ? readTransfer(memberList, input) : null);
   }
 
-  private static Transfer readTransfer(Roster roster, ByteBuf input) {
-    List<NodeId> ends = readNodes(roster, input);
+  private static Transfer readTransfer(MemberList memberList, ByteBuf input) {
+    List<NodeId> ends = readNodes(memberList, input);
     return new Transfer(
         Wire.readVarLong(input),
         ends.get(0),
@@ -154,10 +156,10 @@ public final class ViewCodec {
         input.readBoolean());
   }
 
-  private static void writeNodes(List<NodeId> nodes, Roster roster, ByteBuf output) {
+  private static void writeNodes(List<NodeId> nodes, MemberList memberList, ByteBuf output) {
     Wire.writeVarLong(output, nodes.size());
     for (NodeId node : nodes) {
-      int index = roster.getIndex(node);
+      int index = memberList.getIndex(node);
       if (index < 0) {
         throw new IllegalStateException("a placement names node " + node + ", which is no member");
       }
@@ -165,10 +167,10 @@ public final class ViewCodec {
     }
   }
 
-  private static List<NodeId> readNodes(Roster roster, ByteBuf input) {
+  private static List<NodeId> readNodes(MemberList memberList, ByteBuf input) {
     List<NodeId> nodes = new ArrayList<>(4);
     for (int remaining = Wire.readCount(input); remaining > 0; remaining--) {
-      nodes.add(roster.getMembers().get(Wire.readVarInt(input)).id());
+      nodes.add(memberList.getMembers().get(Wire.readVarInt(input)).id());
     }
     return nodes;
   }

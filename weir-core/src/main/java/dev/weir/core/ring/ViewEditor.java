@@ -20,14 +20,14 @@ public final class ViewEditor {
   private final ClusterView base;
   private final Map<Integer, Placement> changed = new TreeMap<>();
   private final Map<Long, Placement> placementsByTransferId = new TreeMap<>();
-  private Roster roster;
+  private MemberList memberList;
   private List<Voter> voters;
   private long nextTransferId;
   private HangFault hangFault;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
-    this.roster = base.getRoster();
+    this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
     this.nextTransferId = base.getControl().nextTransferId();
     this.hangFault = base.getControl().hangFault();
@@ -40,13 +40,13 @@ public final class ViewEditor {
     return base;
   }
 
-  public Roster getRoster() {
-    return roster;
+  public MemberList getMemberList() {
+    return memberList;
   }
 
-  public void setRoster(Roster roster) {
-    this.roster = roster;
-    for (Member member : roster.getMembers()) {
+  public void setMemberList(MemberList memberList) {
+    this.memberList = memberList;
+    for (Member member : memberList.getMembers()) {
       if (base.hasAddressConflict(member.descriptor())) {
         fenceOldAddress(member.id());
       }
@@ -177,10 +177,10 @@ public final class ViewEditor {
     var control = new ControlState(voters, nextTransferId, hangFault);
     boolean unchanged =
         changed.isEmpty()
-            && Objects.equals(roster, base.getRoster())
+            && Objects.equals(memberList, base.getMemberList())
             && control.equals(base.getControl());
     return unchanged
         ? base
-        : base.withChanges(base.getEpoch() + 1, roster, control, changed.values());
+        : base.withChanges(base.getEpoch() + 1, memberList, control, changed.values());
   }
 }

@@ -13,7 +13,7 @@ public enum WorkClass {
   TRANSFER(Priority.TRANSFER),
   READ_REPAIR(Priority.ROUTINE),
   /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */
-  EXCHANGE(Priority.ROUTINE),
+  COMPARISON(Priority.ROUTINE),
   /** Hash tree rebuild from the stored data. */
   REBUILD(Priority.ROUTINE),
   /** The reads of a backup and the writes of a restore. */

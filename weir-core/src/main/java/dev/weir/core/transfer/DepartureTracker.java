@@ -67,11 +67,11 @@ public final class DepartureTracker {
     return unnamed;
   }
 
-  public void recordReports(ClusterView view, Map<NodeId, NodeReport> reports) {
+  public void recordReports(ClusterView view, Map<NodeId, TransferReport> reports) {
     long now = loop.getNanos();
     unnamedSinceEpoch.forEach(
         (node, epoch) -> {
-          NodeReport report = reports.get(node);
+          TransferReport report = reports.get(node);
           if (report == null || report.holdsData() || report.durableEpoch() < epoch) {
             emptySinceNanos.remove(node);
           } else {
@@ -92,7 +92,7 @@ public final class DepartureTracker {
     drainedNodes.retainAll(findUnnamedMembers(editor.buildView()));
     for (NodeId node : drainedNodes) {
       LOGGER.info("node {} has left the cluster and is banned", node);
-      editor.setRoster(editor.getRoster().withoutMember(node));
+      editor.setMemberList(editor.getMemberList().withoutMember(node));
     }
     drainedNodes.clear();
   }

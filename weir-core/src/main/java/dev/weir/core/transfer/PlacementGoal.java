@@ -4,10 +4,10 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.PlacementSolver;
-import dev.weir.core.ring.Roster;
 import dev.weir.core.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,24 +21,24 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
   /** One replica's move. */
   public record Step(NodeId source, NodeId target) {}
 
-  /** Solves for {@code roster}, starting from the placements of {@code view}. */
+  /** Solves for {@code memberList}, starting from the placements of {@code view}. */
   public static CompletableFuture<PlacementGoal> solve(
-      EventLoop loop, Roster roster, ClusterView view) {
-    return PlacementSolver.forChange(roster, view.getPlacements())
+      EventLoop loop, MemberList memberList, ClusterView view) {
+    return PlacementSolver.forChange(memberList, view.getPlacements())
         .solveInSlices(loop)
         .thenApply(
-            placements -> new PlacementGoal(roster.getMembers(MemberState.ACTIVE), placements));
+            placements -> new PlacementGoal(memberList.getMembers(MemberState.ACTIVE), placements));
   }
 
-  public boolean isValidFor(Roster roster) {
-    return activeMembers.equals(roster.getMembers(MemberState.ACTIVE));
+  public boolean isValidFor(MemberList memberList) {
+    return activeMembers.equals(memberList.getMembers(MemberState.ACTIVE));
   }
 
   /**
    * Returns the moves from {@code current} to the goal, lost replicas first. Each source is paired
    * with a target on its host or in its zone where possible, so the sets in between stay spread.
    */
-  public List<Step> listSteps(Placement current, Roster roster) {
+  public List<Step> listSteps(Placement current, MemberList memberList) {
     List<NodeId> goal = placements.get(current.partitionIndex()).replicas();
     if (goal.containsAll(current.replicas())) {
       return List.of();
@@ -52,9 +52,11 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
       }
     }
     pairs.sort(
-        Comparator.<Step, Boolean>comparing(step -> !roster.isBanned(step.source()))
-            .thenComparingInt(step -> countConflicts(current, step, roster, NodeDescriptor::host))
-            .thenComparingInt(step -> countConflicts(current, step, roster, NodeDescriptor::zone)));
+        Comparator.<Step, Boolean>comparing(step -> !memberList.isBanned(step.source()))
+            .thenComparingInt(
+                step -> countConflicts(current, step, memberList, NodeDescriptor::host))
+            .thenComparingInt(
+                step -> countConflicts(current, step, memberList, NodeDescriptor::zone)));
     List<Step> steps = new ArrayList<>();
     for (Step pair : pairs) {
       if (steps.stream()
@@ -67,9 +69,12 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
   }
 
   private static int countConflicts(
-      Placement current, Step step, Roster roster, Function<NodeDescriptor, String> getDomain) {
+      Placement current,
+      Step step,
+      MemberList memberList,
+      Function<NodeDescriptor, String> getDomain) {
     Function<NodeId, String> getNodeDomain =
-        node -> getDomain.apply(Objects.requireNonNull(roster.getMember(node)).descriptor());
+        node -> getDomain.apply(Objects.requireNonNull(memberList.getMember(node)).descriptor());
     return (int)
         current.replicas().stream()
             .filter(replica -> !replica.equals(step.source()))

@@ -158,11 +158,11 @@ final class TransferAttempt {
     return task;
   }
 
-  NodeReport.Progress getProgress() {
+  TransferReport.Progress getProgress() {
     if (isWaitingForCapacity()) {
       idleSinceNanos = loop.getNanos();
     }
-    return new NodeReport.Progress(
+    return new TransferReport.Progress(
         task.transfer().id(),
         history.copiedKeyCount,
         TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - idleSinceNanos));
@@ -307,10 +307,10 @@ final class TransferAttempt {
         });
   }
 
-  private CompletableFuture<NodeReport> requestReport(NodeId source) {
+  private CompletableFuture<TransferReport> requestReport(NodeId source) {
     return context
         .rpc()
-        .call(source, NodeReport.GET_REPORT, NodeReport.NO_PARTITION, MAX_RETRY_DELAY_MS);
+        .call(source, TransferReport.GET_REPORT, TransferReport.NO_PARTITION, MAX_RETRY_DELAY_MS);
   }
 
   private void recordProgress(NodeId source, SyncProgress progress) {

@@ -40,7 +40,7 @@ public final class TransferExecutor {
     context
         .rpc()
         .register(
-            NodeReport.GET_REPORT,
+            TransferReport.GET_REPORT,
             (sender, partitionIndex) ->
                 CompletableFuture.completedFuture(buildReport(partitionIndex)));
   }
@@ -90,9 +90,9 @@ public final class TransferExecutor {
     followView();
   }
 
-  private NodeReport buildReport(int partitionIndex) {
+  private TransferReport buildReport(int partitionIndex) {
     ClusterView durableView = topology.getDurableView();
-    return new NodeReport(
+    return new TransferReport(
         durableView == null ? 0 : durableView.getEpoch(),
         !context.store().getPartitionsWithData().isEmpty() || isTrackingLoss.getAsBoolean(),
         partitionIndex >= 0 && repair.getCatchUp().isCaughtUp(partitionIndex),

@@ -73,16 +73,18 @@ public final class TransferMonitor {
   /**
    * Asks {@code nodes} for their reports. A node that does not answer is absent from the result.
    */
-  public CompletableFuture<Map<NodeId, NodeReport>> collectReports(Collection<NodeId> nodes) {
-    return collectReports(nodes, NodeReport.NO_PARTITION);
+  public CompletableFuture<Map<NodeId, TransferReport>> collectReports(Collection<NodeId> nodes) {
+    return collectReports(nodes, TransferReport.NO_PARTITION);
   }
 
-  /** As {@link #collectReports(Collection)}, with {@link NodeReport#caughtUp} for the partition. */
-  public CompletableFuture<Map<NodeId, NodeReport>> collectReports(
+  /**
+   * As {@link #collectReports(Collection)}, with {@link TransferReport#caughtUp} for the partition.
+   */
+  public CompletableFuture<Map<NodeId, TransferReport>> collectReports(
       Collection<NodeId> nodes, int partitionIndex) {
     return context
         .rpc()
-        .callAll(nodes, NodeReport.GET_REPORT, partitionIndex, REPORT_TIMEOUT_MS)
+        .callAll(nodes, TransferReport.GET_REPORT, partitionIndex, REPORT_TIMEOUT_MS)
         .thenApply(
             reports -> {
               reports.values().forEach(report -> report.transfers().forEach(this::recordProgress));
@@ -90,7 +92,7 @@ public final class TransferMonitor {
             });
   }
 
-  private void recordProgress(NodeReport.Progress progress) {
+  private void recordProgress(TransferReport.Progress progress) {
     Observation observation = observations.get(progress.transferId());
     if (observation != null) {
       observation.copiedKeyCount = progress.copiedKeyCount();

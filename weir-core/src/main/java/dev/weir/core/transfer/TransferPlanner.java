@@ -3,9 +3,9 @@ package dev.weir.core.transfer;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
-import dev.weir.core.ring.Roster;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.ViewEditor;
 import dev.weir.core.runtime.EventLoop;
@@ -76,8 +76,8 @@ public final class TransferPlanner {
     this.concurrency = context.settings().get(CONCURRENCY);
   }
 
-  public boolean hasGoalFor(Roster roster) {
-    return goal != null && goal.isValidFor(roster);
+  public boolean hasGoalFor(MemberList memberList) {
+    return goal != null && goal.isValidFor(memberList);
   }
 
   public void setGoal(PlacementGoal newGoal, ViewEditor editor) {
@@ -89,7 +89,7 @@ public final class TransferPlanner {
       if (isReached(current, next)) {
         continue;
       }
-      if (current.replicas().stream().anyMatch(editor.getRoster()::isBanned)) {
+      if (current.replicas().stream().anyMatch(editor.getMemberList()::isBanned)) {
         pendingPartitions.addAndMoveToFirst(next.partitionIndex());
       } else {
         pendingPartitions.add(next.partitionIndex());
@@ -106,7 +106,7 @@ public final class TransferPlanner {
   /** Returns the replica moves left, started or not; -1 while the goal is being computed. */
   public int countPendingMoves(ClusterView view) {
     PlacementGoal current = goal;
-    if (current == null || !current.isValidFor(view.getRoster())) {
+    if (current == null || !current.isValidFor(view.getMemberList())) {
       return -1;
     }
     // The pending set already reflects an update that may not have been committed yet.
@@ -149,7 +149,7 @@ public final class TransferPlanner {
     return nodes;
   }
 
-  public void recordReports(Set<NodeId> askedNodes, Map<NodeId, NodeReport> reports) {
+  public void recordReports(Set<NodeId> askedNodes, Map<NodeId, TransferReport> reports) {
     unreachableNodes.addAll(askedNodes);
     unreachableNodes.removeAll(reports.keySet());
   }
@@ -173,7 +173,7 @@ public final class TransferPlanner {
     recordCommits(editor.getBase());
     abortNanosByPartition.values().removeIf(nanos -> loop.getNanos() - nanos > REPLAN_DELAY_NANOS);
     editor.getTransferringPlacements().forEach(placement -> superviseTransfer(editor, placement));
-    if (goal == null || !goal.isValidFor(editor.getRoster())) {
+    if (goal == null || !goal.isValidFor(editor.getMemberList())) {
       return;
     }
     var slots = new Slots();
@@ -194,9 +194,9 @@ public final class TransferPlanner {
   private void superviseTransfer(ViewEditor editor, Placement placement) {
     Transfer transfer = placement.requireTransfer();
     long idleMs = monitor.getIdleMs(transfer);
-    if (!editor.getRoster().hasState(transfer.target(), MemberState.ACTIVE)) {
+    if (!editor.getMemberList().hasState(transfer.target(), MemberState.ACTIVE)) {
       editor.abortTransfer(transfer.id());
-    } else if (editor.getRoster().isBanned(transfer.source()) && !transfer.forced()) {
+    } else if (editor.getMemberList().isBanned(transfer.source()) && !transfer.forced()) {
       editor.forceTransfer(transfer.id());
     } else if (idleMs >= stallTimeoutMs.orElse(Long.MAX_VALUE)) {
       abortTransfer(editor, placement, "no progress for " + idleMs + " ms");
@@ -207,7 +207,7 @@ public final class TransferPlanner {
       ViewEditor editor, PlacementGoal current, int partitionIndex, Slots slots) {
     Placement placement = editor.getPlacement(partitionIndex);
     Placement next = current.placements().get(partitionIndex);
-    List<PlacementGoal.Step> steps = current.listSteps(placement, editor.getRoster());
+    List<PlacementGoal.Step> steps = current.listSteps(placement, editor.getMemberList());
     editor.setPreferences(
         partitionIndex, steps.isEmpty() ? next.replicas() : placement.replicas(), next.fallbacks());
     if (placement.transfer() != null || abortNanosByPartition.containsKey(partitionIndex)) {
@@ -215,7 +215,7 @@ public final class TransferPlanner {
     }
     for (PlacementGoal.Step step : steps) {
       if (!unreachableNodes.contains(step.target()) && slots.hasFreeSlot(step.target())) {
-        boolean forced = editor.getRoster().isBanned(step.source());
+        boolean forced = editor.getMemberList().isBanned(step.source());
         editor.startTransfer(partitionIndex, step.source(), step.target(), forced);
         slots.reserveSlots(editor.getPlacement(partitionIndex).requireTransfer());
         return;

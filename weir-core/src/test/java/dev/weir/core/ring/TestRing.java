@@ -19,9 +19,9 @@ final class TestRing {
   TestRing(int nodeCount, int zoneCount, int nodesPerHost, int partitionCount) {
     this.zoneCount = zoneCount;
     this.nodesPerHost = nodesPerHost;
-    var roster = new Roster(RingOrder.arrangeNodes(createNodes(nodeCount)), List.of());
-    List<Placement> placements = PlacementSolver.forNewCluster(roster, partitionCount).solve();
-    view = new ClusterView(1, 1, roster, ControlState.EMPTY, placements);
+    var memberList = new MemberList(RingOrder.arrangeNodes(createNodes(nodeCount)), List.of());
+    List<Placement> placements = PlacementSolver.forNewCluster(memberList, partitionCount).solve();
+    view = new ClusterView(1, 1, memberList, ControlState.EMPTY, placements);
   }
 
   private List<NodeDescriptor> createNodes(int count) {
@@ -54,14 +54,14 @@ final class TestRing {
   }
 
   int changeMembers(List<Member> members) {
-    var roster = new Roster(members, List.of());
-    List<Placement> goal = PlacementSolver.forChange(roster, view.getPlacements()).solve();
+    var memberList = new MemberList(members, List.of());
+    List<Placement> goal = PlacementSolver.forChange(memberList, view.getPlacements()).solve();
     int movedCount = 0;
     for (Placement next : goal) {
       Placement previous = view.getPlacement(next.partitionIndex());
       movedCount += (int) next.replicas().stream().filter(it -> !previous.isReplica(it)).count();
     }
-    view = new ClusterView(1, 1, roster.getMembers(MemberState.ACTIVE), List.of(), goal);
+    view = new ClusterView(1, 1, memberList.getMembers(MemberState.ACTIVE), List.of(), goal);
     return movedCount;
   }
 

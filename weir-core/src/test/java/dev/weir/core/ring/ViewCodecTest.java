@@ -28,8 +28,8 @@ class ViewCodecTest {
   @Test
   void snapshotAndDeltaReproduceTheView() {
     ViewEditor editor = startTransfer();
-    editor.setRoster(
-        base.getRoster()
+    editor.setMemberList(
+        base.getMemberList()
             .withMember(new Member(base.getMembers().get(3).descriptor(), MemberState.LOST)));
     ClusterView next = editor.buildView();
 

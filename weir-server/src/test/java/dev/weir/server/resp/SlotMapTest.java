@@ -9,10 +9,10 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ControlState;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.PlacementSolver;
-import dev.weir.core.ring.Roster;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.SlotTable;
 import io.netty.buffer.ByteBuf;
@@ -37,9 +37,13 @@ final class SlotMapTest {
             .mapToObj(index -> new NodeDescriptor(new NodeId("n" + index), "n" + index, 7400, ""))
             .map(node -> new Member(node, MemberState.ACTIVE))
             .toList();
-    var roster = new Roster(members, List.of());
+    var memberList = new MemberList(members, List.of());
     return new ClusterView(
-        1, 1, roster, ControlState.EMPTY, PlacementSolver.forNewCluster(roster, 256).solve());
+        1,
+        1,
+        memberList,
+        ControlState.EMPTY,
+        PlacementSolver.forNewCluster(memberList, 256).solve());
   }
 
   private List<List<NodeId>> listRoutes(Set<NodeId> unusableIds) {

@@ -122,7 +122,7 @@ final class HealthHistory {
       if ((host == coordinator || placement.isReplica(id) || placement.fallbacks().contains(id))
           && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
           && isMember(host, host.getView())
-          && cluster.getView().getRoster().hasState(id, MemberState.ACTIVE)) {
+          && cluster.getView().getMemberList().hasState(id, MemberState.ACTIVE)) {
         targets.add(host);
       }
     }

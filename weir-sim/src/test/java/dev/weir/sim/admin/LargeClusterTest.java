@@ -135,7 +135,8 @@ class LargeClusterTest {
     network.setFrameFilter(
         (sender, receiver, messageId) -> {
           if (messageId == RELAY_MESSAGE_ID) {
-            assertThat(Overlay.listNeighbours(getView().getRoster(), sender)).contains(receiver);
+            assertThat(Overlay.listNeighbours(getView().getMemberList(), sender))
+                .contains(receiver);
             relayReceivers.add(receiver);
           }
           return true;

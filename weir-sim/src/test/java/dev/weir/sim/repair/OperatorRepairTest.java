@@ -32,7 +32,7 @@ class OperatorRepairTest {
     fixture.storeKeys("key", 2_000, first, second, third);
     fixture.storeKeys("missing", 1, first);
 
-    assertThat(verifyHost(first).isConsistent()).isTrue();
+    assertThat(verifyHost(first).failures()).isEmpty();
     assertThat(verifyHost(third).failures())
         .containsExactly(
             new VerifyResult.Failure(
@@ -44,7 +44,7 @@ class OperatorRepairTest {
     assertThat(getStatus(third).treesRebuilt()).isEqualTo(isFull ? 2 : 0);
     assertThat(getStatus(third).keysRepaired()).isEqualTo(1);
     assertThat(getStatus(third).failedPartitionCount()).isZero();
-    assertThat(verifyHost(third).isConsistent()).isTrue();
+    assertThat(verifyHost(third).failures()).isEmpty();
   }
 
   @Test
@@ -63,7 +63,7 @@ class OperatorRepairTest {
         });
     fixture.runSeconds(1);
 
-    assertThat(verifyHost(third).isConsistent()).isTrue();
+    assertThat(verifyHost(third).failures()).isEmpty();
     assertThat(getStatus(third).keysScanned()).isPositive();
   }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The order of a partition's pulls. The third node pulls, and the exchange is disabled. */
 class PartitionRepairTest {
   private static final SyncOptions RECOVERY = SyncOptions.of(WorkClass.CATCH_UP);
-  private static final SyncOptions ROUTINE = SyncOptions.of(WorkClass.EXCHANGE);
+  private static final SyncOptions ROUTINE = SyncOptions.of(WorkClass.COMPARISON);
   private static final int KEY_COUNT = 10_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 

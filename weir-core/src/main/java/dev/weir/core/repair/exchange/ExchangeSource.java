@@ -102,7 +102,7 @@ final class ExchangeSource {
       Futures.detachFuture(
           context.loop(),
           sync.fetchMissing(
-                  correction.partitionIndex(), peer, correction.entries(), WorkClass.EXCHANGE)
+                  correction.partitionIndex(), peer, correction.entries(), WorkClass.COMPARISON)
               .whenComplete((result, failure) -> runningCorrectionCount--));
     }
   }

@@ -159,7 +159,10 @@ public final class PartitionSync {
 
   private SyncSession createRoutineSession(int partitionIndex, NodeId peer) {
     return new SyncSession(
-        context, routinePuller.getSource(peer), partitionIndex, SyncOptions.of(WorkClass.EXCHANGE));
+        context,
+        routinePuller.getSource(peer),
+        partitionIndex,
+        SyncOptions.of(WorkClass.COMPARISON));
   }
 
   private CompletableFuture<SyncResult> addGoal(int partitionIndex, SyncGoal goal) {

@@ -113,7 +113,7 @@ final class HorizonAggregator {
                 saved ->
                     context
                         .scheduler()
-                        .submit(WorkClass.EXCHANGE, 0, store::sync)
+                        .submit(WorkClass.COMPARISON, 0, store::sync)
                         .thenApply(synced -> saved))
             .thenAccept(
                 saved -> {
@@ -146,7 +146,7 @@ final class HorizonAggregator {
   }
 
   private CompletableFuture<Void> reportSubtree(ClusterView view, Floors local) {
-    List<NodeId> members = view.getRoster().getSortedUnbannedIds();
+    List<NodeId> members = view.getMemberList().getSortedUnbannedIds();
     int selfIndex = Collections.binarySearch(members, context.node().selfId());
     if (selfIndex < 0) {
       return CompletableFuture.completedFuture(null);

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The members in ring order and the banned ids. Immutable, and shared by successive views. */
-public final class Roster {
+public final class MemberList {
   private final List<Member> members;
   private final Map<NodeId, Integer> indexesById = new HashMap<>();
   private final List<NodeId> bannedIds;
@@ -19,7 +19,7 @@ public final class Roster {
   private final List<NodeId> sortedUnbannedIds;
   private final boolean spansThreeHosts;
 
-  public Roster(Collection<Member> members, Collection<NodeId> bannedIds) {
+  public MemberList(Collection<Member> members, Collection<NodeId> bannedIds) {
     this.members = List.copyOf(members);
     this.bannedIds = List.copyOf(bannedIds);
     this.bannedSet = Set.copyOf(bannedIds);
@@ -71,17 +71,18 @@ public final class Roster {
     return bannedIds;
   }
 
-  /** Returns this roster with the member of that id replaced; a lost member is banned too. */
-  public Roster withMember(Member member) {
+  /** Returns this member list with the member of that id replaced; a lost member is banned too. */
+  public MemberList withMember(Member member) {
     List<Member> updated = new ArrayList<>(members);
     updated.set(getIndex(member.id()), member);
-    return new Roster(
+    return new MemberList(
         updated, member.state() == MemberState.LOST ? addBan(member.id()) : bannedIds);
   }
 
-  /** Returns this roster with {@code node} deleted and banned. */
-  public Roster withoutMember(NodeId node) {
-    return new Roster(members.stream().filter(it -> !it.id().equals(node)).toList(), addBan(node));
+  /** Returns this member list with {@code node} deleted and banned. */
+  public MemberList withoutMember(NodeId node) {
+    return new MemberList(
+        members.stream().filter(it -> !it.id().equals(node)).toList(), addBan(node));
   }
 
   private List<NodeId> addBan(NodeId node) {

@@ -5,7 +5,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 
 /** What a cluster makes of a node that has an empty data directory. */
-enum Standing {
+enum JoinStatus {
   /** The name is new, so the node waits for {@code weir node add}. */
   UNKNOWN,
   MEMBER,
@@ -13,7 +13,7 @@ enum Standing {
   ADDRESS_CONFLICT,
   BANNED;
 
-  static Standing of(ClusterView view, NodeDescriptor node) {
+  static JoinStatus of(ClusterView view, NodeDescriptor node) {
     Member member = view.getMember(node.id());
     if (view.isBanned(node.id())) {
       return BANNED;

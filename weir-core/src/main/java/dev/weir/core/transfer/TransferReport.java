@@ -12,7 +12,7 @@ import java.util.List;
  * @param caughtUp whether it is caught up on the partition in the request
  * @param transfers the transfers of which it is the target
  */
-public record NodeReport(
+public record TransferReport(
     long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
@@ -20,7 +20,7 @@ public record NodeReport(
   static final int NO_PARTITION = -1;
 
   /** The request is a partition index, or {@link #NO_PARTITION}. */
-  static final RpcMethod<Integer, NodeReport> GET_REPORT =
+  static final RpcMethod<Integer, TransferReport> GET_REPORT =
       RpcMethod.ofJson(
-          29, "get transfer report", TrafficClass.CONTROL, Integer.class, NodeReport.class);
+          29, "get transfer report", TrafficClass.CONTROL, Integer.class, TransferReport.class);
 }
