@@ -2,6 +2,7 @@
 """Checks Weir's promises on a real cluster under faults, as a black box. Exits with 1 on a violation."""
 
 import argparse
+import gc
 import math
 import os
 import pickle
@@ -11,7 +12,6 @@ import sys
 import tempfile
 import time
 import unittest
-from collections import Counter
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
@@ -19,11 +19,13 @@ from pathlib import Path
 import scenarios
 from cluster import Cluster
 from doctor import list_undetected_edits
-from fleet import count_outcomes, list_late_writes, measure_window
 from generator import Generator, start_process
+from history import Conditions
+from java_bridge import run_java_bridge
 from local_cluster import LocalCluster
-from readback import CONVERGENCE_SECONDS, read_fleet, read_shared_keys
-from record import Readback, Record, find_backed_up_sequences, is_backed_up, list_checks
+from readback import CONVERGENCE_SECONDS, READ_COPY, READ_QUORUM, READ_SEQUENCE, read_fleet, read_shared_keys
+from record import Readback, Record, find_backed_up_sequences, is_backed_up
+from report import print_traffic, print_verdicts
 from workload import CLIENT_TIMEOUT_SECONDS, Workload
 
 SCENARIOS = {
@@ -32,15 +34,16 @@ SCENARIOS = {
     "triple-fault": scenarios.run_triple_fault,
 }
 RESTORE_PORT_OFFSET = 200
+MAX_GENERATOR_COUNT = 100
 
 
-def start_fleet_reads(cluster, logs, find_required, is_local, deadline):
+def start_fleet_reads(cluster, logs, find_required, command, deadline):
     return [
-        start_process(lambda log=log: read_fleet(cluster, log, find_required(log), is_local, deadline)) for log in logs
+        start_process(lambda log=log: read_fleet(cluster, log, find_required(log), command, deadline)) for log in logs
     ]
 
 
-def read_replicas(cluster, generators, workload):
+def read_replicas(cluster, generators, workload, conditions):
     """Reads each replica's own copies from now on, while writes continue and client reads do not."""
     healed_time = time.monotonic()
     print(f"{healed_time:.0f} faults healed", flush=True)
@@ -49,18 +52,20 @@ def read_replicas(cluster, generators, workload):
     deadline = healed_time + 2 * CONVERGENCE_SECONDS
     time.sleep(0.1)
     logs = [generator.copy_log() for generator in generators]
-    receivers = start_fleet_reads(cluster, logs, lambda log: log.find_required_sequences(healed_time), True, deadline)
+    receivers = start_fleet_reads(
+        cluster, logs, lambda log: log.find_required_sequences(healed_time), READ_SEQUENCE, deadline
+    )
     time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
     # The child process never learns the outcome of a write that is in flight, and would not read its key again.
     writes = [write for write in workload.writes if write.start < healed_time or write.end < math.inf]
-    reads = start_process(lambda: read_shared_keys(cluster, writes, True, deadline))()
+    reads = start_process(lambda: read_shared_keys(cluster, writes, conditions, True, deadline))()
     return Readback(healed_time, [receive() for receive in receivers], reads)
 
 
-def read_quorums(cluster, logs, writes, find_required, cutoff_time):
+def read_quorums(cluster, record, writes, find_required, cutoff_time):
     deadline = time.monotonic() + CONVERGENCE_SECONDS
-    receivers = start_fleet_reads(cluster, logs, find_required, False, deadline)
-    reads = read_shared_keys(cluster, writes, False, deadline)
+    receivers = start_fleet_reads(cluster, record.logs, find_required, READ_QUORUM, deadline)
+    reads = read_shared_keys(cluster, writes, record.conditions, False, deadline)
     return Readback(cutoff_time, [receive() for receive in receivers], reads)
 
 
@@ -72,7 +77,7 @@ def restore_backup(record, options, directory, backup_start):
         target.run_operator_command("n0", "restore", "--dir", directory / "backup", "--slots", scenarios.BACKUP_SLOTS)
         writes = [write for write in record.writes if write.start < record.backup_end_time and is_backed_up(write.key)]
         restored = read_quorums(
-            target, record.logs, writes, lambda log: find_backed_up_sequences(log, backup_start), backup_start
+            target, record, writes, lambda log: find_backed_up_sequences(log, backup_start), backup_start
         )
         restored.reads = [replace(read, start=backup_start, is_converged=False) for read in restored.reads]
         record.restored = restored
@@ -81,28 +86,37 @@ def restore_backup(record, options, directory, backup_start):
         target.run_lifecycle_command("stop")
 
 
-def record_run(cluster, record, options, directory):
+def record_run(cluster, java_bridge, record, options, directory):
+    first_index, rate = options.instance * MAX_GENERATOR_COUNT, options.rate / options.generators
     generators = [
-        Generator(cluster, index, options.rate / options.generators, options.ramp_seconds)
+        Generator(java_bridge if index % 2 else cluster, first_index + index, rate, options.ramp_seconds)
         for index in range(options.generators)
     ]
     has_backup = options.backup_after_seconds is not None
     if has_backup:
         delay_seconds = options.ramp_seconds + options.backup_after_seconds
         receive_backup_times = start_process(lambda: scenarios.run_backup(cluster, directory / "backup", delay_seconds))
-    workload = Workload(cluster, options.seed, options.grace_ms / 1000)
+    workload = Workload(cluster, java_bridge, options.instance, options.seed, record.conditions.grace_seconds)
+    record.ranges = workload.ranges
     record.writes, record.reads, record.rings = workload.writes, workload.reads, workload.rings
     try:
         time.sleep(options.ramp_seconds)
         SCENARIOS[options.scenario](cluster, record, options)
-        record.replicas = read_replicas(cluster, generators, workload)
+        record.replicas = read_replicas(cluster, generators, workload, record.conditions)
     finally:
         for generator in generators:
             generator.request_stop()
         workload.stop_clients()
         record.logs = [generator.wait_for_log() for generator in generators]
+    print_traffic(record)
+    healed_time, deadline = record.replicas.cutoff_time, time.monotonic() + CONVERGENCE_SECONDS
+    receivers = start_fleet_reads(
+        cluster, record.logs, lambda log: log.find_required_sequences(healed_time), READ_COPY, deadline
+    )
+    workload.read_all_ranges()
+    record.replica_values = [receive() for receive in receivers]
     record.final = read_quorums(
-        cluster, record.logs, record.writes, lambda log: log.find_required_sequences(math.inf), math.inf
+        cluster, record, record.writes, lambda log: log.find_required_sequences(math.inf), math.inf
     )
     scenarios.record_data_loss(cluster, record, "at most one disk lost at a time", False)
     if has_backup:
@@ -110,44 +124,6 @@ def record_run(cluster, record, options, directory):
         restore_backup(record, options, directory, backup_start)
     if not options.hosts:
         scenarios.write_to_isolated_node(cluster, record)
-
-
-def print_summary(record):
-    print(f"client writes: {dict(Counter(write.outcome for write in record.writes))}")
-    print(f"client reads: {dict(Counter(read.source for read in record.reads))}; rings: {len(record.rings)}")
-    restarted_keys = {write.key for write in record.writes if write.generation and write.outcome == "OK"}
-    print(f"keys whose writer restarted after a collection: {len(restarted_keys)}")
-    print(f"fleet writes: {count_outcomes(record.logs)}")
-    excused_count = sum(is_excused for log in record.logs for _, is_excused in list_late_writes(log))
-    print(f"fleet writes that waited over 2 s on a node that answered no PING: {excused_count}")
-    if record.isolated_outcomes:
-        print(f"2000 pipelined writes on an isolated node answered in {record.isolated_seconds:.2f} s")
-    for title, readback in (("replica copies", record.replicas), ("restored keys", record.restored)):
-        if readback:
-            times = [read.end for read in readback.reads]
-            times += [copy[1] for each in readback.observations for copies in each.values() for copy in copies]
-            print(f"{title}: {len(times)} read, the last {max(times) - readback.cutoff_time:.1f} s after the cutoff")
-    if fault := record.triple_fault:
-        for title, window in (("baseline", fault.baseline_window), ("triple fault", fault.fault_window)):
-            rate, p99 = measure_window(record.logs, *window)
-            print(f"{title}: {rate:.0f} accepted writes/s, p99 {p99 * 1000:.1f} ms")
-        print(f"trees rebuilt, keys repaired, hung transfers, sick node: {fault.samples}")
-
-
-def print_verdicts(record):
-    """Returns whether every check passed."""
-    print_summary(record)
-    receivers = {
-        title: start_process(lambda check=check: list(check(record))) for title, check in list_checks(record).items()
-    }
-    results = {title: receive() for title, receive in receivers.items()}
-    for title, violations in results.items():
-        kind_counts = dict(Counter(violation.kind for violation in violations))
-        print(f"FAIL {title}: {kind_counts}" if violations else f"PASS {title}", flush=True)
-        for kind in kind_counts:
-            for violation in [each for each in violations if each.kind == kind][:3]:
-                print(f"  {kind}: {violation.detail}")
-    return not any(results.values())
 
 
 def parse_hosts(text):
@@ -167,7 +143,18 @@ def parse_options():
     add("--stall-disk", action="store_true", help="triple-fault: the sick disk is stalled, not 50 ms slower")
     add("--fault-seconds", type=int, default=60, help="the fault period of external and triple-fault")
     add("--rate", type=int, default=1000, help="open-loop writes of 1 KB per second")
-    add("--generators", type=int, default=2, help="processes that share --rate; one sends up to about 5000 writes/s")
+    add("--generators", type=int, default=2, help="processes that share --rate, up to about 5000 writes/s each")
+    add("--instance", type=int, default=0, help="selects the keys; each check on one cluster needs its own number")
+    add("--client-jars", type=Path, metavar="DIRECTORY", help="the Java client's jars, if not those of --launcher")
+    add(
+        "--wrong-clocks",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="Unix times between which most nodes' wall clocks are wrong, so that values may expire late",
+    )
     add("--ramp-seconds", type=int, default=10, help="the load rises for this long before the scenario starts")
     add("--grace-ms", type=int, default=20000, help="tombstone.grace_ms of the nodes; at least 20000")
     add("--backup-after-seconds", type=int, help="back up this far into the scenario, and check the restore")
@@ -213,20 +200,28 @@ def open_cluster(options, directory, stack):
 
 def main():
     options = parse_options()
+    # A full collection visits every recorded object, and pauses the process for that long.
+    gc.disable()
     if options.self_test:
         tests = unittest.defaultTestLoader.discover(str(Path(__file__).parent))
         return 0 if unittest.TextTestRunner().run(tests).wasSuccessful() else 1
     if options.recheck:
-        return 0 if print_verdicts(pickle.loads(options.recheck.read_bytes())) else 1
+        record = pickle.loads(options.recheck.read_bytes())
+        print_traffic(record)
+        return 0 if print_verdicts(record) else 1
     if options.doctor:
         return 1 if list_undetected_edits(pickle.loads(options.doctor.read_bytes())) else 0
     directory = Path(tempfile.mkdtemp(prefix="weir-promise-check-"))
     print(f"seed {options.seed}; a failed run keeps its logs and record in {directory}", flush=True)
-    print(f"times are monotonic seconds; add {time.time() - time.monotonic():.3f} for Unix time", flush=True)
-    record = Record()
+    offset_seconds = time.time() - time.monotonic()
+    print(f"times are monotonic seconds; add {offset_seconds:.3f} for Unix time", flush=True)
+    windows = tuple((start - offset_seconds, end - offset_seconds) for start, end in options.wrong_clocks)
+    record = Record(Conditions(options.grace_ms / 1000, windows), offset_seconds)
     with ExitStack() as stack:
         stack.callback(lambda: (options.record or directory / "record.pickle").write_bytes(pickle.dumps(record)))
-        record_run(open_cluster(options, directory, stack), record, options, directory)
+        cluster = open_cluster(options, directory, stack)
+        java_bridge = stack.enter_context(run_java_bridge(cluster, options.client_jars, directory / "classes"))
+        record_run(cluster, java_bridge, record, options, directory)
     if not print_verdicts(record):
         return 1
     shutil.rmtree(directory)

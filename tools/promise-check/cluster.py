@@ -23,13 +23,20 @@ def wait_until(condition, timeout_seconds, description):
         time.sleep(0.2)
 
 
+def get_hash_tag(key):
+    """Returns `key` itself if it has no tag."""
+    tag, closing_brace, _ = key.partition("{")[2].partition("}")
+    return tag if tag and closing_brace else key
+
+
 def compute_slot(key):
-    """`key` has no hash tag."""
-    return binascii.crc_hqx(key.encode(), 0) % SLOT_COUNT
+    return binascii.crc_hqx(get_hash_tag(key).encode(), 0) % SLOT_COUNT
 
 
 class Cluster:
     """`addresses` maps node names to (host, client port). `environment` holds the passwords and the trust file."""
+
+    client_name = "RESP"
 
     def __init__(self, launcher, addresses, environment):
         self.launcher = str(launcher)

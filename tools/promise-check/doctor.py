@@ -15,13 +15,16 @@ from record import (
     check_durability,
     check_no_hangs,
     check_one_owner,
+    check_ranges,
     check_triple_fault,
+    check_unsafe_removals,
     list_checks,
 )
+from workload import HIGH_SEQUENCE
 
 
-def edit_copy(readback, sequence=None, delay_seconds=0):
-    copies = next(iter(readback.observations[0].values()))
+def edit_copy(observations, sequence=None, delay_seconds=0):
+    copies = next(iter(observations[0].values()))
     node, read_time, read_sequence = copies[0]
     copies[0] = (node, read_time + delay_seconds, read_sequence if sequence is None else sequence)
 
@@ -38,7 +41,7 @@ def drop_sibling(record):
 
 
 def add_replaced_value(record):
-    histories = build_histories(record.writes[:2000])
+    histories = build_histories(record.writes[:2000], record.conditions)
     for read in record.final.reads:
         for later, replaced in histories[read.key].replaced_writes.items() if read.key in histories else ():
             if later.outcome == "OK" and replaced and replaced[0].value:
@@ -46,19 +49,33 @@ def add_replaced_value(record):
                 return
 
 
-def lose_restarted_sequence(record):
-    keys = {write.key for write in record.writes if write.generation and write.outcome == "OK"}
+def edit_final_reads(record, is_selected, is_shown):
+    """Adds the selected values to the final reads, or removes them."""
+    writes = {write.key: write for write in record.writes if write.value and is_selected(write)}
     for read in record.final.reads:
-        if read.key in keys:
-            read.siblings = []
+        if write := writes.get(read.key):
+            read.siblings = [sibling for sibling in read.siblings if sibling[0] != write.value]
+            read.siblings += [(write.value, write.writer, write.sequence)] if is_shown else []
 
 
-def show_restarted_sequence_early(record):
-    write = next(write for write in record.writes if write.generation)
-    siblings = [(write.value, write.writer, write.sequence)]
-    record.reads.append(
-        replace(record.final.reads[0], key=write.key, start=write.start, end=write.start, siblings=siblings)
-    )
+def lose_restarted_sequence(record, epoch):
+    def is_restarted(write):
+        is_low = write.key.startswith("restart-") and write.writer != "other-writer" and write.sequence < HIGH_SEQUENCE
+        return is_low and write.outcome == "OK" and write.epoch == epoch
+
+    edit_final_reads(record, is_restarted, False)
+
+
+def revive_deleted_value(record):
+    edit_final_reads(record, lambda write: write.sequence == HIGH_SEQUENCE and write.is_permanent(), True)
+
+
+def find_page(record):
+    return next(page for each in record.ranges if each.is_converged for page in each.pages if len(page) > 3)
+
+
+def accept_unsafe_removal(record):
+    record.unsafe_removals.append((record.unsafe_removals[0][0], 0, ""))
 
 
 def edit_fault_window(record, interval, delay_seconds=0, outcome="OK"):
@@ -89,14 +106,19 @@ def invert_data_loss_reports(record):
 
 
 EDITS = [
-    (check_durability, "lost write", lambda record: edit_copy(record.final, ABSENT)),
-    (check_durability, "invented value", lambda record: edit_copy(record.final, INVALID)),
+    (check_durability, "lost write", lambda record: edit_copy(record.final.observations, ABSENT)),
+    (check_durability, "invented value", lambda record: edit_copy(record.final.observations, INVALID)),
     (check_durability, "dropped sibling", drop_sibling),
     (check_durability, "stale read", add_replaced_value),
-    (check_durability, "lost write", lose_restarted_sequence),
-    (check_durability, "early collection", show_restarted_sequence_early),
-    (check_convergence, "lost write", lambda record: edit_copy(record.replicas, ABSENT)),
-    (check_convergence, "late copy", lambda record: edit_copy(record.replicas, delay_seconds=CONVERGENCE_SECONDS)),
+    (check_durability, "lost write", partial(lose_restarted_sequence, epoch=0)),
+    (check_durability, "dropped sibling", partial(lose_restarted_sequence, epoch=1)),
+    (check_durability, "stale read", revive_deleted_value),
+    (check_ranges, "lost write", lambda record: find_page(record).clear()),
+    (check_ranges, "range order", lambda record: find_page(record).reverse()),
+    (check_unsafe_removals, "unguarded removal", accept_unsafe_removal),
+    (check_convergence, "invented value", lambda record: edit_copy(record.replica_values, INVALID)),
+    (check_convergence, "lost write", lambda record: edit_copy(record.replicas.observations, ABSENT)),
+    (check_convergence, "late copy", lambda record: edit_copy(record.replicas.observations, None, CONVERGENCE_SECONDS)),
     (check_convergence, "unread copy", lambda record: record.replicas.observations[0].popitem()),
     (check_triple_fault, "high p99", lambda record: edit_fault_window(record, 50, delay_seconds=0.05)),
     (check_triple_fault, "low throughput", lambda record: edit_fault_window(record, 4, outcome="OVERLOADED")),
@@ -104,7 +126,7 @@ EDITS = [
     (check_no_hangs, "late answer", hang_write),
     (check_no_hangs, "single copy", lambda record: record.isolated_outcomes.append("HINTED")),
     (check_one_owner, "two owners", add_second_owner),
-    (check_backup, "lost write", lambda record: edit_copy(record.restored, ABSENT)),
+    (check_backup, "lost write", lambda record: edit_copy(record.restored.observations, ABSENT)),
     (check_data_loss_reports, "false DATA_LOSS", invert_data_loss_reports),
 ]
 

@@ -9,9 +9,6 @@ from cluster import wait_until
 
 OUTAGE_SECONDS = 4
 
-# Peers save a node's log position every 5 s; docs/guarantees.md excludes shorter rollbacks.
-ROLLBACK_SECONDS = 7
-
 
 def race_abort_with_force(cluster, aborting_name, forcing_name):
     with ThreadPoolExecutor(4) as executor:
@@ -27,8 +24,9 @@ def race_abort_with_force(cluster, aborting_name, forcing_name):
 
 
 class Faults:
-    def __init__(self, cluster, random):
+    def __init__(self, cluster, record, random):
         self.cluster = cluster
+        self.record = record
         self.members = cluster.members
         self.random = random
 
@@ -39,6 +37,8 @@ class Faults:
             self.kill_all_nodes,
             self.wipe_node,
             self.roll_back_node,
+            self.clone_node,
+            self.remove_last_copy,
             self.stall_disk_during_repair,
             self.add_and_remove_node,
             self.race_abort_with_force_and_destroy_node,
@@ -86,17 +86,40 @@ class Faults:
         self.cluster.wipe_node(name)
         self.restart_while_paused(name, other)
 
+    def save_snapshot(self, name):
+        with self.pause_node(name):
+            self.cluster.save_snapshot(name)
+
     def roll_back_node(self):
         name, other, lagging = self.random.sample(self.members, 3)
-        self.cluster.kill_node(name)
-        self.cluster.save_snapshot(name)
-        self.cluster.run_lifecycle_command("start-node", name)
-        time.sleep(ROLLBACK_SECONDS)
         with self.pause_node(lagging):
-            time.sleep(OUTAGE_SECONDS)
+            self.save_snapshot(name)
+            time.sleep(self.random.choice([0.5, OUTAGE_SECONDS]))
             self.cluster.kill_node(name)
             self.cluster.restore_snapshot(name)
         self.restart_while_paused(name, other)
+
+    def clone_node(self):
+        """A copy serves clients at another address, first beside the original and then while that is paused."""
+        name = self.random.choice(self.members)
+        self.save_snapshot(name)
+        with self.cluster.run_clone(name):
+            time.sleep(OUTAGE_SECONDS)
+            with self.pause_node(name):
+                time.sleep(2 * OUTAGE_SECONDS)
+            time.sleep(OUTAGE_SECONDS)
+
+    def remove_last_copy(self):
+        """Tries to ban a paused node after another has lost its disk."""
+        holder, wiped, operator = self.random.sample(self.members, 3)
+        with self.pause_node(holder):
+            self.cluster.kill_node(wiped)
+            self.cluster.wipe_node(wiped)
+            self.cluster.run_lifecycle_command("start-node", wiped)
+            for options in (["--dry-run"], []):
+                arguments = ["node", "remove", holder, "--force", *options]
+                result = self.cluster.run_operator_command(operator, *arguments, expect_success=False)
+                self.record.unsafe_removals.append((arguments, result.returncode, result.stdout + result.stderr))
 
     def stall_disk_during_repair(self):
         name = self.random.choice(self.members)

@@ -20,6 +20,7 @@ ABSENT, INVALID, FAILED = -1, -2, -3
 ERROR_DEADLINE_SECONDS = 2
 MINIMUM_THROUGHPUT_SHARE = 0.8
 P99_LIMIT_SECONDS = 0.05
+RECOVERED_P99_SECONDS = 0.15
 
 
 @dataclass
@@ -36,13 +37,17 @@ class FleetLog:
     outcomes: list
     nodes: list
     stalls: list = field(default_factory=list)
+    client_name: str = "RESP"
 
     def get_key_id(self, sequence):
         """`vehicle_count` is a multiple of HISTORY_INTERVAL, so new keys and overwritten keys have distinct ids."""
         return sequence if sequence % HISTORY_INTERVAL == 0 else sequence % self.vehicle_count
 
     def format_key(self, key_id):
-        return f"fleet-{self.generator}-{key_id}"
+        """The new keys of one vehicle share a hash tag."""
+        if key_id % HISTORY_INTERVAL:
+            return f"fleet-{self.generator}-{key_id}"
+        return f"fleet-{{{self.generator}-{key_id % self.vehicle_count}}}-{key_id:010}"
 
     def compute_value(self, sequence):
         return hashlib.shake_128(b"%d %d" % (self.generator, sequence)).digest(VALUE_BYTES)
@@ -71,7 +76,7 @@ class FleetLog:
             0 <= sequence < len(self.outcomes)
             and self.get_key_id(sequence) == key_id
             and self.scheduled_times[sequence] <= read_time
-            and OUTCOMES[self.outcomes[sequence]] not in {*NEVER_STORED, "UNSENT"}
+            and OUTCOMES[self.outcomes[sequence]] not in NEVER_STORED
         )
 
 
@@ -115,7 +120,8 @@ def check_deadlines(log):
         if not is_excused:
             start, outcome = log.scheduled_times[sequence], OUTCOMES[log.outcomes[sequence]]
             elapsed_seconds = log.end_times[sequence] - start
-            yield Violation("late answer", f"{outcome} after {elapsed_seconds:.2f} s for a write at {start:.3f}")
+            detail = f"{outcome} after {elapsed_seconds:.2f} s for a {log.client_name} write at {start:.3f}"
+            yield Violation("late answer", detail)
 
 
 def measure_window(logs, start, end):
@@ -132,13 +138,28 @@ def measure_window(logs, start, end):
     return accepted_count / (end - start), latencies[len(latencies) * 99 // 100] if latencies else math.inf
 
 
+def group_by_client(logs):
+    names = sorted({log.client_name for log in logs})
+    return {name: [log for log in logs if log.client_name == name] for name in names}
+
+
+def list_degraded_periods(logs):
+    """Returns the (start, end) of each series of seconds whose p99 is at least RECOVERED_P99_SECONDS."""
+    periods = []
+    for second in range(math.ceil(logs[0].scheduled_times[0]), math.floor(logs[0].scheduled_times[-1])):
+        if measure_window(logs, second, second + 1)[1] >= RECOVERED_P99_SECONDS:
+            start = periods.pop()[0] if periods and periods[-1][1] == second else second
+            periods.append((start, second + 1))
+    return periods
+
+
 def check_liveness(logs, baseline_window, fault_window):
     baseline_rate, _ = measure_window(logs, *baseline_window)
     fault_rate, fault_p99 = measure_window(logs, *fault_window)
     if fault_rate < MINIMUM_THROUGHPUT_SHARE * baseline_rate:
         yield Violation("low throughput", f"{fault_rate:.0f} writes/s against a baseline of {baseline_rate:.0f}")
     if fault_p99 >= P99_LIMIT_SECONDS:
-        yield Violation("high p99", f"{fault_p99 * 1000:.1f} ms")
+        yield Violation("high p99", f"{fault_p99 * 1000:.1f} ms with {logs[0].client_name}")
 
 
 def count_outcomes(logs):

@@ -1,7 +1,6 @@
 """Open-loop fleet traffic: writes leave on schedule, whatever the earlier ones are doing."""
 
 import asyncio
-import gc
 import itertools
 import math
 import mmap
@@ -19,7 +18,7 @@ TOPOLOGY_REFRESH_SECONDS = 5
 PING_INTERVAL_SECONDS = 0.1
 TIMEOUT_SECONDS = 4
 
-# docs/guarantees.md allows a late error after a pause of this length.
+# A process that does not run for this long cannot answer within 2 s after a timeout of 1.5 s.
 STALL_SECONDS = 0.5
 
 CODES = {outcome.encode(): code for code, outcome in enumerate(OUTCOMES)}
@@ -29,13 +28,7 @@ PROCESSES = multiprocessing.get_context("fork")
 def start_process(function):
     """Runs `function` in a child process. Returns a function that waits for its result."""
     receiver, sender = PROCESSES.Pipe(False)
-
-    def run_child():
-        # A full collection visits every recorded object, and pauses the child for that long.
-        gc.disable()
-        sender.send(function())
-
-    PROCESSES.Process(target=run_child, daemon=True).start()
+    PROCESSES.Process(target=lambda: sender.send(function()), daemon=True).start()
     sender.close()
     return receiver.recv
 
@@ -123,7 +116,7 @@ class Generator:
         log, count = self.log, self.write_count.value
         columns = (log.scheduled_times, log.end_times, log.outcomes, log.nodes)
         copies = [array(column.format, column[:count].tobytes()) for column in columns]
-        return FleetLog(log.generator, log.vehicle_count, *copies, log.stalls)
+        return FleetLog(log.generator, log.vehicle_count, *copies, log.stalls, self.cluster.client_name)
 
     def request_stop(self):
         self.is_stopped.value = True

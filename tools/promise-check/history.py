@@ -1,4 +1,4 @@
-"""The record of what clients sent and received, and the rules of docs/guarantees.md."""
+"""The record of what clients sent and received, and the rules of docs/guarantees.md and docs/data-model.md."""
 
 import math
 from collections import defaultdict
@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 
 CLOCK_TOLERANCE_SECONDS = 2
 ACKNOWLEDGED = {"OK", "HINTED"}
-NEVER_STORED = {"OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR"}
+NEVER_STORED = {"OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR", "MOVED", "UNSENT"}
 
 
 @dataclass(eq=False)
 class Write:
     """`value` is unique, or None for a delete. `seen_values` are the siblings of the context's read.
 
-    A writer that restarts at a lower sequence has a new `generation`. Its write must stay superseded until `hidden_until`.
+    An attempt that got no reply may reach a node at any later time.
     """
 
     key: str
@@ -25,8 +25,14 @@ class Write:
     sequence: int | None = None
     seen_values: list[str] = field(default_factory=list)
     ttl_seconds: int | None = None
-    generation: int = 0
-    hidden_until: float = -math.inf
+    epoch: int = 0
+    has_context: bool = False
+    has_unanswered_attempt: bool = False
+    node: str = ""
+    error_message: str = ""
+
+    def is_permanent(self):
+        return self.value is not None and self.ttl_seconds is None
 
 
 @dataclass(eq=False)
@@ -48,22 +54,58 @@ class Violation:
     detail: str
 
 
-def is_replaced_by(earlier, later):
-    if earlier.value is not None and earlier.value in later.seen_values:
-        return True
-    is_same_writer = earlier.writer is not None and earlier.writer == later.writer
-    return is_same_writer and earlier.generation == later.generation and earlier.sequence < later.sequence
+@dataclass(frozen=True)
+class Conditions:
+    """`wrong_clock_windows` holds the (start, end) of each period in which most wall clocks were wrong."""
+
+    grace_seconds: float
+    wrong_clock_windows: tuple = ()
+
+
+def has_lower_sequence(lower, higher):
+    is_same_writer = lower.writer is not None and lower.writer == higher.writer
+    return is_same_writer and (lower.epoch, lower.sequence) < (higher.epoch, higher.sequence)
 
 
 class KeyHistory:
-    """The writes of one key."""
+    """The writes of one key. `replaced_writes` maps each to all that it may have replaced."""
 
-    def __init__(self, writes):
+    def __init__(self, writes, conditions):
+        self.conditions = conditions
         self.writes = [write for write in writes if write.outcome not in NEVER_STORED]
         self.writes_by_value = {write.value: write for write in self.writes}
-        self.replaced_writes = {
-            later: [earlier for earlier in self.writes if is_replaced_by(earlier, later)] for later in self.writes
-        }
+        self.replaced_writes = {write: self.list_replaceable_writes(write) for write in self.writes}
+
+    def get_retention_seconds(self, write):
+        """Returns the least time for which the key remembers `write`."""
+        return math.inf if write.is_permanent() else (write.ttl_seconds or 0) + self.conditions.grace_seconds
+
+    def list_replaceable_writes(self, later):
+        """A fault extends the retention of `later`, but an OK for a lower sequence after it shows that it has ended."""
+        lower_writes = [write for write in self.writes if has_lower_sequence(write, later)]
+        arrival_time = math.inf if later.has_unanswered_attempt else later.end
+        retention_end = arrival_time + self.get_retention_seconds(later) * 17 / 16 + CLOCK_TOLERANCE_SECONDS
+        restart_time = min(
+            (write.start for write in lower_writes if write.outcome == "OK" and write.start > retention_end),
+            default=math.inf,
+        )
+        seen_writes = [self.writes_by_value[value] for value in later.seen_values if value in self.writes_by_value]
+        return seen_writes + [write for write in lower_writes if write.start < restart_time]
+
+    def must_replace(self, later, earlier, read):
+        """Returns whether `earlier` was seen by `later`, or is a lower sequence that arrived during its retention."""
+        if earlier.value in later.seen_values:
+            return True
+        if not has_lower_sequence(earlier, later):
+            return False
+        has_marker = earlier.is_permanent() and earlier.outcome in ACKNOWLEDGED
+        arrival_time = math.inf if earlier.has_unanswered_attempt and not has_marker else earlier.end
+        return min(arrival_time, read.end) < later.start + self.get_retention_seconds(later) - CLOCK_TOLERANCE_SECONDS
+
+    def must_have_expired(self, write, read):
+        if any(start < read.end and write.start < end for start, end in self.conditions.wrong_clock_windows):
+            return False
+        return read.start > write.end + (write.ttl_seconds or math.inf) + CLOCK_TOLERANCE_SECONDS
 
     def check_read(self, read):
         visible = set()
@@ -77,9 +119,6 @@ class KeyHistory:
                 visible.add(write)
         if read.source == "STALE":
             return
-        for write in visible:
-            if read.source == "QUORUM" and read.end < write.hidden_until:
-                yield Violation("early collection", f"{read} returned {write} within the grace period")
         required_outcomes = ACKNOWLEDGED if read.is_converged else {"OK"}
         explained = self.find_explained_writes(read, visible)
         for write in self.writes:
@@ -87,9 +126,10 @@ class KeyHistory:
                 continue
             if write not in explained:
                 yield Violation("dropped sibling" if visible else "lost write", f"{read} lacks {write}")
-            for replaced in visible.intersection(self.replaced_writes[write]):
-                yield Violation("stale read", f"{read} returned {replaced.value}, which {write} replaced")
-            if write in visible and read.start > write.end + (write.ttl_seconds or math.inf) + CLOCK_TOLERANCE_SECONDS:
+            for earlier in visible:
+                if self.must_replace(write, earlier, read):
+                    yield Violation("stale read", f"{read} returned {earlier}, which {write} replaced")
+            if write in visible and self.must_have_expired(write, read):
                 yield Violation("expired value", f"{read} returned {write}")
 
     def find_explained_writes(self, read, visible):
@@ -112,26 +152,29 @@ class KeyHistory:
                 pending += self.replaced_writes[write]
         return explained
 
+    def can_supersede(self, later, write):
+        # A reply lists no deletes, so any context that was read after a delete began may cover it.
+        may_cover_delete = write.value is None and later.has_context and write.start < later.start
+        return later.start <= write.end and (may_cover_delete or write in self.replaced_writes[later])
+
     def check_refusals(self):
         for write in self.writes:
-            if write.outcome == "SUPERSEDED" and not any(
-                later.start <= write.end and write in replaced for later, replaced in self.replaced_writes.items()
-            ):
+            if write.outcome == "SUPERSEDED" and not any(self.can_supersede(later, write) for later in self.writes):
                 yield Violation("false SUPERSEDED", f"nothing replaces {write}")
 
 
-def build_histories(writes):
+def build_histories(writes, conditions):
     writes_by_key = defaultdict(list)
     for write in writes:
         writes_by_key[write.key].append(write)
-    return {key: KeyHistory(key_writes) for key, key_writes in writes_by_key.items()}
+    return {key: KeyHistory(key_writes, conditions) for key, key_writes in writes_by_key.items()}
 
 
-def check_history(writes, reads):
-    histories = build_histories(writes)
+def check_history(writes, reads, conditions):
+    histories = build_histories(writes, conditions)
     violations = [violation for history in histories.values() for violation in history.check_refusals()]
     for read in reads:
-        violations += histories.get(read.key, KeyHistory([])).check_read(read)
+        violations += histories.get(read.key, KeyHistory([], conditions)).check_read(read)
     return violations
 
 

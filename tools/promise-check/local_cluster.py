@@ -4,12 +4,15 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 from cluster import Cluster, wait_until
 
 SECURITY_VARIABLES = {"WEIR_PASSWORD", "WEIR_OPERATOR_PASSWORD", "WEIR_PEER_SECRET", "WEIR_TRUST_FILE"}
+CLONE_PORT_OFFSET = 5
 
 
 def is_running(pid):
@@ -21,16 +24,23 @@ def is_running(pid):
         return False
 
 
+def is_listening(address):
+    with socket.socket() as probe:
+        return probe.connect_ex(address) == 0
+
+
 class LocalCluster(Cluster):
     def __init__(self, launcher, directory, base_port):
         environment = {name: value for name, value in os.environ.items() if name not in SECURITY_VARIABLES}
         super().__init__(launcher, {}, environment)
         self.directory = Path(directory)
         self.base_port = base_port
+        self.setting_options = []
 
     def start_cluster(self, node_count, partition_count, settings):
         options = ["--nodes", node_count, "--base-port", self.base_port, "--partitions", partition_count, "--small"]
-        self.run_lifecycle_command("start", *options, *(part for setting in settings for part in ("--set", setting)))
+        self.setting_options = [part for setting in settings for part in ("--set", setting)]
+        self.run_lifecycle_command("start", *options, *self.setting_options)
         self.register_nodes()
 
     def add_node(self):
@@ -69,3 +79,22 @@ class LocalCluster(Cluster):
     def restore_snapshot(self, name):
         self.wipe_node(name)
         (self.directory / f"{name}.snapshot").rename(self.get_data_directory(name))
+
+    @contextmanager
+    def run_clone(self, name):
+        """Runs the snapshot of `name` under the same name on other ports. Clients know it as the member "clone"."""
+        host, port = self.addresses["clone"] = ("127.0.0.1", self.base_port + CLONE_PORT_OFFSET)
+        snapshot = self.directory / f"{name}.snapshot"
+        command = [self.launcher, "server", "--data-dir", snapshot, "--name", name, "--listen", f"{host}:{port}"]
+        with (
+            open(self.directory / "logs/clone.log", "a") as log,
+            subprocess.Popen([*command, *self.setting_options], stderr=log, env=self.environment) as process,
+        ):
+            try:
+                wait_until(lambda: is_listening((host, port)), 60, f"start of the clone of {name}")
+                self.members.append("clone")
+                yield
+                self.members.remove("clone")
+            finally:
+                process.kill()
+        shutil.rmtree(snapshot)

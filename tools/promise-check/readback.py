@@ -7,7 +7,7 @@ import time
 from collections import deque
 
 from cluster import compute_slot
-from fleet import ABSENT, INVALID
+from fleet import ABSENT, FAILED, INVALID
 from history import Read, build_histories
 from resp import encode_command, read_reply
 from workload import parse_read
@@ -16,6 +16,7 @@ CONVERGENCE_SECONDS = 60
 READ_TIMEOUT_SECONDS = 10
 RETRY_INTERVAL_SECONDS = 0.5
 BATCH_SIZE = 400
+READ_SEQUENCE, READ_COPY, READ_QUORUM = b"KV.LOCALSEQ", b"KV.LOCAL", b"KV.GET"
 
 # The part of a batch that repeated reads may take from a node's first pass.
 RETRY_BATCH_SIZE = BATCH_SIZE // 8
@@ -27,6 +28,7 @@ class NodeReader:
     def __init__(self, cluster, address, command):
         self.cluster = cluster
         self.address = address
+        self.command = command
         self.template = b"*2\r\n$%d\r\n%s\r\n$%%d\r\n%%s\r\n" % (len(command), command)
         self.terminator = secrets.token_hex(16).encode()
         self.reader = self.writer = None
@@ -43,10 +45,16 @@ class NodeReader:
         """A closing ECHO delimits the replies, so that they are parsed from memory."""
         if self.writer is None:
             self.reader, self.writer = await self.cluster.open_stream(self.address)
-        commands = [self.template % (len(key), key) for key in map(str.encode, keys)]
+        if self.command == READ_SEQUENCE:
+            commands = [encode_command(self.command, *keys)]
+        else:
+            commands = [self.template % (len(key), key) for key in map(str.encode, keys)]
         self.writer.write(b"".join([*commands, encode_command("ECHO", self.terminator)]))
-        replies = io.BytesIO(await self.reader.readuntil(self.terminator + b"\r\n"))
-        return [read_reply(replies) for _ in keys]
+        stream = io.BytesIO(await self.reader.readuntil(self.terminator + b"\r\n"))
+        replies = [read_reply(stream) for _ in commands]
+        if self.command == READ_SEQUENCE:
+            return [reply or ABSENT for reply in replies[0]] if isinstance(replies[0], list) else replies * len(keys)
+        return replies
 
     async def read_batch(self):
         """Returns (key, reply) pairs. A network failure fails every waiting key, with the reply None."""
@@ -69,9 +77,9 @@ class NodeReader:
 class CopyReader:
     """Reads each node at its own pace. In `results`, None marks a copy that waits in a node's queue."""
 
-    def __init__(self, cluster, is_local, parse_reply, is_final):
+    def __init__(self, cluster, command, parse_reply, is_final):
         self.cluster = cluster
-        self.command, self.copy_limit = (b"KV.LOCAL", None) if is_local else (b"KV.GET", 1)
+        self.command, self.copy_limit = command, 1 if command == READ_QUORUM else None
         self.parse_reply = parse_reply
         self.is_final = is_final
         self.results = {}
@@ -122,38 +130,36 @@ class CopyReader:
         return self.results
 
 
-def read_copies(cluster, keys, is_local, parse_reply, is_final, deadline):
+def read_copies(cluster, keys, command, parse_reply, is_final, deadline):
     """Returns the last `parse_reply(key, start time, reply)` by address for each key, read in the order of `keys`.
 
-    With `is_local`, it reads every replica of the current ring, without read repair. Otherwise it reads one quorum.
+    READ_QUORUM reads one quorum. The other commands read every replica of the current ring, without read repair.
     Every copy is read once, and again until `is_final(key, result)` or `deadline`.
     """
-    return asyncio.run(CopyReader(cluster, is_local, parse_reply, is_final).read_all(keys, deadline))
+    return asyncio.run(CopyReader(cluster, command, parse_reply, is_final).read_all(keys, deadline))
 
 
-def read_fleet(cluster, log, required, is_local, deadline):
+def read_fleet(cluster, log, required, command, deadline):
     """Returns the observations for `check_observations`. A wrong answer is never read again."""
     # The oldest writes come first, because they are the most likely to have converged.
     key_ids = {log.format_key(key_id): key_id for key_id in sorted(required, key=required.get)}
 
     def is_final(key, result):
         _, sequence = result
-        return sequence == INVALID or sequence >= (required[key_ids[key]] if is_local else ABSENT)
+        return sequence == INVALID or sequence >= (ABSENT if command == READ_QUORUM else required[key_ids[key]])
 
-    results = read_copies(
-        cluster,
-        key_ids,
-        is_local,
-        lambda _, __, reply: (time.monotonic(), log.parse_sequence(reply)),
-        is_final,
-        deadline,
-    )
+    def parse_reply(_key, _start, reply):
+        if command == READ_SEQUENCE:
+            return time.monotonic(), int(reply) if isinstance(reply, (bytes, int)) else FAILED
+        return time.monotonic(), log.parse_sequence(reply)
+
+    results = read_copies(cluster, key_ids, command, parse_reply, is_final, deadline)
     return {key_ids[key]: [(address, *result) for address, result in copies.items()] for key, copies in results.items()}
 
 
-def read_shared_keys(cluster, writes, is_local, deadline):
+def read_shared_keys(cluster, writes, conditions, is_local, deadline):
     """Returns reads that must reflect every acknowledged write. A failed one has the source FAILED."""
-    histories = build_histories(writes) if is_local else {}
+    histories = build_histories(writes, conditions) if is_local else {}
 
     def parse_reply(key, start, reply):
         if isinstance(reply, list):
@@ -166,7 +172,8 @@ def read_shared_keys(cluster, writes, is_local, deadline):
         kinds = {violation.kind for violation in histories[key].check_read(read)} if is_local else set()
         return not kinds or "invented value" in kinds
 
-    results = read_copies(cluster, {write.key for write in writes}, is_local, parse_reply, is_final, deadline)
+    command = READ_COPY if is_local else READ_QUORUM
+    results = read_copies(cluster, {write.key for write in writes}, command, parse_reply, is_final, deadline)
     for copies in results.values():
         for (host, port), read in copies.items():
             read.node = f"{host}:{port} {read.node}".strip()

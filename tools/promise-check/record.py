@@ -5,8 +5,9 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from cluster import SLOT_COUNT, compute_slot
-from fleet import ERROR_DEADLINE_SECONDS, check_deadlines, check_liveness, check_observations
-from history import Violation, check_history, check_rings
+from fleet import ERROR_DEADLINE_SECONDS, check_deadlines, check_liveness, check_observations, group_by_client
+from history import Conditions, Violation, check_history, check_rings
+from ranges import check_pages, expand_ranges
 from readback import CONVERGENCE_SECONDS
 
 BACKUP_SLOT_COUNT = SLOT_COUNT // 4
@@ -32,13 +33,21 @@ class TripleFault:
 
 @dataclass
 class Record:
-    """`data_loss_reports` holds (situation, whether DATA_LOSS is expected, whether it was reported)."""
+    """`replicas` has the sequences of the generators' copies, and `replica_values` a later read of their bytes.
 
+    `data_loss_reports` holds (situation, whether DATA_LOSS is expected, whether it was reported), and
+    `unsafe_removals` (arguments, exit status, output) of each command that could have lost a write.
+    """
+
+    conditions: Conditions
+    unix_offset_seconds: float = 0
     writes: list = field(default_factory=list)
     reads: list = field(default_factory=list)
+    ranges: list = field(default_factory=list)
     rings: set = field(default_factory=set)
     logs: list = field(default_factory=list)
     replicas: Readback | None = None
+    replica_values: list = field(default_factory=list)
     final: Readback | None = None
     restored: Readback | None = None
     backup_end_time: float = math.inf
@@ -46,6 +55,7 @@ class Record:
     isolated_outcomes: list = field(default_factory=list)
     isolated_seconds: float = 0
     data_loss_reports: list = field(default_factory=list)
+    unsafe_removals: list = field(default_factory=list)
 
 
 def is_backed_up(key):
@@ -57,15 +67,15 @@ def find_backed_up_sequences(log, cutoff_time):
     return {key_id: sequence for key_id, sequence in required.items() if is_backed_up(log.format_key(key_id))}
 
 
-def check_reads(writes, reads):
+def check_reads(writes, reads, conditions):
     yield from (Violation("failed read", str(read)) for read in reads if read.source == "FAILED")
-    yield from check_history(writes, [read for read in reads if read.source != "FAILED"])
+    yield from check_history(writes, [read for read in reads if read.source != "FAILED"], conditions)
 
 
 def check_durability(record):
     if not any(read.source == "QUORUM" and read.siblings for read in record.reads):
         yield Violation("inconclusive", "no quorum read returned a value")
-    yield from check_reads(record.writes, record.reads + record.final.reads)
+    yield from check_reads(record.writes, record.reads + record.final.reads, record.conditions)
     for log, observations in zip(record.logs, record.final.observations):
         required = log.find_required_sequences(math.inf)
         if not required:
@@ -76,19 +86,33 @@ def check_durability(record):
 def check_convergence(record):
     healed_time, reads = record.replicas.cutoff_time, record.replicas.reads
     deadline = healed_time + CONVERGENCE_SECONDS
-    yield from check_reads(record.writes, reads)
+    yield from check_reads(record.writes, reads, record.conditions)
     yield from (Violation("late copy", str(read)) for read in reads if read.end > deadline)
     copy_counts = Counter(read.key for read in reads)
     for key in {write.key for write in record.writes if write.end < healed_time}:
         if copy_counts[key] != 3:
             yield Violation("unread copy", f"{copy_counts[key]} copies of {key} were read")
-    for log, observations in zip(record.logs, record.replicas.observations):
-        yield from check_observations(log, log.find_required_sequences(healed_time), observations, 3, deadline)
+    for log, sequences, values in zip(record.logs, record.replicas.observations, record.replica_values, strict=True):
+        required = log.find_required_sequences(healed_time)
+        yield from check_observations(log, required, sequences, 3, deadline)
+        yield from check_observations(log, required, values, 3)
+
+
+def check_ranges(record):
+    if not any(each.is_complete and each.list_entries() for each in record.ranges):
+        yield Violation("inconclusive", "no range read returned a key")
+    for each in record.ranges:
+        yield from check_pages(each)
+        if each.is_converged and not each.is_complete:
+            yield Violation("failed read", str(each))
+    violations = check_history(record.writes, expand_ranges(record.ranges, record.writes), record.conditions)
+    yield from (violation for violation in violations if violation.kind != "false SUPERSEDED")
 
 
 def check_triple_fault(record):
     fault = record.triple_fault
-    yield from check_liveness(record.logs, fault.baseline_window, fault.fault_window)
+    for logs in group_by_client(record.logs).values():
+        yield from check_liveness(logs, fault.baseline_window, fault.fault_window)
     trees, keys, hung_counts, states = zip(*fault.samples)
     if any(later <= earlier for earlier, later in zip(trees, trees[1:])) or keys[-1] == keys[0]:
         yield Violation("inconclusive", f"repair did not progress throughout: trees {trees}, keys {keys}")
@@ -114,7 +138,8 @@ def check_backup(record):
     """A restored key must pass as a quorum read that began with the backup."""
     restored = record.restored
     writes = [write for write in record.writes if write.start < record.backup_end_time and is_backed_up(write.key)]
-    yield from (violation for violation in check_reads(writes, restored.reads) if violation.kind != "false SUPERSEDED")
+    violations = check_reads(writes, restored.reads, record.conditions)
+    yield from (violation for violation in violations if violation.kind != "false SUPERSEDED")
     for log, observations in zip(record.logs, restored.observations):
         yield from check_observations(log, find_backed_up_sequences(log, restored.cutoff_time), observations, 1)
 
@@ -125,6 +150,12 @@ def check_data_loss_reports(record):
             yield Violation("missing DATA_LOSS" if is_expected else "false DATA_LOSS", situation)
 
 
+def check_unsafe_removals(record):
+    for arguments, exit_status, output in record.unsafe_removals:
+        if exit_status == 0 or "--accept-data-loss" not in output:
+            yield Violation("unguarded removal", f"{arguments} exited with {exit_status}: {output}")
+
+
 def list_checks(record):
     """Returns the checks for which `record` has evidence, by title."""
     checks = [
@@ -133,6 +164,8 @@ def list_checks(record):
         ("promise 4: writes keep flowing", check_triple_fault, record.triple_fault),
         ("promise 5: no hangs", check_no_hangs, record.logs),
         ("promise 6: one owner", check_one_owner, record.final),
+        ("range reads", check_ranges, record.final),
+        ("guarded removals", check_unsafe_removals, record.unsafe_removals),
         ("backup and restore", check_backup, record.restored),
         ("DATA_LOSS", check_data_loss_reports, record.data_loss_reports),
     ]

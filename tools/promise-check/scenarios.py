@@ -19,7 +19,7 @@ BACKUP_SLOTS = f"0-{BACKUP_SLOT_COUNT - 1}"
 
 
 def run_local_faults(cluster, record, options):
-    faults, members = Faults(cluster, random.Random(options.seed)), cluster.members
+    faults, members = Faults(cluster, record, random.Random(options.seed)), cluster.members
     schedule = faults.list_faults() * options.rounds
     faults.random.shuffle(schedule)
     for fault in schedule:
@@ -79,7 +79,7 @@ def run_triple_fault(cluster, record, options):
 
 def write_to_isolated_node(cluster, record):
     """With all nodes but one paused, each write of a long pipeline must fail in time."""
-    faults = Faults(cluster, random.Random())
+    faults = Faults(cluster, record, random.Random())
     with ExitStack() as stack:
         connection = stack.enter_context(cluster.open_connection(cluster.addresses[cluster.members[0]], 10))
         for name in cluster.members[1:]:

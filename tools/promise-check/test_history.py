@@ -2,18 +2,18 @@
 
 import unittest
 
-from history import Read, Write, check_history, check_rings
+from history import Conditions, Read, Write, check_history, check_rings
 
 
 def create_write(value, start, outcome="OK", **options):
     return Write("key", value, start, start + 1, outcome, **options)
 
 
-def list_violations(writes, values, source="QUORUM", start=10, is_converged=False):
+def list_violations(writes, values, source="QUORUM", start=10, is_converged=False, wrong_clock_windows=()):
     versions = {write.value: (write.writer, write.sequence) for write in writes}
     siblings = [(value, *versions.get(value, (None, None))) for value in values]
     read = Read("key", start, start + 1, source, siblings, is_converged=is_converged)
-    return [violation.kind for violation in check_history(writes, [read])]
+    return [violation.kind for violation in check_history(writes, [read], Conditions(20, wrong_clock_windows))]
 
 
 class HistoryTest(unittest.TestCase):
@@ -56,12 +56,52 @@ class HistoryTest(unittest.TestCase):
         writes = [create_write("a", 0, "SUPERSEDED", writer="w", sequence=1)]
         self.assertEqual(list_violations(writes, []), ["false SUPERSEDED"])
 
-    def test_requires_restarted_sequence_after_grace_period(self):
-        delete = create_write(None, 0, writer="w", sequence=9)
-        writes = [delete, create_write("a", 2, writer="w", sequence=1, generation=1, hidden_until=20)]
-        self.assertEqual(list_violations(writes, ["a"]), ["early collection"])
+    def test_allows_only_late_expiry_under_wrong_clocks(self):
+        writes = [create_write("a", 0, ttl_seconds=20)]
+        self.assertEqual(list_violations(writes, [], wrong_clock_windows=[(0, 99)]), ["lost write"])
+        self.assertEqual(list_violations(writes, ["a"], start=30, wrong_clock_windows=[(0, 5)]), [])
+        self.assertEqual(list_violations(writes, ["a"], start=30, wrong_clock_windows=[(40, 50)]), ["expired value"])
+
+    def test_allows_superseded_delete_only_beside_overlapping_context(self):
+        delete = create_write(None, 2, "SUPERSEDED", writer="w", sequence=1)
+        for start, expected in ((0, ["false SUPERSEDED"]), (2.5, []), (4, ["false SUPERSEDED"])):
+            self.assertEqual(list_violations([delete, create_write("a", start, has_context=True)], ["a"]), expected)
+
+    def test_reports_lower_sequence_that_arrived_within_grace_period(self):
+        writes = [create_write(None, 0, writer="w", sequence=9), create_write("a", 2, "HINTED", writer="w", sequence=1)]
+        self.assertEqual(list_violations(writes, ["a"], start=999), ["stale read"])
+        self.assertEqual(list_violations(writes, [], start=999, is_converged=True), [])
+
+    def test_allows_unanswered_attempt_to_arrive_after_grace_period(self):
+        unanswered = create_write("a", 2, "UNKNOWN", writer="w", sequence=1, has_unanswered_attempt=True)
+        writes = [create_write(None, 0, writer="w", sequence=9), unanswered]
+        self.assertEqual(list_violations(writes, ["a"]), ["stale read"])
         self.assertEqual(list_violations(writes, ["a"], start=30), [])
-        self.assertEqual(list_violations(writes, [], start=30), ["lost write"])
+
+    def test_requires_restarted_sequence_after_grace_period(self):
+        writes = [create_write(None, 0, writer="w", sequence=9), create_write("a", 30, writer="w", sequence=1)]
+        self.assertEqual(list_violations(writes, ["a"], start=40), [])
+        self.assertEqual(list_violations(writes, [], start=40), ["lost write"])
+        writes.append(create_write("b", 35, "SUPERSEDED", writer="w", sequence=2))
+        self.assertEqual(list_violations(writes, ["a"], start=40), ["false SUPERSEDED"])
+
+    def test_requires_permanent_marker_of_value_without_ttl(self):
+        writes = [
+            create_write("a", 0, writer="w", sequence=8),
+            create_write(None, 2, writer="w", sequence=9),
+            create_write("b", 500, writer="w", sequence=1),
+        ]
+        for value in "ab":
+            self.assertEqual(list_violations(writes, [value], start=999), ["stale read"])
+
+    def test_orders_by_epoch_before_sequence(self):
+        old = create_write("a", 0, writer="w", sequence=9)
+        writes = [old, create_write("b", 2, writer="w", sequence=1, epoch=1)]
+        self.assertEqual(list_violations(writes, ["b"]), [])
+        self.assertEqual(list_violations(writes, ["a", "b"]), ["stale read"])
+        self.assertEqual(list_violations(writes, ["a"]), ["dropped sibling", "stale read"])
+        writes[1].outcome = "SUPERSEDED"
+        self.assertEqual(list_violations(writes, ["a"]), ["false SUPERSEDED"])
 
     def test_reports_two_owners(self):
         rings = [(1, (("a", "b", "c"),)), (2, (("a", "b", "d"),)), (2, (("a", "b", "e"),))]

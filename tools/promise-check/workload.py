@@ -7,14 +7,22 @@ import random
 import threading
 import time
 
-from history import ACKNOWLEDGED, CLOCK_TOLERANCE_SECONDS, Read, Write
+from cluster import get_hash_tag
+from history import ACKNOWLEDGED, Read, Write
+from ranges import RangeRead
 from resp import ErrorReply
 
-CLIENT_COUNT = 12
+# A read without a quorum blocks its client, so many slow clients record more during a fault than a few fast ones.
+CLIENT_COUNT = 48
+STEP_INTERVAL_SECONDS = 0.04
 CLIENT_TIMEOUT_SECONDS = 3
 ACTIVE_KEY_COUNT = 60
-RESTARTING_CLIENT_COUNT = 2
-RESTARTING_KEY_COUNT = 60
+RESTARTING_CLIENT_COUNT = 8
+RESTARTING_KEY_COUNT = 15
+ACTIVE_TAG_COUNT = 30
+KEYS_PER_TAG = 8
+RANGE_ATTEMPT_COUNT = 20
+HIGH_SEQUENCE = 2**40
 
 # A key is active for ACTIVE_KEY_COUNT times this, so that it lives through a fault.
 KEY_ROTATION_SECONDS = 0.2
@@ -30,10 +38,14 @@ def parse_read(key, start, reply, node, is_converged=False):
 
 
 class Workload:
-    def __init__(self, cluster, seed, grace_seconds):
+    """Clients alternate between `cluster` and `java_bridge`."""
+
+    def __init__(self, cluster, java_bridge, instance, seed, grace_seconds):
         self.cluster = cluster
-        self.members = cluster.members
+        self.endpoints = (cluster, java_bridge)
+        self.instance = instance
         self.grace_seconds = grace_seconds
+        self.ranges = []
         self.writes = []
         self.reads = []
         self.rings = set()
@@ -50,18 +62,37 @@ class Workload:
         for thread in self.threads:
             thread.start()
 
+    def format_shared_key(self, index):
+        tag = f"{self.instance}-{index // (ACTIVE_TAG_COUNT * KEYS_PER_TAG)}-{index % ACTIVE_TAG_COUNT}"
+        return f"shared-{{{tag}}}-{index // ACTIVE_TAG_COUNT % KEYS_PER_TAG}"
+
+    def create_unique_key(self, prefix):
+        return f"{prefix}-{self.instance}-{next(self.unique_ids)}"
+
+    def read_all_ranges(self):
+        """Reads every tag of the shared keys through each endpoint, after convergence."""
+        prefixes = {write.key[:-1] for write in self.writes if write.key.startswith("shared-")}
+        for index in range(len(self.endpoints)):
+            client = Client(self, index, 0)
+            for prefix in prefixes:
+                # A node of the endpoint may have been removed or destroyed.
+                for _ in range(RANGE_ATTEMPT_COUNT):
+                    if (range_read := client.read_range(prefix, 0, KEYS_PER_TAG)).is_complete:
+                        break
+                range_read.is_converged = True
+
     def repeat_step(self, step):
         try:
             while not self.is_stopped:
                 step()
-                time.sleep(0.01)
+                time.sleep(STEP_INTERVAL_SECONDS)
         except Exception as error:
             self.crashes.append(error)
             raise
 
     def record_ring(self):
         try:
-            ring = self.cluster.fetch_json(random.choice(self.members[:]), "/v1/ring", 0.5)
+            ring = self.cluster.fetch_json(random.choice(self.cluster.members[:]), "/v1/ring", 0.5)
         except (OSError, http.client.HTTPException):
             return
         time.sleep(0.05)
@@ -79,6 +110,7 @@ class Workload:
 class Client:
     def __init__(self, workload, index, seed):
         self.workload = workload
+        self.endpoint = workload.endpoints[index % len(workload.endpoints)]
         self.writer = f"writer-{index}"
         self.random = random.Random(seed * CLIENT_COUNT + index)
         self.connections = {}
@@ -89,12 +121,12 @@ class Client:
     def run_step(self):
         workload = self.workload
         if workload.writes_only_new_keys or self.random.random() < 0.1:
-            self.run_write(f"history-{next(workload.unique_ids)}", ttl_seconds=self.random.choice([None, 3600]))
+            self.run_write(workload.create_unique_key("history"), ttl_seconds=self.random.choice([None, 3600]))
             return
         first_index = int((time.monotonic() - workload.start_time) / KEY_ROTATION_SECONDS)
-        key = f"shared-{first_index + self.random.randrange(ACTIVE_KEY_COUNT)}"
+        key = workload.format_shared_key(first_index + self.random.randrange(ACTIVE_KEY_COUNT))
         ttl_seconds = self.random.choice([None] * 5 + [5])
-        kind = self.random.choices(["read", "old", "writer", "blind", "context"], [8, 2, 6, 2, 2])[0]
+        kind = self.random.choices(["read", "old", "writer", "blind", "context", "range"], [8, 2, 6, 2, 2, 1])[0]
         if kind == "read":
             self.run_read(key)
         elif kind == "old" and workload.writes:
@@ -105,12 +137,14 @@ class Client:
             self.run_write(key, ttl_seconds=ttl_seconds)
         elif kind == "context" and (context := self.run_read(key)):
             self.run_write(key, self.random.random() < 0.15, self.random.random() < 0.3, context, ttl_seconds)
+        elif kind == "range":
+            self.read_range(key[:-1], *sorted(self.random.choices(range(KEYS_PER_TAG), k=2)), overwritten_key=key)
 
     def send_command(self, *arguments):
-        """Returns the node and its reply, which is None after a network failure."""
-        cluster = self.workload.cluster
+        """Returns the node and its reply, which is None if the connection failed after the command was sent."""
+        cluster = self.endpoint
         skipped_names = cluster.paused_names if self.avoids_paused_nodes else ()
-        names = [name for name in self.workload.members[:] if name not in skipped_names]
+        names = [name for name in cluster.members[:] if name not in skipped_names]
         responsive_names = [name for name in names if self.retry_times.get(name, 0) < time.monotonic()]
         node = self.random.choice(responsive_names or names)
         try:
@@ -120,8 +154,9 @@ class Client:
         except OSError as error:
             if isinstance(error, TimeoutError) and self.avoids_paused_nodes:
                 self.retry_times[node] = time.monotonic() + CLIENT_TIMEOUT_SECONDS
-            if node in self.connections:
-                self.connections.pop(node).close()
+            if node not in self.connections:
+                return node, ErrorReply("UNSENT", str(error))
+            self.connections.pop(node).close()
             return node, None
 
     def send_read(self, key, *options):
@@ -139,36 +174,67 @@ class Client:
         context, read = self.send_read(key, *self.random.choice([[], [], ["STALE"]]))
         return read and (context, [value for value, _, _ in read.siblings])
 
+    def read_range(self, prefix, lower_index, upper_index, overwritten_key=None):
+        """Reads each page through another node. If `overwritten_key` is returned, writes it with its context."""
+        order, limit = self.random.choice(["ASC", "DESC"]), self.random.choice([1, 3, 100])
+        lower_key, upper_key = f"{prefix}{lower_index}", f"{prefix}{upper_index}"
+        range_read = RangeRead(lower_key, upper_key, order == "DESC", limit, time.monotonic())
+        query = ["KV.RANGE", get_hash_tag(prefix), "FROM", lower_key, "TO", upper_key, "ORDER", order, "LIMIT", limit]
+        cursor = None
+        while not range_read.is_complete:
+            start = time.monotonic()
+            node, reply = self.send_command(*query, *(["CURSOR", cursor] if cursor else []))
+            if not isinstance(reply, list):
+                break
+            cursor, entries = reply
+            page = [parse_read(key.decode(), start, result, f"KV.RANGE on {node}") for key, result in entries]
+            range_read.pages.append(page)
+            range_read.end, range_read.is_complete = time.monotonic(), cursor is None
+            for read, (_, (context, _, _)) in zip(page, entries):
+                if read.key == overwritten_key:
+                    self.run_write(read.key, context=(context, [value for value, _, _ in read.siblings]))
+        self.workload.ranges.append(range_read)
+        return range_read
+
     def run_write(self, key, is_delete=False, has_writer=False, context=None, ttl_seconds=None):
-        unique_id = next(self.workload.unique_ids)
-        write = Write(key, None if is_delete else f"value-{unique_id}", time.monotonic())
-        command = ["KV.DEL", key] if is_delete else ["KV.PUT", key, write.value]
+        fields = {}
         if has_writer:
             # Sequences are unique, and a tenth of them arrive out of order.
             is_late = context is None and self.random.random() < 0.1
-            write.writer, write.sequence = self.writer, unique_id if is_late else unique_id + 2**60
-            command += ["WRITER", write.writer, "SEQ", write.sequence]
+            fields = {"writer": self.writer, "sequence": next(self.workload.unique_ids) + (0 if is_late else 2**60)}
+        self.record_write(key, is_delete, context, ttl_seconds=None if is_delete else ttl_seconds, **fields)
+
+    def record_write(self, key, is_delete=False, context=None, **fields):
+        """Returns the write and its command. A write with a writer and an unknown outcome is retried once."""
+        write = Write(key, None if is_delete else f"value-{next(self.workload.unique_ids)}", time.monotonic(), **fields)
+        command = ["KV.DEL", key] if is_delete else ["KV.PUT", key, write.value]
+        command += ["WRITER", write.writer, "SEQ", write.sequence] if write.writer else []
+        command += ["EPOCH", write.epoch] if write.epoch else []
+        command += ["TTL", write.ttl_seconds] if write.ttl_seconds else []
         if context:
-            write.seen_values = context[1]
+            write.has_context, write.seen_values = True, context[1]
             command += ["CONTEXT", context[0]]
-        if ttl_seconds and not is_delete:
-            write.ttl_seconds = ttl_seconds
-            command += ["TTL", ttl_seconds]
         self.workload.writes.append(write)
-        write.outcome = self.send_write(command)
-        if has_writer and write.outcome in ("UNKNOWN", "UNAVAILABLE"):
-            retry_outcome = self.send_write(command)
+        write.outcome = self.send_attempt(write, command)
+        if write.writer and write.outcome in ("UNKNOWN", "UNAVAILABLE"):
+            retry_outcome = self.send_attempt(write, command)
             if retry_outcome in ACKNOWLEDGED:
                 write.outcome = retry_outcome
         write.end = time.monotonic()
+        return write, command
 
-    def send_write(self, command):
-        _, reply = self.send_command(*command)
-        return reply.code if isinstance(reply, ErrorReply) else reply or "UNKNOWN"
+    def send_attempt(self, write, command):
+        write.node, reply = self.send_command(*command)
+        outcome = reply or "UNKNOWN"
+        if isinstance(reply, ErrorReply):
+            outcome, write.error_message = reply.code, reply.message
+        # The Java client reports its own timeout as UNAVAILABLE.
+        write.has_unanswered_attempt |= outcome == "UNKNOWN" or (outcome, write.node) == ("UNAVAILABLE", "Java")
+        return outcome
 
 
 class RestartingClient(Client):
-    """Deletes or expires a high sequence, then writes low sequences until Weir has forgotten the high one."""
+    """A writer that loses its counter: it removes a high sequence, and then sends low ones."""
 
     def __init__(self, workload, index, seed):
         super().__init__(workload, index, seed)
@@ -180,47 +246,48 @@ class RestartingClient(Client):
             script = self.scripts.popleft()
             self.scripts.append(script if next(script, False) else self.run_script())
 
-    def write_sequence(self, key, sequence, is_delete=False, writer=None, **fields):
-        value = None if is_delete else f"value-{next(self.workload.unique_ids)}"
-        write = Write(key, value, time.monotonic(), writer=writer or self.writer, sequence=sequence, **fields)
-        command = ["KV.DEL", key] if is_delete else ["KV.PUT", key, value]
-        command += ["WRITER", write.writer, "SEQ", sequence, *(["TTL", write.ttl_seconds] if write.ttl_seconds else [])]
-        self.workload.writes.append(write)
-        return write, self.send_write(command)
-
-    def record_write(self, *arguments, **fields):
-        write, outcome = self.write_sequence(*arguments, **fields)
-        write.outcome, write.end = outcome, time.monotonic()
-        return write
+    def write_sequence(self, key, sequence, is_delete=False, **fields):
+        return self.record_write(key, is_delete, writer=self.writer, sequence=sequence, **fields)
 
     def run_script(self):
         """The life of one key. Yields True between its steps."""
-        key = f"restart-{next(self.workload.unique_ids)}"
+        key = self.workload.create_unique_key("restart")
         if self.random.random() < 0.5:
-            self.record_write(key, 1, writer="other-writer")
-        if self.random.random() < 0.5:
-            removals = [self.record_write(key, 2**40), self.record_write(key, 2**40 + 1, True)]
-        else:
-            removals = [self.record_write(key, 2**40, ttl_seconds=1)]
-        # A high sequence with an unknown outcome may arrive at any later time.
-        if any(write.outcome != "OK" for write in removals):
-            return
-        hidden_until = removals[-1].start + self.workload.grace_seconds - CLOCK_TOLERANCE_SECONDS
-        for sequence in itertools.count(1):
-            for _ in range(self.random.randrange(1, 6)):
-                yield True
-            write, outcome = self.write_sequence(key, sequence, generation=1, hidden_until=hidden_until)
-            # Until a quorum read shows that the high sequence is forgotten, it may have replaced this write.
-            write.outcome = f"UNCONFIRMED {outcome}"
-            _, read = self.send_read(key)
-            if outcome == "OK" and read:
-                if any(value == write.value for value, _, _ in read.siblings):
-                    write.outcome, write.end = outcome, time.monotonic()
-                    break
-                # Only counted: after storage.lookup_timeout_ms, a superseded write may be acknowledged.
-                write.outcome = "HIDDEN OK"
+            self.record_write(key, writer="other-writer", sequence=1)
+        restart = self.random.choice([self.restart_after_retention, self.restart_with_epoch])
+        epoch, sequence = yield from restart(key)
         for step in range(1, 9):
-            yield True
-            if self.random.random() < 0.2:
-                self.record_write(key, sequence + step, generation=1)
             self.send_read(key)
+            yield True
+            if self.random.random() < 0.3:
+                self.write_sequence(key, sequence + step, epoch=epoch)
+            elif epoch:
+                self.write_sequence(key, HIGH_SEQUENCE + 1 + step)
+
+    def restart_after_retention(self, key):
+        """Sends low sequences until the key forgets a delete or an expired value. Returns the epoch and sequence."""
+        is_delete = self.random.random() < 0.5
+        self.write_sequence(key, HIGH_SEQUENCE, is_delete, ttl_seconds=None if is_delete else 1)
+        for sequence in itertools.count(1):
+            yield from [True] * self.random.randrange(1, 6)
+            if self.write_sequence(key, sequence)[0].outcome == "OK":
+                return 0, sequence
+            self.send_read(key)
+
+    def restart_with_epoch(self, key):
+        """Retries a deleted value and sends low sequences for up to 5 grace periods, and then raises the epoch."""
+        original, command = self.write_sequence(key, HIGH_SEQUENCE)
+        if self.random.random() < 0.5 and (context := self.run_read(key)):
+            self.record_write(key, True, context)
+        else:
+            self.write_sequence(key, HIGH_SEQUENCE + 1, True)
+        end, sequences = time.monotonic() + self.random.uniform(0, 5) * self.workload.grace_seconds, itertools.count(2)
+        while original.outcome in ACKNOWLEDGED and time.monotonic() < end:
+            yield from [True] * self.random.randrange(1, 12)
+            if self.random.random() < 0.5:
+                self.send_command(*command)
+            else:
+                self.write_sequence(key, next(sequences))
+            self.send_read(key)
+        self.write_sequence(key, 1, epoch=1)
+        return 1, 1

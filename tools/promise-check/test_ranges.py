@@ -1,0 +1,37 @@
+"""Shows that the rules for range reads report each kind of violation."""
+
+import unittest
+
+from history import Conditions, Read, Write, check_history
+from ranges import RangeRead, check_pages, expand_ranges
+
+
+def list_violations(*pages, is_descending=False, is_complete=True):
+    """Keys a to e exist. The query selects b to d, two at a time."""
+    writes = [Write("{t}" + name, name, 0, 1, "OK") for name in "abcde"]
+    reads = [[Read("{t}" + name, 2, 3, "QUORUM", [(name, None, None)]) for name in page] for page in pages]
+    range_read = RangeRead("{t}b", "{t}d", is_descending, 2, 2, 3, reads, is_complete)
+    key_violations = check_history(writes, expand_ranges([range_read], writes), Conditions(20))
+    violations = [*check_pages(range_read), *key_violations]
+    return [violation.kind for violation in violations]
+
+
+class RangeTest(unittest.TestCase):
+    def test_accepts_short_and_empty_pages(self):
+        self.assertEqual(list_violations("b", "", "cd"), [])
+        self.assertEqual(list_violations("dc", "b", is_descending=True), [])
+
+    def test_reports_skipped_key(self):
+        for page in ("bc", "bd", "cd"):
+            self.assertEqual(list_violations(page), ["lost write"])
+
+    def test_checks_interrupted_range_up_to_its_last_key(self):
+        self.assertEqual(list_violations("bc", is_complete=False), [])
+        self.assertEqual(list_violations("dc", is_descending=True, is_complete=False), [])
+        self.assertEqual(list_violations("c", is_complete=False), ["lost write"])
+
+    def test_reports_wrong_order_bounds_and_limit(self):
+        self.assertEqual(list_violations("cb", "d"), ["range order"])
+        self.assertEqual(list_violations("bc", "cd"), ["range order"])
+        self.assertEqual(list_violations("bc", "de"), ["unselected key"])
+        self.assertEqual(list_violations("bcd"), ["range limit"])
