@@ -238,7 +238,7 @@ public final class StoreBenchmark {
   }
 
   private byte[] getExpectedValue(long writeSequence) {
-    int offset = (int) (Math.floorMod(writeSequence * 61, (long) randomBytes.length - valueBytes));
+    int offset = Math.floorMod(writeSequence * 61, randomBytes.length - valueBytes);
     return Arrays.copyOfRange(randomBytes, offset, offset + valueBytes);
   }
 
