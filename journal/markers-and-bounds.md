@@ -77,3 +77,10 @@ marker, it becomes a marker itself and replaces the retry that got `OK` just aft
 The decoder reads format 1 states in place. The first plan gave every replaced write a permanent marker, since that format does
 not say whether it had a TTL. That loses a write: a tombstone that one replica had not yet collected would become permanent there
 alone, and later replace a restarted sequence that the other two had acknowledged. Writes that were already replaced keep a finite bound.
+
+## A floor between a marker and its retry
+
+The model never has 256 writers, so it makes no writer floor. A retry with a longer TTL and the same rounded bound keeps the
+original's marker, but its own later timestamp. A floor between the two dropped the marker and kept the version, and the node
+stopped on a state that it could not encode. Giving the marker the later timestamp would make every retry change the state, so
+the merge drops a version together with its actor. A property test now merges retries and arbitrary contexts, and encodes each result.

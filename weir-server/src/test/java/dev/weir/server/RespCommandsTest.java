@@ -2,8 +2,16 @@ package dev.weir.server;
 
 import static dev.weir.server.RespTestClient.asList;
 import static dev.weir.server.RespTestClient.getValues;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
 import java.util.Arrays;
@@ -69,6 +77,35 @@ class RespCommandsTest extends SharedCluster {
     assertThat(client.call("GET", "reset")).isNull();
     assertThat(client.callForText("KV.PUT", "reset", "v", "EPOCH", "1"))
         .isEqualTo("-ERR EPOCH needs WRITER and SEQ");
+  }
+
+  /** Concurrent reads of such a key exceed their allowance, and wait for the read budget. */
+  @Test
+  void readsAKeyWithMuchMetadataInAPipeline() throws IOException {
+    for (int index = 0; index < Limits.UNMETERED_METADATA_ENTRY_COUNT * 2; index++) {
+      client.call("KV.DEL", "markers", "WRITER", "w" + index, "SEQ", "1");
+    }
+    assertThat(client.call("KV.PUT", "markers", "v")).isEqualTo("+OK");
+
+    client.appendRaw("GET markers\r\n".repeat(32)).flush();
+    for (int index = 0; index < 32; index++) {
+      assertThat(client.readReply()).isEqualTo("v");
+    }
+  }
+
+  @Test
+  void refusesAContextWithTooManyEntries() throws IOException {
+    VersionVector context =
+        IntStream.rangeClosed(0, Limits.MAX_CONTEXT_ENTRY_COUNT)
+            .mapToObj(index -> new Dot(new Actor(false, new byte[1]), 2L * index, 0))
+            .map(dot -> KeyState.ofWrite(Version.ofTombstone(dot, 1), VersionVector.EMPTY).vector())
+            .reduce(VersionVector.EMPTY, VersionVector::merge);
+    long clusterId =
+        cluster.getServer(0).queryNode(node -> node.getTopology().getView().getClusterId());
+    String token = new String(ContextToken.encode(clusterId, Key.of("gaps"), context), UTF_8);
+
+    assertThat(client.callForText("KV.PUT", "gaps", "v", "CONTEXT", token))
+        .isEqualTo("-TOOLARGE the context has 4097 entries; the limit is 4096");
   }
 
   @Test

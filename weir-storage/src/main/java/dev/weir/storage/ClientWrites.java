@@ -33,6 +33,9 @@ final class ClientWrites {
   private static final long MAX_UNMERGED_BYTES = 32 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 512;
 
+  /** Bounds how far unchecked writes can take a key past the limits of {@link WriteRule}. */
+  private static final int MAX_UNCHECKED_VERSION_COUNT = 256;
+
   /** A write that is in the log but not yet in the index. */
   private static final class Write extends OperationQueue.Operation {
     final PartitionKey key;
@@ -45,6 +48,9 @@ final class ClientWrites {
     boolean isAnswered;
     @Nullable Write nextOfKey;
     Write lastOfKey = this;
+
+    /** The most versions that this write and those before it in its key's list can add. */
+    int addedVersionCount = 1;
 
     Write(
         PartitionKey key,
@@ -62,7 +68,16 @@ final class ClientWrites {
     }
 
     long getHeapBytes() {
-      return delta.getValueBytes() + WRITE_OVERHEAD_BYTES;
+      return delta.getValueBytes() + (long) WRITE_OVERHEAD_BYTES * delta.vector().countEntries();
+    }
+
+    /** Returns the {@link #addedVersionCount} of a write of {@code next} that follows this one. */
+    int countVersionsThrough(KeyState next) {
+      return addedVersionCount
+          + (next.vector().covers(delta.versions().get(0))
+                  || delta.vector().covers(next.versions().get(0))
+              ? 0
+              : 1);
     }
   }
 
@@ -70,6 +85,7 @@ final class ClientWrites {
   private final KeyIndex index;
   private final CommitLog log;
   private final DeltaWriter writer;
+  private final MetadataBudget metadataBudget;
   private final long timeoutNanos;
   private final OperationQueue<Write> unmergedWrites = new OperationQueue<>();
   private final ArrayDeque<Write> unansweredWrites = new ArrayDeque<>();
@@ -87,6 +103,7 @@ final class ClientWrites {
     this.index = index;
     this.log = log;
     this.writer = writer;
+    this.metadataBudget = new MetadataBudget(resources.loop::getNanos);
     this.timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(resources.settings.get(StorageSettings.LOOKUP_TIMEOUT_MS));
   }
@@ -122,9 +139,19 @@ final class ClientWrites {
       return;
     }
     Write firstWrite = firstWriteByKey.isEmpty() ? null : firstWriteByKey.get(key);
+    if (metadataBudget.isStillRefused(key)) {
+      refuseOverBudget(callback);
+      return;
+    }
     KeyState current = firstWrite == null ? index.getCachedState(key) : null;
     if (current != null) {
-      writer.applyDelta(key, current, false, delta, origin, callback);
+      int chargedCount = MetadataBudget.countChargedEntries(current, delta);
+      if (metadataBudget.tryStartWrite(key, chargedCount)) {
+        writer.applyDelta(key, current, false, delta, origin, callback);
+        metadataBudget.finishWrite(chargedCount);
+      } else {
+        refuseOverBudget(callback);
+      }
       return;
     }
     if (firstWrite == null && index.isAbsentFromDatabase(key)) {
@@ -133,6 +160,7 @@ final class ClientWrites {
     }
     long watermarkMs = index.getWatermarkMs(key.partitionIndex());
     if (unmergedBytes > MAX_UNMERGED_BYTES || WriteRule.isBelowWatermark(delta, watermarkMs)) {
+
       writer.refuseWrite(callback);
       return;
     }
@@ -143,6 +171,7 @@ final class ClientWrites {
     unmergedWrites.addOperation(write);
     unmergedBytes += write.getHeapBytes();
     if (firstWrite != null) {
+      write.addedVersionCount = firstWrite.lastOfKey.countVersionsThrough(delta);
       firstWrite.lastOfKey.nextOfKey = write;
       firstWrite.lastOfKey = write;
     } else {
@@ -158,6 +187,10 @@ final class ClientWrites {
     if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
       submitLookups();
     }
+  }
+
+  private void refuseOverBudget(Consumer<ApplyResult> callback) {
+    resources.mailbox.post(() -> callback.accept(ApplyResult.METADATA_BUDGET_EXCEEDED));
   }
 
   /** Returns whether a lookup has timed out and is still running, so that another would too. */
@@ -218,40 +251,66 @@ final class ClientWrites {
         write.nextOfKey.lastOfKey = write.lastOfKey;
         firstWriteByKey.put(key, write.nextOfKey);
       }
-      mergeWrite(write, index.getCurrentState(key, storedState));
+      mergeWrite(write, storedState);
     }
   }
 
-  private void mergeWrite(Write write, KeyState current) {
+  private void mergeWrite(Write write, KeyState storedState) {
     if (write.isAnswered) {
-      index.mergeDelta(write.key, current, write.delta);
+      index.mergeDelta(write.key, index.getCurrentState(write.key, storedState), write.delta);
       answeredUnmergedCount--;
     } else {
       write.isAnswered = true;
-      // The write was logged, so a watermark that has passed it since must not refuse it.
-      long watermarkMs =
-          Math.min(
-              index.getWatermarkMs(write.key.partitionIndex()),
-              write.delta.versions().get(0).horizonMs());
-      WriteRule.Decision decision =
-          WriteRule.decideWrite(current, write.delta, write.origin, watermarkMs);
-      long sequence = write.position.sequence();
-      if (decision.loggedDelta() != null) {
-        index.replaceState(write.key, current, decision.state());
-      } else {
-        index.cacheLoadedState(write.key, current);
-        if (!current.merge(write.delta).equals(current)) { // A replay must not store it either.
-          resources.records.appendRefusal(log, write.deltaAddress);
-        }
-        sequence = resources.logWriter.getLastSequence();
+      if (!tryDecideWithinBudget(write, storedState)) {
+        resources.records.appendRefusal(log, write.deltaAddress);
+        // A replay has no budget and may store it, so its outcome is unknown.
+        writer.answerWhenDurable(
+            resources.logWriter.getLastSequence(), ApplyResult.FAILED, write.callback);
       }
-      writer.answerWhenDurable(sequence, decision.result(), write.callback);
     }
     unmergedBytes -= write.getHeapBytes();
     unmergedWrites.finishOperation(write);
   }
 
+  private boolean tryDecideWithinBudget(Write write, KeyState storedState) {
+    if (metadataBudget.isStillRefused(write.key)) {
+      return false;
+    }
+    KeyState current = index.getCurrentState(write.key, storedState);
+    int chargedCount = MetadataBudget.countChargedEntries(current, write.delta);
+    if (!metadataBudget.tryStartWrite(write.key, chargedCount)) {
+      return false;
+    }
+    decideLoggedWrite(write, current);
+    metadataBudget.finishWrite(chargedCount);
+    return true;
+  }
+
+  private void decideLoggedWrite(Write write, KeyState current) {
+    // The write was logged, so a watermark that has passed it since must not refuse it.
+    long watermarkMs =
+        Math.min(
+            index.getWatermarkMs(write.key.partitionIndex()),
+            write.delta.versions().get(0).horizonMs());
+    WriteRule.Decision decision =
+        WriteRule.decideWrite(current, write.delta, write.origin, watermarkMs);
+    long sequence = write.position.sequence();
+    if (decision.loggedDelta() != null) {
+      index.replaceState(write.key, current, decision.state());
+    } else {
+      index.cacheLoadedState(write.key, current);
+      if (!current.merge(write.delta).equals(current)) { // A replay must not store it either.
+        resources.records.appendRefusal(log, write.deltaAddress);
+      }
+      sequence = resources.logWriter.getLastSequence();
+    }
+    writer.answerWhenDurable(sequence, decision.result(), write.callback);
+  }
+
   private void answerUnchecked(Write write) {
+    if (write.addedVersionCount > MAX_UNCHECKED_VERSION_COUNT) {
+      return; // Its lookup answers it.
+    }
     write.isAnswered = true;
     answeredUnmergedCount++;
     writer.answerWhenDurable(write.position.sequence(), ApplyResult.DURABLE, write.callback);

@@ -38,7 +38,7 @@ final class RepairWrites {
       this.key = key;
       this.delta = delta;
       this.callback = callback;
-      this.byteCount = delta.getValueBytes() + WRITE_OVERHEAD_BYTES;
+      this.byteCount = delta.getCostBytes() + WRITE_OVERHEAD_BYTES;
     }
   }
 

@@ -153,11 +153,19 @@ final class DeltaFactory {
     if (token == null) {
       return VersionVector.EMPTY;
     }
+    VersionVector replaced;
     try {
-      return ContextToken.decode(clusterId, request.key(), token, timestampMs);
+      replaced = ContextToken.decode(clusterId, request.key(), token, timestampMs);
     } catch (IllegalArgumentException e) {
       throw createContextRefusal();
     }
+    if (replaced.countEntries() > Limits.MAX_CONTEXT_ENTRY_COUNT) {
+      throw new RefusedException(
+          ErrorCode.TOOLARGE,
+          "the context has %d entries; the limit is %d"
+              .formatted(replaced.countEntries(), Limits.MAX_CONTEXT_ENTRY_COUNT));
+    }
+    return replaced;
   }
 
   private static RefusedException createContextRefusal() {

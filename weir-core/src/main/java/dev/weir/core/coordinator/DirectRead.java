@@ -79,12 +79,12 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     } else if (service.votes.getVote(partitionIndex) != startVote
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
-    } else if (state.getValueBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
+    } else if (state.getCostBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
       reservation =
           service.coordinator.readBudget.reserve(
-              state.getValueBytes(), () -> runStep(() -> readStore(Long.MAX_VALUE)));
+              state.getCostBytes(), () -> runStep(() -> readStore(Long.MAX_VALUE)));
     } else {
-      ReadResult result = state.getValueBytes() > maxValueBytes ? null : createResult(state);
+      ReadResult result = state.getCostBytes() > maxValueBytes ? null : createResult(state);
       succeed(new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result));
     }
   }

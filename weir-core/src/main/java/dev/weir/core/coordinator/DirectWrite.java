@@ -86,7 +86,11 @@ final class DirectWrite extends Operation<Long> {
               ErrorCode.SUPERSEDED,
               DeltaFactory.describeSuperseded(
                   dot, result.currentEpoch(), result.currentSequence()));
-      case SUPERSEDED_UNTIL_WATERMARK, TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> succeed(Vote.NONE);
+      case SUPERSEDED_UNTIL_WATERMARK,
+          TOO_MANY_SIBLINGS,
+          TOO_MUCH_METADATA,
+          METADATA_BUDGET_EXCEEDED ->
+          succeed(Vote.NONE);
       case FAILED -> expire();
     }
   }

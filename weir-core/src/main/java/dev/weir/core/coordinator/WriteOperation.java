@@ -147,7 +147,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
       }
       case SUPERSEDED, SUPERSEDED_UNTIL_WATERMARK -> recordRefusal(reply.result());
-      case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA -> {
+      case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
           recordRefusal(reply.result());
@@ -161,13 +161,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   private static String describeLimit(ApplyResult.Status status) {
+    if (status == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
+      return "keys with more than "
+          + Limits.UNMETERED_METADATA_ENTRY_COUNT
+          + " metadata entries are being written too often; retry later, and reuse writer ids";
+    }
     return status == ApplyResult.Status.TOO_MANY_SIBLINGS
         ? "the key has "
             + Limits.MAX_SIBLING_COUNT
             + " siblings; read it and write with its context to resolve them"
         : "the key has "
             + Limits.MAX_METADATA_ENTRY_COUNT
-            + " metadata entries of recent writes; reuse writer ids, or retry when older entries are collected";
+            + " metadata entries; reuse writer ids, or read it later and write with its context";
   }
 
   private void recordRefusal(ApplyResult result) {
@@ -242,6 +247,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
         && (refusal.status() == ApplyResult.Status.TOO_MANY_SIBLINGS
             || refusal.status() == ApplyResult.Status.TOO_MUCH_METADATA)) {
       failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
+    } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
+      failAsRefused(ErrorCode.OVERLOADED, describeLimit(refusal.status()));
     } else if (refusal != null) {
       failAsRefused(
           ErrorCode.SUPERSEDED,
@@ -267,7 +274,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Returns whether a stored copy can change what reads show, despite the refusal. */
   private boolean mayCopyTakeEffect() {
     return hasContext
-        || (refusal != null && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
+        || (refusal != null
+            && (refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
+                || refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED));
   }
 
   private void failAsRefused(ErrorCode code, String reason) {

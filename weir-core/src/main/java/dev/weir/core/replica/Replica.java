@@ -221,8 +221,8 @@ public final class Replica {
       ReadStatus status,
       long watermarkMs,
       KeyState storedState) {
-    long valueBytes = storedState.getValueBytes();
-    long omittedBytes = valueBytes > read.maxValueBytes() ? valueBytes : 0;
+    long costBytes = storedState.getCostBytes();
+    long omittedBytes = costBytes > read.maxValueBytes() ? costBytes : 0;
     KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState;
     var reply = new ReadReply(read.requestId(), epoch, status, watermarkMs, state, omittedBytes);
     boolean isLarge = reply.state().getValueBytes() > ReplicaProtocol.MAX_SMALL_READ_REPLY_BYTES;

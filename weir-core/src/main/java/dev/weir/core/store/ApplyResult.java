@@ -12,6 +12,8 @@ public record ApplyResult(Status status, long currentEpoch, long currentSequence
       new ApplyResult(Status.TOO_MANY_SIBLINGS, 0, 0);
   public static final ApplyResult TOO_MUCH_METADATA =
       new ApplyResult(Status.TOO_MUCH_METADATA, 0, 0);
+  public static final ApplyResult METADATA_BUDGET_EXCEEDED =
+      new ApplyResult(Status.METADATA_BUDGET_EXCEEDED, 0, 0);
   public static final ApplyResult FAILED = new ApplyResult(Status.FAILED, 0, 0);
 
   public static ApplyResult ofSuperseded(long currentEpoch, long currentSequence) {
@@ -33,6 +35,8 @@ public record ApplyResult(Status status, long currentEpoch, long currentSequence
     TOO_MANY_SIBLINGS,
     /** The write would exceed the limit of metadata entries. Nothing was stored. */
     TOO_MUCH_METADATA,
+    /** Keys with much metadata are being written too often. Nothing was stored. */
+    METADATA_BUDGET_EXCEEDED,
     /** Disk error, full disk, full queue or a horizon below the watermark. */
     FAILED
   }

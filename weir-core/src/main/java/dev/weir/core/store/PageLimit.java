@@ -35,6 +35,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
                   new ReadTime(input.readLong(), input.readLong(), input.readLong())));
 
   private static final int METADATA_BYTES_PER_ACTOR = 64;
+  private static final int MAX_METADATA_PAGE_BYTES = 2 << 20;
 
   /** The size of a page that is being filled. */
   public static final class Counter {
@@ -53,7 +54,8 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
       byteCount +=
           key.getBytes().length
               + limit.countLiveBytes(state)
-              + (long) METADATA_BYTES_PER_ACTOR * state.vector().getActorCount();
+              + (long) METADATA_BYTES_PER_ACTOR * state.vector().getActorCount()
+              + (state.getCostBytes() - state.getValueBytes());
     }
 
     public boolean isFull() {
@@ -64,9 +66,10 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
     }
   }
 
+  /** Returns the limit of a page without values, which only large metadata ends early. */
   public static PageLimit ofKeyCount(int keyCount) {
     return new PageLimit(
-        keyCount, Integer.MAX_VALUE, Integer.MAX_VALUE, ReadTime.ofWallTime(Long.MAX_VALUE));
+        keyCount, Integer.MAX_VALUE, MAX_METADATA_PAGE_BYTES, ReadTime.ofWallTime(Long.MAX_VALUE));
   }
 
   /**

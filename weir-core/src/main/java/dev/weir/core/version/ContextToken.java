@@ -1,6 +1,7 @@
 package dev.weir.core.version;
 
 import dev.weir.core.codec.Wire;
+import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -43,7 +44,16 @@ public final class ContextToken {
         || input.getLong(bodyLength) != computeChecksum(clusterId, key, bytes, bodyLength)) {
       throw new IllegalArgumentException("checksum mismatch");
     }
-    int formatVersion = input.writerIndex(bodyLength).readByte();
+    VersionVector context = decodeBody(input.writerIndex(bodyLength), timestampMs);
+    for (Coverage coverage : context.coverages) {
+      KeyStateCodec.requireValid(
+          coverage.actor().id().length <= Limits.MAX_WRITER_BYTES, "actor length");
+    }
+    return context;
+  }
+
+  private static VersionVector decodeBody(ByteBuf input, long timestampMs) {
+    int formatVersion = input.readByte();
     try {
       return switch (formatVersion) {
         case 1 -> Format1.decodeVector(input, timestampMs);

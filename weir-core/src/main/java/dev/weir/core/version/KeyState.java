@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import dev.weir.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeyState(VersionVector vector, List<Version> versions) {
   public static final KeyState EMPTY = new KeyState(VersionVector.EMPTY, List.of());
+
+  private static final long COST_BYTES_PER_ENTRY = 512;
 
   /** One list class for the usual sizes keeps the calls on the write path monomorphic. */
   public KeyState {
@@ -76,6 +79,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
       if (findVersion(version.dot()) == null && !vector.covers(version)) {
         merged.add(version);
       }
+    }
+    if (!mergedVector.floors.isEmpty()) {
+      // A retry can be later than its marker, and a floor that drops the marker replaces both.
+      merged.removeIf(version -> mergedVector.findIndex(version.dot().actor()) < 0);
     }
     if (merged.size() > 1) {
       merged.sort((left, right) -> left.dot().compareTo(right.dot()));
@@ -164,11 +171,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /** Counts the versions, markers and ranges, which determine the cost of an operation. */
   public int countMetadataEntries() {
-    int count = versions.size();
-    for (int i = 0; i < vector.coverages.size(); i++) {
-      count += vector.coverages.get(i).getEntryCount();
-    }
-    return count;
+    return versions.size() + vector.countEntries();
   }
 
   /** Returns the total length of the values, loaded or not. */
@@ -179,6 +182,16 @@ public record KeyState(VersionVector vector, List<Version> versions) {
       total += version.valueLength();
     }
     return total;
+  }
+
+  /** Counts the metadata entries beyond those that an ordinary key can have. */
+  public int countExcessEntries() {
+    return Math.max(0, countMetadataEntries() - Limits.UNMETERED_METADATA_ENTRY_COUNT);
+  }
+
+  /** Returns {@link #getValueBytes} plus the equivalent, in CPU time, of any excess metadata. */
+  public long getCostBytes() {
+    return getValueBytes() + COST_BYTES_PER_ENTRY * countExcessEntries();
   }
 
   public boolean isEmpty() {

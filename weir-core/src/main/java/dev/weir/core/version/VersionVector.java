@@ -45,6 +45,15 @@ public final class VersionVector {
     return coverages.size();
   }
 
+  /** Counts the markers and ranges. */
+  public int countEntries() {
+    int count = 0;
+    for (int i = 0; i < coverages.size(); i++) {
+      count += coverages.get(i).getEntryCount();
+    }
+    return count;
+  }
+
   public boolean isEmpty() {
     return coverages.isEmpty() && floors.isEmpty();
   }

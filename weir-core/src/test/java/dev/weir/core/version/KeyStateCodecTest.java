@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weir.core.Fuzzer;
+import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -95,6 +96,38 @@ class KeyStateCodecTest {
           assertThat(KeyStateCodec.decodeVector(encoded)).isEqualTo(context);
         });
     assertThat(decodedCount).hasPositiveValue();
+  }
+
+  /** A store that cannot encode a merged state can neither write a checkpoint nor restart. */
+  @Property(seed = "4", tries = 3_000)
+  void mergesOfRetriesAndArbitraryContextsRoundTrip(@ForAll long seed) {
+    var random = new Random(seed);
+    KeyState[] states = {KeyState.EMPTY, KeyState.EMPTY, KeyState.EMPTY};
+    for (int step = 0; step < 30; step++) {
+      int index = random.nextInt(states.length);
+      KeyState other =
+          random.nextInt(3) == 0
+              ? states[random.nextInt(states.length)]
+              : RandomStates.createArbitraryWrite(random);
+      KeyState state = states[index].merge(other);
+      VersionVector context =
+          ReadContext.createContext(
+              state, random.nextInt(12), ReadTime.ofWallTime(random.nextInt(12)));
+
+      assertThat(roundTrip(KeyStateCodec.WITH_VALUES, state)).isEqualTo(state);
+      assertThat(ContextToken.decode(1, KEY, ContextToken.encode(1, KEY, context), 9))
+          .isEqualTo(context);
+      states[index] = state;
+    }
+  }
+
+  @Test
+  void tokenWithOversizedActorIsRefused() {
+    var dot = new Dot(new Actor(true, new byte[Limits.MAX_WRITER_BYTES + 1]), 1, 0);
+    byte[] token =
+        ContextToken.encode(1, KEY, VersionVector.of(WriterCoverage.of(new Marker(dot, 1, 1))));
+
+    assertThatIllegalArgumentException().isThrownBy(() -> ContextToken.decode(1, KEY, token, 9));
   }
 
   /** This form is the body of a delta record in the log. */

@@ -115,6 +115,18 @@ class KeyStateTest {
   }
 
   @Test
+  void floorThatDropsAMarkerReplacesItsLaterRetry() {
+    KeyState state =
+        createExpiringWrite(1, 100, 50_000).merge(createExpiringWrite(1, 2_000, 52_000));
+    for (int index = 0; index < ReadContext.RETAINED_WRITER_COUNT; index++) {
+      state = state.merge(createWriterWrite("writer" + index, 1, "v", 200));
+    }
+
+    assertThat(getValues(state.merge(createContextWrite(state, "new", 3_000))))
+        .containsExactly("new");
+  }
+
+  @Test
   void madeUpFloorCoversNoLaterWrite() {
     var context = new VersionVector(List.of(), new Floors(FAR_FUTURE_MS, FAR_FUTURE_MS, 0));
     KeyState delete = KeyState.ofWrite(Version.ofTombstone(generateDot(generator), 100), context);

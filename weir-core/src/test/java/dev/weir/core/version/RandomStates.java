@@ -49,4 +49,27 @@ final class RandomStates {
     }
     return states;
   }
+
+  /** Returns a write that may repeat a dot with other times, and whose context no read gave. */
+  static KeyState createArbitraryWrite(Random random) {
+    VersionVector context = VersionVector.EMPTY;
+    if (random.nextInt(4) == 0) {
+      context =
+          new VersionVector(
+              List.of(Coverage.of(createArbitraryVersion(random), random.nextInt(12))),
+              random.nextBoolean()
+                  ? Floors.NONE
+                  : new Floors(random.nextInt(6), random.nextInt(6), random.nextInt(12)));
+    }
+    Version version = createArbitraryVersion(random);
+    return KeyState.ofWrite(version, (version.timestampMs() + random.nextInt(3)) | 3, context);
+  }
+
+  private static Version createArbitraryVersion(Random random) {
+    var actor = new Actor(random.nextInt(4) > 0, new byte[] {(byte) random.nextInt(2)});
+    var dot = new Dot(actor, random.nextInt(3), actor.isWriter() ? random.nextInt(2) : 0);
+    long timestampMs = 2L + random.nextInt(6);
+    return Version.ofValue(dot, timestampMs, timestampMs + random.nextInt(3), new byte[1])
+        .withStamp(timestampMs, timestampMs - random.nextInt(3));
+  }
 }

@@ -148,7 +148,7 @@ final class SyncProtocol {
 
   /** Returns the scheduler's and the window's cost of moving one key's state. */
   static long computeTransferCost(Key key, KeyState state) {
-    return METADATA_COST_BYTES + key.getBytes().length + state.getValueBytes();
+    return METADATA_COST_BYTES + key.getBytes().length + state.getCostBytes();
   }
 
   private static <Q, R> RpcMethod<Q, R> createMethod(
