@@ -7,7 +7,6 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
-import dev.weir.core.scheduler.QueueState;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.DiskLineage;
@@ -225,18 +224,6 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(3));
     measureFor(Duration.ofSeconds(10));
     assertThat(completedBytes.get(WorkClass.CATCH_UP)).isLessThan(11 * MIB);
-  }
-
-  @Test
-  void tellsThrottledQueueFromBlockedQueue() {
-    startScheduler(Map.of());
-    startBackgroundWork(WorkClass.HANDOFF);
-    startBackgroundWork(WorkClass.TRANSFER);
-    scheduler.submit(WorkClass.REBUILD, 0, CompletableFuture::new);
-    measureFor(Duration.ofSeconds(3));
-    assertThat(scheduler.getQueueState(WorkClass.TRANSFER)).isEqualTo(QueueState.THROTTLED);
-    assertThat(scheduler.getQueueState(WorkClass.REBUILD)).isEqualTo(QueueState.BLOCKED);
-    assertThat(scheduler.getQueueState(WorkClass.BACKUP)).isEqualTo(QueueState.CLEAR);
   }
 
   @Test

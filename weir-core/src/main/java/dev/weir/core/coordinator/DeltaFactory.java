@@ -46,7 +46,7 @@ final class DeltaFactory {
   /**
    * Builds the delta again after a node refused the times of {@code previous}. It keeps its dot, so
    * that a context which saw an earlier copy replaces it. Only a generated dot with a new horizon
-   * does not: a floor may already cover the previous dot, so a new one replaces that.
+   * does not, because a floor may already cover it; no node may then hold {@code previous}.
    *
    * @throws RefusedException as {@link #createDelta(long, WriteRequest)} does
    */
@@ -71,10 +71,7 @@ final class DeltaFactory {
       DotGenerator.Generated generated =
           dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
       dot = generated.dot();
-      replaced =
-          replaced
-              .merge(generated.expired())
-              .merge(previous == null ? VersionVector.EMPTY : previous.vector());
+      replaced = replaced.merge(generated.expired());
     } else {
       dot =
           DotGenerator.createWriterDot(

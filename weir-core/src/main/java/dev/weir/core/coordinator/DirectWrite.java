@@ -91,7 +91,7 @@ final class DirectWrite extends Operation<Long> {
           TOO_MUCH_METADATA,
           METADATA_BUDGET_EXCEEDED ->
           succeed(Vote.NONE);
-      case FAILED -> expire();
+      case NOT_ADMITTED, FAILED -> expire();
     }
   }
 

@@ -42,6 +42,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The requests sent, with any stamp, that no node has refused. */
   private int possibleCopyCount;
 
+  /**
+   * Another node has accepted the write's horizon. This node's own can be old, after a rollback,
+   * and then lets a marker that has ended refuse the write.
+   */
+  private boolean isHorizonConfirmed;
+
   /** Whether every replica was usable at the start, and got the write. */
   private boolean reachedAllReplicas;
 
@@ -78,15 +84,21 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
   private void restampWrite(long nowNanos) {
-    attempts.clear();
-    refusal = null;
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // The horizon decides what replaces the write, so its copies keep the same one if they can.
     long horizonMs = delta.versions().get(0).horizonMs();
     if (possibleCopyCount > 0
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
       time = new WriteTime(time.stampMs(), horizonMs, time.maxStampMs(), time.wallMs());
+    } else if (possibleCopyCount > 0 && Objects.requireNonNull(request).writer() == null) {
+      // It would need a new dot, which a context that saw a stored copy does not replace.
+      if (!hasPendingAttempt()) {
+        expire();
+      }
+      return;
     }
+    attempts.clear();
+    refusal = null;
     try {
       delta =
           deltaFactory.restampDelta(
@@ -141,6 +153,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
       restampWrite(nowNanos);
       return;
     }
+    isHorizonConfirmed |=
+        status != ApplyResult.Status.FAILED
+            && status != ApplyResult.Status.NOT_ADMITTED
+            && !attempt.peer.getId().equals(dispatcher.context.selfId());
     switch (status) {
       case DURABLE -> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
@@ -155,7 +171,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
           fallbackLimit = status;
         }
       }
-      case FAILED -> checkEpoch(attempt, reply.epoch());
+      case NOT_ADMITTED, FAILED -> checkEpoch(attempt, reply.epoch());
     }
     advanceIfActive(nowNanos);
   }
@@ -203,7 +219,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - startNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      if (!mayStillSucceed && !(mayCopyTakeEffect() && hasPendingAttempt())) {
+      if (!mayStillSucceed && (isRefusalFinal() || !hasPendingAttempt())) {
         expire();
       }
       return;
@@ -271,16 +287,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
-  /** Returns whether a stored copy can change what reads show, despite the refusal. */
-  private boolean mayCopyTakeEffect() {
-    return hasContext
-        || (refusal != null
-            && (refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
-                || refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED));
+  /** Returns false while a stored copy may change what reads show, despite the refusal. */
+  private boolean isRefusalFinal() {
+    boolean mayCopyTakeEffect =
+        hasContext
+            || (refusal != null
+                && (refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
+                    || refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED));
+    return isHorizonConfirmed && !(mayCopyTakeEffect && possibleCopyCount > 0);
   }
 
   private void failAsRefused(ErrorCode code, String reason) {
-    if (mayCopyTakeEffect() && possibleCopyCount > 0) {
+    if (!isRefusalFinal()) {
       fail(
           ErrorCode.UNAVAILABLE,
           "a node refused the write, but it may still take effect; read the key again: " + reason);

@@ -102,7 +102,7 @@ public final class Replica {
     boolean isUnchecked =
         !context.stamps().hasHeardFromPeer() && coordinator.equals(context.selfId());
     if (isUnchecked || (!isOwner && !isActiveMember())) {
-      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.FAILED);
+      sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;
     }
     Version version = write.delta().versions().get(0);

@@ -62,54 +62,26 @@ public final class Scheduler {
   /** From this maintenance backlog on, urgent work is held to the routine limit too. */
   private static final double MAX_URGENT_BACKLOG = 0.5;
 
-  /** A step that is queued for longer makes its class {@link QueueState#THROTTLED}. */
-  private static final long THROTTLED_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** How long that state lasts after such a step, and how long a step may take to complete. */
-  private static final long QUEUE_STATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Step<?>> steps = new ArrayDeque<>();
     final TokenBucket floor = new TokenBucket();
 
-    /** When each running step started, oldest first. */
-    final Queue<Long> startTimesNanos = new ArrayDeque<>();
-
+    int runningCount;
     long admittedCount;
     long admittedBytes;
-    long throttledUntilNanos;
 
-    ClassQueue(WorkClass workClass, long nowNanos) {
+    ClassQueue(WorkClass workClass) {
       this.workClass = workClass;
-      this.throttledUntilNanos = nowNanos;
-    }
-
-    QueueState getState(long nowNanos) {
-      if (!startTimesNanos.isEmpty()
-          && nowNanos - startTimesNanos.element() > QUEUE_STATE_WINDOW_NANOS) {
-        return QueueState.BLOCKED;
-      }
-      return throttledUntilNanos - nowNanos > 0
-              || (!steps.isEmpty() && steps.element().isDelayed(nowNanos))
-          ? QueueState.THROTTLED
-          : QueueState.CLEAR;
     }
 
     boolean isFloorAvailable() {
-      return startTimesNanos.isEmpty() && floor.hasTokens();
+      return runningCount == 0 && floor.hasTokens();
     }
   }
 
   private record Step<T>(
-      long costBytes,
-      long submitNanos,
-      Supplier<CompletableFuture<T>> action,
-      CompletableFuture<T> result) {
-    boolean isDelayed(long nowNanos) {
-      return nowNanos - submitNanos > THROTTLED_AFTER_NANOS;
-    }
-  }
+      long costBytes, Supplier<CompletableFuture<T>> action, CompletableFuture<T> result) {}
 
   private final EventLoop loop;
   private final Store store;
@@ -141,8 +113,7 @@ public final class Scheduler {
       buckets.put(priority, new TokenBucket());
     }
     lastRefillNanos = loop.getNanos();
-    queues =
-        Arrays.stream(WorkClass.values()).map(it -> new ClassQueue(it, loop.getNanos())).toList();
+    queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
   public void start() {
@@ -161,9 +132,7 @@ public final class Scheduler {
   public <T> CompletableFuture<T> submit(
       WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
     var result = new CompletableFuture<T>();
-    getQueue(workClass)
-        .steps
-        .add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), loop.getNanos(), step, result));
+    getQueue(workClass).steps.add(new Step<>(Math.max(MIN_COST_BYTES, costBytes), step, result));
     requestDispatch();
     return result;
   }
@@ -189,10 +158,6 @@ public final class Scheduler {
     writeNanos.accept(latencyNanos);
   }
 
-  public QueueState getQueueState(WorkClass workClass) {
-    return getQueue(workClass).getState(loop.getNanos());
-  }
-
   public SchedulerStatus getStatus() {
     RateController.Interval last = controller.getLastInterval();
     return new SchedulerStatus(
@@ -209,7 +174,7 @@ public final class Scheduler {
                     new SchedulerStatus.ClassStatus(
                         queue.workClass,
                         queue.steps.size(),
-                        queue.startTimesNanos.size(),
+                        queue.runningCount,
                         queue.admittedCount,
                         queue.admittedBytes))
             .toList());
@@ -283,18 +248,14 @@ public final class Scheduler {
 
   private <T> void startStep(ClassQueue queue, Step<T> step) {
     chargeBytes(queue, step.costBytes());
-    long nowNanos = loop.getNanos();
-    if (step.isDelayed(nowNanos)) {
-      queue.throttledUntilNanos = nowNanos + QUEUE_STATE_WINDOW_NANOS;
-    }
     queue.admittedCount++;
-    queue.startTimesNanos.add(nowNanos);
+    queue.runningCount++;
     runningBytes += step.costBytes();
     CompletableFuture.completedFuture(step.action())
         .thenCompose(Supplier::get)
         .whenComplete(
             (value, failure) -> {
-              queue.startTimesNanos.remove(nowNanos);
+              queue.runningCount--;
               runningBytes -= step.costBytes();
               requestDispatch();
               if (failure == null) {

@@ -14,6 +14,7 @@ public record ApplyResult(Status status, long currentEpoch, long currentSequence
       new ApplyResult(Status.TOO_MUCH_METADATA, 0, 0);
   public static final ApplyResult METADATA_BUDGET_EXCEEDED =
       new ApplyResult(Status.METADATA_BUDGET_EXCEEDED, 0, 0);
+  public static final ApplyResult NOT_ADMITTED = new ApplyResult(Status.NOT_ADMITTED, 0, 0);
   public static final ApplyResult FAILED = new ApplyResult(Status.FAILED, 0, 0);
 
   public static ApplyResult ofSuperseded(long currentEpoch, long currentSequence) {
@@ -37,6 +38,8 @@ public record ApplyResult(Status status, long currentEpoch, long currentSequence
     TOO_MUCH_METADATA,
     /** Keys with much metadata are being written too often. Nothing was stored. */
     METADATA_BUDGET_EXCEEDED,
+    /** The node did not pass the write to its store. */
+    NOT_ADMITTED,
     /** Disk error, full disk, full queue or a horizon below the watermark. */
     FAILED
   }

@@ -4,6 +4,7 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.backup.BackupPage;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -31,6 +32,22 @@ class CollectionLagTest extends SingleKeyScenario {
     replicas.forEach(SimulatedHost::start);
 
     assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void coordinatorWithOldHorizonDoesNotReportRestartedSequenceAsSuperseded() {
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    fixture.deleteKey(second, KEY, 200);
+    fixture.runSeconds(1);
+    first.getLoop().pause();
+    cluster.isolateHost(first);
+    cluster.startClone(first, first.getDisk().getImage().copy());
+    fixture.runSeconds(60);
+    assertThat(putSequence(second, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    first.getLoop().resume();
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 3, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
