@@ -126,6 +126,22 @@ class ClockSkewTest {
     assertThat(cluster.readValues(fallbacks.get(0), KEY)).containsExactly("a");
   }
 
+  @Test
+  void hidesExpiredValueAfterOutageThatFollowsFrequentRestarts() {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
+    for (int i = 0; i < 15; i++) {
+      cluster.runFor(Duration.ofSeconds(2));
+      restartWithSkew(cluster.getHost(i % 3), 0);
+    }
+    writeExpiringValue(cluster, cluster.getHost(0)).getResult();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(cluster.getHost(0), KEY)).isEmpty();
+  }
+
   private static SimulatedCluster startClusterWithFastClocks() {
     SimulatedCluster cluster =
         SimulatedCluster.builder().setting("tombstone.grace_ms", "5000").build();

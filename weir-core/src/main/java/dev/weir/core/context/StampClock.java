@@ -134,8 +134,8 @@ public final class StampClock {
     if (state.stampMs() == 0) {
       return;
     }
-    boolean wasStarted = isStarted();
-    if (!wasStarted) {
+    boolean isFirstContact = !hasHeardFromPeer();
+    if (!isStarted()) {
       setMillis(state.stampMs());
       wallOffsetMs = state.wallOffsetMs();
     }
@@ -144,8 +144,9 @@ public final class StampClock {
     recordDiscontinuity(state.continuousSinceMs());
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
-    if (!wasStarted) {
-      // Otherwise a restart of all nodes would start it from wall time again.
+    if (isFirstContact) {
+      // The process may end before its first periodic save. A restart of all nodes would then start
+      // from wall time again, or set the clock back by more than MAX_UNSAVED_MS.
       Futures.detachFuture(loop, saveState());
     }
   }
