@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,28 @@ class ClockSkewTest {
     cluster.waitUntilConverged();
 
     assertThat(cluster.readValues(cluster.getHost(0), KEY)).isEmpty();
+  }
+
+  @Test
+  void hidesExpiredValueBeforeAnyPeerHasSentItsStampClock() {
+    SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();
+    SimulatedHost replica = cluster.getReplicas(KEY).get(0);
+    SimulatedHost emptyPeer = cluster.getFallbacks(KEY).get(0);
+    writeExpiringValue(cluster, replica).getResult();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    emptyPeer.replaceDisk(new DiskImage());
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != 19 || sender.equals(replica.getId()));
+    replica.start();
+    emptyPeer.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(
+            cluster.waitForResponse(cluster.submitRead(replica, KEY, true)).getResult().siblings())
+        .isEmpty();
   }
 
   private static SimulatedCluster startClusterWithFastClocks() {

@@ -53,7 +53,7 @@ public final class LastCopyTracker implements DataLossCheck {
   /** {@code confirmedLineageId} is null while a member is unconfirmed. */
   record Saved(@Nullable Long confirmedLineageId) {}
 
-  private record Holders(List<NodeId> nodes) {}
+  private record Holders(List<NodeId> nodes, long viewEpoch) {}
 
   /** The reasons why the node in the request may hold a last copy. */
   private record Risks(int notCaughtUpPartitionCount, boolean unconfirmed) {}
@@ -192,7 +192,7 @@ public final class LastCopyTracker implements DataLossCheck {
             .filter(index -> view.getPlacement(index).isOwner(node))
             .filter(index -> !repair.getCatchUp().isCaughtUp(index))
             .count();
-    return new Risks((int) notCaughtUpCount, listUnconfirmedNodes().contains(node));
+    return new Risks((int) notCaughtUpCount, loss != null && !loss.confirmedNodes.contains(node));
   }
 
   private Holders listHolders(long ageMs) {
@@ -212,7 +212,7 @@ public final class LastCopyTracker implements DataLossCheck {
             .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
       nodes.add(context.selfId());
     }
-    return new Holders(nodes);
+    return new Holders(nodes, requireView().getEpoch());
   }
 
   private ClusterView requireView() {
@@ -290,7 +290,9 @@ public final class LastCopyTracker implements DataLossCheck {
       }
     }
     tracked.confirmedNodes.addAll(confirmed);
-    if (listUnconfirmedNodes().isEmpty()) {
+    // A newer view may have a member that this one lacks.
+    if (listUnconfirmedNodes().isEmpty()
+        && responses.values().stream().allMatch(it -> it.viewEpoch() <= view.getEpoch())) {
       loss = null;
       blob.requestWrite();
     }

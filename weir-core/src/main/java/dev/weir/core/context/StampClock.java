@@ -103,7 +103,7 @@ public final class StampClock {
   public ReadTime getReadTime() {
     detectOutage();
     long wallMs = wallClock.getExpiryCutoffMillis();
-    return isStarted()
+    return hasHeardFromPeer()
         ? new ReadTime(wallMs, getMillis(), continuousSinceMs)
         : ReadTime.ofWallTime(wallMs);
   }
