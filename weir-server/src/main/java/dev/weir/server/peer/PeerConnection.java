@@ -68,6 +68,9 @@ final class PeerConnection extends ByteToMessageDecoder {
     protocolVersion = handshake.protocolVersion();
     proofs = handshake.proofs();
     output = new OutputBuffer(loop, channel, this::releaseOutput);
+    // Under load most reads end inside a frame. After Netty's default of 16 such reads, the input
+    // buffer has outgrown the allocator's pool and takes new memory.
+    setDiscardAfterReads(1);
   }
 
   private void releaseOutput(int byteCount) {
