@@ -50,6 +50,7 @@ public final class Coordinator {
       long readRepairCount) {}
 
   private static final long ADMISSION_INTERVAL_MS = 100;
+  private static final int READ_BACKLOG_COUNT = 1_024;
   private static final int MAX_STALLED_READ_COUNT = 4_096;
 
   /** A process that has no view after this long is waiting for an operator, not for its peers. */
@@ -218,6 +219,12 @@ public final class Coordinator {
   /** Returns how many writes, or reads, can be in flight now without one being refused. */
   public int getAdmissionLimit() {
     return Math.min(writeAdmission.getCountLimit(), readAdmission.getCountLimit());
+  }
+
+  /** Returns whether more reads would only wait, here or on the replicas, or be refused. */
+  public boolean hasReadBacklog() {
+    return readAdmission.getActiveCount()
+        >= Math.min(READ_BACKLOG_COUNT, readAdmission.getCountLimit() / 2);
   }
 
   /** Returns the number of unfinished writes and quorum reads. */

@@ -71,6 +71,7 @@ final class ReadOperation extends Operation<ReadResult> {
     this.resources = resources;
     this.allowsStale = allowsStale;
     this.roundStartNanos = startNanos;
+    this.nextCheckNanos = startNanos;
   }
 
   void start() {
@@ -102,8 +103,8 @@ final class ReadOperation extends Operation<ReadResult> {
     try {
       if (isStalled && resources.stalled().isFull()) {
         expire();
-      } else if (!isStalled || nowNanos - nextCheckNanos >= 0) {
-        // Checking thousands of stalled reads on every tick would take much of the loop's time.
+      } else if (nowNanos - nextCheckNanos >= 0 || isOverdue(nowNanos)) {
+        // Checking thousands of waiting reads on every tick would take much of the loop's time.
         nextCheckNanos = nowNanos + (nowNanos - startNanos) / 16;
         advanceRound(nowNanos);
       }

@@ -93,6 +93,10 @@ public final class DataService {
     coordinator.readLocalSequences(keys, callback);
   }
 
+  public boolean hasReadBacklog() {
+    return coordinator.hasReadBacklog();
+  }
+
   public int getAdmissionLimit() {
     return coordinator.getAdmissionLimit();
   }

@@ -75,7 +75,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     replies = new ReplyQueue(resources, channel, this::resumeIfWaiting, this::requestTurn);
     long connectedNanos = scheduler.getNanos();
     authenticationStartNanos = connectedNanos;
-    var sequencer = new KeySequencer(replies::isOutputFull, this::requestTurn);
+    var sequencer =
+        new KeySequencer(replies::isOutputFull, resources.hasReadBacklog(), this::requestTurn);
     session =
         new Session(
             id,

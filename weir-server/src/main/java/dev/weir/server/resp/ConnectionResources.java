@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.server.loop.NettyEventLoop;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** What all client connections of a node share. */
@@ -11,4 +12,5 @@ record ConnectionResources(
     ReplyBudget replyBudget,
     CommandDispatcher dispatcher,
     DeadlinePolicy deadlines,
-    IntSupplier admissionLimit) {}
+    IntSupplier admissionLimit,
+    BooleanSupplier hasReadBacklog) {}

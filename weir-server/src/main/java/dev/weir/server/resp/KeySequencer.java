@@ -65,6 +65,9 @@ final class KeySequencer {
   private static final int MAX_READ_WINDOW = 1024;
   private static final long INITIAL_RESULT_BYTES = READ_WINDOW_BYTES / 16;
 
+  /** While the node has a backlog of reads, an ordered connection's further reads wait here. */
+  private static final int BACKLOG_READ_WINDOW = 16;
+
   /** The node runs few range reads at once, and would refuse the rest of a long pipeline. */
   private static final int MAX_ORDERED_RANGE_COUNT = 16;
 
@@ -72,6 +75,7 @@ final class KeySequencer {
   private static final int MAX_READ_STARTS_PER_TURN = 256;
 
   private final BooleanSupplier isOutputFull;
+  private final BooleanSupplier hasReadBacklog;
   private final Runnable turnRequester;
   private final Long2ObjectOpenHashMap<KeyLock> locks = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
@@ -87,7 +91,9 @@ final class KeySequencer {
   private boolean doReadsHoldLocks = true;
 
   /** {@code turnRequester} schedules a call of {@link #startTurn}. */
-  KeySequencer(BooleanSupplier isOutputFull, Runnable turnRequester) {
+  KeySequencer(
+      BooleanSupplier isOutputFull, BooleanSupplier hasReadBacklog, Runnable turnRequester) {
+    this.hasReadBacklog = hasReadBacklog;
     this.turnRequester = turnRequester;
     this.isOutputFull = isOutputFull;
   }
@@ -243,9 +249,11 @@ final class KeySequencer {
   }
 
   private boolean hasCapacityForRead(int runningReadCount) {
+    int maxCount =
+        doReadsHoldLocks && hasReadBacklog.getAsBoolean() ? BACKLOG_READ_WINDOW : MAX_READ_WINDOW;
     return !isOutputFull.getAsBoolean()
         && (runningReadCount < MIN_READ_WINDOW
-            || (runningReadCount < MAX_READ_WINDOW
+            || (runningReadCount < maxCount
                 && runningReadCount * expectedResultBytes < READ_WINDOW_BYTES));
   }
 

@@ -100,7 +100,8 @@ public final class RespServer {
             budget,
             dispatcher,
             deadlines,
-            service::getAdmissionLimit);
+            service::getAdmissionLimit,
+            service::hasReadBacklog);
     loop.scheduleRepeating(TICK_MS, this::runTick);
   }
 

@@ -63,7 +63,14 @@ abstract class ConnectionTestBase {
     var deadlines = new DeadlinePolicy(MILLISECONDS.toNanos(1_500));
     var resources =
         new ConnectionResources(
-            loop, scheduler, requestBudget, replyBudget, dispatcher, deadlines, () -> 8);
+            loop,
+            scheduler,
+            requestBudget,
+            replyBudget,
+            dispatcher,
+            deadlines,
+            () -> 8,
+            () -> false);
     var connection = new ClientConnection(resources, channel, 1);
     connections.add(connection);
     channel.pipeline().addLast(connection);

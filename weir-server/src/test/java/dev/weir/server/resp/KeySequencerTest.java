@@ -13,8 +13,9 @@ class KeySequencerTest {
   private final List<TestOperation> running = new ArrayList<>();
   private final List<TestOperation> unfinished = new ArrayList<>();
   private boolean isTurnRequested;
+  private boolean hasReadBacklog;
   private final KeySequencer sequencer =
-      new KeySequencer(() -> false, () -> isTurnRequested = true);
+      new KeySequencer(() -> false, () -> hasReadBacklog, () -> isTurnRequested = true);
   private boolean mayWritesPassReads;
 
   private final class TestOperation extends KeySequencer.Operation {
@@ -53,6 +54,22 @@ class KeySequencerTest {
       isTurnRequested = false;
       sequencer.startTurn();
     }
+  }
+
+  @Test
+  void narrowsOnlyAnOrderedConnectionsWindowDuringAReadBacklog() {
+    hasReadBacklog = true;
+    for (int keyHash = 0; keyHash < 200; keyHash++) {
+      sequencer.submitOperation(new TestOperation(keyHash, false));
+    }
+    for (int count = 0; count < 100; count++) {
+      finishOperation(0, 10);
+    }
+    assertThat(running).hasSize(16);
+
+    sequencer.allowWritesToPassReads();
+    sequencer.startTurn();
+    assertThat(running).hasSize(100);
   }
 
   @Property(tries = 200)
