@@ -1,8 +1,7 @@
 package dev.weir.core.tree;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,80 +16,91 @@ final class TimeBuckets {
   private static final int FINE_BUCKET_COUNT = 256;
   private static final int AGE_PER_WIDTH = 16;
 
-  /** The mutable form of {@link BucketDigest}, because every write changes two buckets. */
-  private static final class Bucket {
-    final long startMs;
-    final long endMs;
-    long versionCount;
-    long hash;
-    long addedHash;
-    long changeSequence;
+  // The fields of a BucketDigest, as offsets from a bucket's first element.
+  private static final int START_MS = 0;
+  private static final int END_MS = 1;
+  private static final int VERSION_COUNT = 2;
+  private static final int HASH = 3;
+  private static final int ADDED_HASH = 4;
+  private static final int CHANGE_SEQUENCE = 5;
+  private static final int FIELD_COUNT = 6;
 
-    Bucket(BucketDigest digest) {
-      startMs = digest.startMs();
-      endMs = digest.endMs();
-      versionCount = digest.versionCount();
-      hash = digest.hash();
-      addedHash = digest.addedHash();
-      changeSequence = digest.changeSequence();
-    }
+  /** An overwrite changes a random bucket. With no object to follow, that is one cache miss. */
+  private long[] fields = {};
 
-    BucketDigest toDigest() {
-      return new BucketDigest(startMs, endMs, versionCount, hash, addedHash, changeSequence);
-    }
-  }
-
-  private final List<Bucket> buckets = new ArrayList<>();
-
-  /** Parallel to {@link #buckets}, so that a search touches one array. */
-  private final LongArrayList startTimesMs = new LongArrayList();
+  private int bucketCount;
 
   private int mergeThreshold = MAX_BUCKET_COUNT;
 
   void addTerm(long timestampMs, long term, long changeSequence) {
-    Bucket bucket = buckets.get(findOrInsertBucket(timestampMs));
-    bucket.versionCount++;
-    bucket.hash += term;
-    bucket.addedHash += term;
-    bucket.changeSequence = changeSequence;
-    if (buckets.size() > mergeThreshold) {
+    int offset = findOrInsertBucket(timestampMs) * FIELD_COUNT;
+    fields[offset + VERSION_COUNT]++;
+    fields[offset + HASH] += term;
+    fields[offset + ADDED_HASH] += term;
+    fields[offset + CHANGE_SEQUENCE] = changeSequence;
+    if (bucketCount > mergeThreshold) {
       mergeOldBuckets();
     }
   }
 
   void removeTerm(long timestampMs, long term) {
-    int index = findOrInsertBucket(timestampMs);
-    Bucket bucket = buckets.get(index);
-    bucket.hash -= term;
-    if (--bucket.versionCount == 0) {
-      buckets.remove(index);
-      startTimesMs.removeLong(index);
+    int offset = findOrInsertBucket(timestampMs) * FIELD_COUNT;
+    fields[offset + HASH] -= term;
+    if (--fields[offset + VERSION_COUNT] == 0) {
+      bucketCount--;
+      System.arraycopy(
+          fields, offset + FIELD_COUNT, fields, offset, bucketCount * FIELD_COUNT - offset);
     }
   }
 
   long touchNewestBucket() {
-    int last = buckets.size() - 1;
-    return last < 0 ? 0 : buckets.get(last).hash + startTimesMs.getLong(last);
+    return bucketCount == 0 ? 0 : getField(bucketCount - 1, HASH);
   }
 
   /** Adds a bucket that starts after all others. */
   void appendBucket(BucketDigest digest) {
-    buckets.add(new Bucket(digest));
-    startTimesMs.add(digest.startMs());
+    insertBucket(bucketCount, digest);
+  }
+
+  private void insertBucket(int index, BucketDigest digest) {
+    int offset = index * FIELD_COUNT;
+    int usedLength = bucketCount++ * FIELD_COUNT;
+    fields = LongArrays.grow(fields, usedLength + FIELD_COUNT);
+    System.arraycopy(fields, offset, fields, offset + FIELD_COUNT, usedLength - offset);
+    fields[offset + START_MS] = digest.startMs();
+    fields[offset + END_MS] = digest.endMs();
+    fields[offset + VERSION_COUNT] = digest.versionCount();
+    fields[offset + HASH] = digest.hash();
+    fields[offset + ADDED_HASH] = digest.addedHash();
+    fields[offset + CHANGE_SEQUENCE] = digest.changeSequence();
+  }
+
+  private long getField(int index, int fieldOffset) {
+    return fields[index * FIELD_COUNT + fieldOffset];
+  }
+
+  private BucketDigest getDigest(int index) {
+    return new BucketDigest(
+        getField(index, START_MS),
+        getField(index, END_MS),
+        getField(index, VERSION_COUNT),
+        getField(index, HASH),
+        getField(index, ADDED_HASH),
+        getField(index, CHANGE_SEQUENCE));
   }
 
   List<BucketDigest> listBuckets(long fromMs, long afterChangeSequence) {
     List<BucketDigest> digests = new ArrayList<>();
-    for (int i = findFirstEndingAfter(fromMs); i < buckets.size(); i++) {
-      if (buckets.get(i).changeSequence > afterChangeSequence) {
-        digests.add(buckets.get(i).toDigest());
+    for (int i = findFirstEndingAfter(fromMs); i < bucketCount; i++) {
+      if (getField(i, CHANGE_SEQUENCE) > afterChangeSequence) {
+        digests.add(getDigest(i));
       }
     }
     return digests;
   }
 
   long getOldestTimeMs() {
-    return buckets.isEmpty() ? Long.MAX_VALUE : startTimesMs.getLong(0);
+    return bucketCount == 0 ? Long.MAX_VALUE : getField(0, START_MS);
   }
 
   /** Two trees merge old buckets at different moments, so the wider of both ranges is compared. */
@@ -121,62 +131,67 @@ final class TimeBuckets {
   private BucketDigest sumOverlappingBuckets(long startMs, long endMs) {
     BucketDigest sum = BucketDigest.ofEmptyRange(startMs, endMs);
     for (int i = findFirstEndingAfter(startMs);
-        i < buckets.size() && startTimesMs.getLong(i) < endMs;
+        i < bucketCount && getField(i, START_MS) < endMs;
         i++) {
-      BucketDigest bucket = buckets.get(i).toDigest();
+      BucketDigest bucket = getDigest(i);
       sum = bucket.endMs() > endMs ? bucket : sum.add(bucket);
     }
     return sum;
   }
 
   private int findFirstEndingAfter(long timeMs) {
-    int index = Arrays.binarySearch(startTimesMs.elements(), 0, startTimesMs.size(), timeMs);
-    if (index >= 0) {
-      return index;
+    int low = 0;
+    for (int high = bucketCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getField(middle, END_MS) > timeMs) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
     }
-    int next = -index - 1;
-    return next > 0 && buckets.get(next - 1).endMs > timeMs ? next - 1 : next;
+    return low;
   }
 
   private int findOrInsertBucket(long timestampMs) {
     long startMs = timestampMs & -HashTree.BUCKET_WIDTH_MS;
-    int last = buckets.size() - 1;
-    if (last >= 0 && startTimesMs.getLong(last) == startMs) {
-      return last;
+    int last = bucketCount - 1;
+    if (last >= 0) {
+      // Under steady writes the recent buckets have no gaps.
+      long guess = last - (getField(last, START_MS) - startMs) / HashTree.BUCKET_WIDTH_MS;
+      if (guess >= 0 && guess <= last && getField((int) guess, START_MS) == startMs) {
+        return (int) guess;
+      }
     }
     int index = findFirstEndingAfter(startMs);
-    if (index > last || startTimesMs.getLong(index) > startMs) {
-      var empty = BucketDigest.ofEmptyRange(startMs, startMs + HashTree.BUCKET_WIDTH_MS);
-      buckets.add(index, new Bucket(empty));
-      startTimesMs.add(index, startMs);
+    if (index > last || getField(index, START_MS) > startMs) {
+      insertBucket(index, BucketDigest.ofEmptyRange(startMs, startMs + HashTree.BUCKET_WIDTH_MS));
     }
     return index;
   }
 
   /** Age counts from the oldest fine bucket, so a few future-dated versions do not affect it. */
   private void mergeOldBuckets() {
-    long referenceMs = startTimesMs.getLong(buckets.size() - FINE_BUCKET_COUNT);
+    long referenceMs = getField(bucketCount - FINE_BUCKET_COUNT, START_MS);
     List<BucketDigest> merged = new ArrayList<>();
-    for (Bucket bucket : buckets) {
-      BucketDigest digest = bucket.toDigest();
+    for (int index = 0; index < bucketCount; index++) {
+      BucketDigest digest = getDigest(index);
       int last = merged.size() - 1;
-      if (last >= 0 && merged.get(last).endMs() >= bucket.endMs) {
+      if (last >= 0 && merged.get(last).endMs() >= digest.endMs()) {
         merged.set(last, merged.get(last).add(digest));
         continue;
       }
-      long ageMs = Math.max(0, referenceMs - bucket.startMs);
+      long ageMs = Math.max(0, referenceMs - digest.startMs());
       long widthMs =
-          Math.max(bucket.endMs - bucket.startMs, Long.highestOneBit(ageMs / AGE_PER_WIDTH));
-      long startMs = bucket.startMs & -widthMs;
+          Math.max(digest.endMs() - digest.startMs(), Long.highestOneBit(ageMs / AGE_PER_WIDTH));
+      long startMs = digest.startMs() & -widthMs;
       digest = BucketDigest.ofEmptyRange(startMs, startMs + widthMs).add(digest);
       while (last >= 0 && merged.get(last).startMs() >= startMs) {
         digest = digest.add(merged.remove(last--));
       }
       merged.add(digest);
     }
-    buckets.clear();
-    startTimesMs.clear();
+    bucketCount = 0;
     merged.forEach(this::appendBucket);
-    mergeThreshold = Math.max(MAX_BUCKET_COUNT, buckets.size() + FINE_BUCKET_COUNT);
+    mergeThreshold = Math.max(MAX_BUCKET_COUNT, bucketCount + FINE_BUCKET_COUNT);
   }
 }

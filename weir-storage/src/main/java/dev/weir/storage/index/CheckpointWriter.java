@@ -6,12 +6,12 @@ import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
@@ -115,7 +115,7 @@ public final class CheckpointWriter {
   private void writeStates(Snapshot partition, SstFileWriter writer) throws RocksDBException {
     int partitionIndex = partition.partitionIndex();
     var writeTimes = new KeyLists(partitionIndex);
-    LongConsumer filter = filters.beginAdditions(partitionIndex, partition.keyCount());
+    var hashes = new LongArrayList();
     checkpoint
         .generation()
         .visitSorted(
@@ -128,7 +128,7 @@ public final class CheckpointWriter {
                 writer.delete(key);
                 return;
               }
-              filter.accept(entry.key().getHash());
+              hashes.add(entry.key().getHash());
               database.putRow(writer, key, entry.state());
               if ((entry.flags() & Generation.NEW_VERSION) != 0) {
                 for (Version version : state.versions()) {
@@ -139,6 +139,8 @@ public final class CheckpointWriter {
                 }
               }
             });
+    // Tagged keys reach the filter in random order. In one loop, their cache misses overlap.
+    hashes.forEach(filters.beginAdditions(partitionIndex, partition.keyCount()));
     filters.finishAdditions(partitionIndex);
     writeTimes.finishRows();
   }

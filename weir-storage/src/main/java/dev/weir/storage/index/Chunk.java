@@ -2,6 +2,8 @@ package dev.weir.storage.index;
 
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -20,6 +22,7 @@ final class Chunk {
   static final int CHUNK_BYTES = 256 << 10;
 
   private static final int OFFSET_BITS = 15;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final int ALIGNMENT = 8;
   private static final int STATE_BYTES_OFFSET = 4;
   private static final int SLOT_HASH_OFFSET = 8;
@@ -30,6 +33,9 @@ final class Chunk {
 
   /** Lets a state whose varints grow stay in its entry. */
   private static final int SLACK_BYTES = 3;
+
+  private static final VarHandle NATIVE_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   final int id;
   private final ByteBuffer buffer;
@@ -86,9 +92,12 @@ final class Chunk {
     return buffer.getInt(offset);
   }
 
-  /** Reads the first cache lines of an entry. The result has no meaning. */
+  /** Reads the first three cache lines of an entry. The result has no meaning. */
   int touchEntry(int offset) {
-    return buffer.get(offset) + buffer.get(Math.min(offset + 88, getCapacity() - 1));
+    int lastOffset = getCapacity() - 1;
+    return buffer.get(offset)
+        + buffer.get(Math.min(offset + CACHE_LINE_BYTES, lastOffset))
+        + buffer.get(Math.min(offset + 2 * CACHE_LINE_BYTES, lastOffset));
   }
 
   int getSlotHash(int offset) {
@@ -109,7 +118,13 @@ final class Chunk {
         || buffer.getChar(offset + KEY_BYTES_OFFSET) != bytes.length) {
       return false;
     }
-    for (int i = 0; i < bytes.length; i++) {
+    int i = 0;
+    for (; i <= bytes.length - Long.BYTES; i += Long.BYTES) {
+      if (buffer.getLong(offset + KEY_OFFSET + i) != (long) NATIVE_LONGS.get(bytes, i)) {
+        return false;
+      }
+    }
+    for (; i < bytes.length; i++) {
       if (buffer.get(offset + KEY_OFFSET + i) != bytes[i]) {
         return false;
       }

@@ -7,12 +7,17 @@ import java.nio.ByteBuffer;
 
 /**
  * An off-heap Bloom filter of key hashes. A hash sets 4 bits in the one word that its top bits
- * select, so a probe is one cache miss and additions in key order are sequential. One thread adds;
- * another may probe meanwhile, because bits are never cleared. The layout is part of the storage
- * format.
+ * select, so a probe is one cache miss. One thread adds; another may probe meanwhile, because bits
+ * are never cleared. The layout is part of the storage format.
  */
 final class KeyFilter {
-  private final ByteBuf words;
+  private final ByteBuf memory;
+
+  /**
+   * A view of {@link #memory} whose accesses are short enough for their cache misses to overlap.
+   */
+  private final ByteBuffer words;
+
   private final long wordCount;
   private long setBitCount;
 
@@ -22,7 +27,8 @@ final class KeyFilter {
   KeyFilter(int wordCount) {
     int byteCount = wordCount * Long.BYTES;
     this.wordCount = wordCount;
-    this.words = Unpooled.directBuffer(byteCount, byteCount).writeZero(byteCount);
+    this.memory = Unpooled.directBuffer(byteCount, byteCount).writeZero(byteCount);
+    this.words = memory.nioBuffer();
   }
 
   private int getOffset(long hash) {
@@ -43,7 +49,7 @@ final class KeyFilter {
     long word = words.getLong(getOffset(hash));
     long newBits = getMask(hash) & ~word;
     if (newBits != 0) {
-      words.setLong(getOffset(hash), word | newBits);
+      words.putLong(getOffset(hash), word | newBits);
       setBitCount += Long.bitCount(newBits);
     }
     return newBits != 0;
@@ -53,14 +59,14 @@ final class KeyFilter {
   void loadWords(int firstWordIndex, ByteBuffer input) {
     for (int offset = firstWordIndex * Long.BYTES; input.hasRemaining(); offset += Long.BYTES) {
       long word = input.getLong();
-      words.setLong(offset, word);
+      words.putLong(offset, word);
       setBitCount += Long.bitCount(word);
     }
   }
 
   byte[] copyWords(int firstWordIndex, int maxWordCount) {
     int copiedCount = Math.min(maxWordCount, getWordCount() - firstWordIndex);
-    return ByteBufUtil.getBytes(words, firstWordIndex * Long.BYTES, copiedCount * Long.BYTES);
+    return ByteBufUtil.getBytes(memory, firstWordIndex * Long.BYTES, copiedCount * Long.BYTES);
   }
 
   long getSetBitCount() {
@@ -81,6 +87,7 @@ final class KeyFilter {
   }
 
   void release() {
-    words.release();
+    words.limit(0); // A later access must throw, not read freed memory.
+    memory.release();
   }
 }

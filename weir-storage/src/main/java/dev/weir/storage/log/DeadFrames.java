@@ -12,6 +12,11 @@ public final class DeadFrames {
 
   private final BitSet granules;
 
+  /** Frames die in random order, so their bits are set in batches, whose cache misses overlap. */
+  private final int[] pendingGranules = new int[32];
+
+  private int pendingCount;
+
   DeadFrames() {
     this(new BitSet());
   }
@@ -21,17 +26,34 @@ public final class DeadFrames {
   }
 
   void setDead(long address, int frameBytes, boolean isDead) {
-    if (frameBytes >= GRANULE_BYTES) {
-      granules.set(Addresses.getOffset(address) / GRANULE_BYTES, isDead);
+    if (frameBytes < GRANULE_BYTES) {
+      return;
+    }
+    int granule = Addresses.getOffset(address) / GRANULE_BYTES;
+    if (!isDead || pendingCount == pendingGranules.length) {
+      flushPendingGranules();
+    }
+    if (isDead) {
+      pendingGranules[pendingCount++] = granule;
+    } else if (granules.get(granule)) {
+      granules.clear(granule);
+    }
+  }
+
+  private void flushPendingGranules() {
+    while (pendingCount > 0) {
+      granules.set(pendingGranules[--pendingCount]);
     }
   }
 
   public boolean isDead(long address, int frameBytes) {
+    flushPendingGranules();
     return frameBytes >= GRANULE_BYTES
         && granules.get(Addresses.getOffset(address) / GRANULE_BYTES);
   }
 
   DeadFrames copy() {
+    flushPendingGranules();
     return new DeadFrames((BitSet) granules.clone());
   }
 }
