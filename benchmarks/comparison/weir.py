@@ -83,6 +83,7 @@ class Weir:
             self.options.client_cpus,
             *("bench", "--host", f"127.0.0.1:{self.options.base_port}", "--skip-read-back"),
             *("--workload", workload, "--concurrency", concurrency, "--read-rate", 0),
+            *("--threads", common.CLIENT_CPU_COUNT // 2, "--client-threads", common.CLIENT_CPU_COUNT // 2),
             *("--vehicles", common.KEY_COUNT, "--value-size", common.VALUE_BYTES),
             *("--duplicate-share", 0, "--reorder-share", 0, "--shared-share", 0),
             *("--phase", f"warmup:{TRIAL_WARMUP_SECONDS[workload]},healthy:{self.options.trial_seconds}"),
