@@ -8,7 +8,6 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   /** Throws {@link IllegalArgumentException} if {@code bytes} is damaged. */
   public static BackupPage fromBytes(byte[] bytes) {
     int length = bytes.length - Integer.BYTES;
-    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    ByteBuf input = Wire.wrapBytes(bytes);
     if (length < 0 || input.getInt(length) != computeChecksum(bytes, length)) {
       throw new IllegalArgumentException(
           "checksum mismatch in a page of byteCount=" + bytes.length);

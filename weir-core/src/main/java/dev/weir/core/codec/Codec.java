@@ -3,7 +3,6 @@ package dev.weir.core.codec;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -67,6 +66,6 @@ public interface Codec<T> {
   }
 
   default T fromBytes(byte[] bytes) {
-    return decode(Unpooled.wrappedBuffer(bytes));
+    return decode(Wire.wrapBytes(bytes));
   }
 }

@@ -3,8 +3,6 @@ package dev.weir.core.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
 
 /** Primitives of the peer and storage formats. Readers check a length before they allocate. */
 public final class Wire {
@@ -14,12 +12,16 @@ public final class Wire {
   private Wire() {}
 
   /**
-   * Returns a growing heap buffer of the class that {@code Unpooled.wrappedBuffer} returns. With a
-   * second heap class the JIT compiler stops inlining, and codecs take three times as long.
+   * Returns a growing heap buffer. Codecs should see no other heap class: the JIT compiler would
+   * stop inlining, and they would take three times as long.
    */
   public static ByteBuf createBuffer(int initialCapacity) {
-    return new UnpooledHeapByteBuf(
-        UnpooledByteBufAllocator.DEFAULT, initialCapacity, Integer.MAX_VALUE);
+    return new ArrayBuffer(initialCapacity);
+  }
+
+  /** Returns a buffer that reads {@code bytes}, of the same class as {@link #createBuffer}. */
+  public static ByteBuf wrapBytes(byte[] bytes) {
+    return new ArrayBuffer(bytes);
   }
 
   /** Writes {@code value} as unsigned LEB128. It may overwrite 6 bytes past the writer index. */

@@ -8,7 +8,6 @@ import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,7 +65,7 @@ final class ViewStore {
     if (snapshotBlob == null) {
       return;
     }
-    ByteBuf input = Unpooled.wrappedBuffer(snapshotBlob);
+    ByteBuf input = Wire.wrapBytes(snapshotBlob);
     String ownerName = Wire.readString(input);
     if (!ownerName.equals(context.selfId().name())) {
       throw new IllegalArgumentException(

@@ -6,7 +6,6 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ public final class ViewCodec {
 
   /** Returns whether {@code update} applies to any older view, and not to one epoch only. */
   public static boolean isSnapshot(byte[] update) {
-    return Wire.readVarLong(Unpooled.wrappedBuffer(update).skipBytes(1 + Long.BYTES)) == 0;
+    return Wire.readVarLong(Wire.wrapBytes(update).skipBytes(1 + Long.BYTES)) == 0;
   }
 
   private static byte[] encodeUpdate(
@@ -70,7 +69,7 @@ public final class ViewCodec {
    * a delta from another epoch, or belongs to another cluster. Throws as {@link Codec#decode}.
    */
   public static @Nullable ClusterView applyUpdate(@Nullable ClusterView base, byte[] update) {
-    ByteBuf input = Unpooled.wrappedBuffer(update);
+    ByteBuf input = Wire.wrapBytes(update);
     int version = input.readUnsignedByte();
     if (version != FORMAT_VERSION) {
       throw new IllegalArgumentException(

@@ -4,7 +4,6 @@ import dev.weir.core.codec.Wire;
 import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Base64;
 
@@ -36,7 +35,7 @@ public final class ContextToken {
    */
   public static VersionVector decode(long clusterId, Key key, byte[] token, long timestampMs) {
     byte[] bytes = Base64.getUrlDecoder().decode(token);
-    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    ByteBuf input = Wire.wrapBytes(bytes);
     int bodyLength = bytes.length - Long.BYTES;
     // The decoder ignores the unused bits of the last character, so compare the re-encoded text.
     if (bodyLength < 1

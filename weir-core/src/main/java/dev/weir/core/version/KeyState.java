@@ -155,6 +155,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   public @Nullable Version findVersion(Dot dot) {
+    if (versions.size() == 1) {
+      Version only = versions.get(0);
+      return only.dot().equals(dot) ? only : null;
+    }
     int index =
         SortedLists.findIndex(versions, dot, (version, key) -> version.dot().compareTo(key));
     return index < 0 ? null : versions.get(index);

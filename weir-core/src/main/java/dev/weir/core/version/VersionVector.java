@@ -108,6 +108,9 @@ public final class VersionVector {
 
   /** Returns the index of the coverage of {@code actor}, or a negative number. */
   int findIndex(Actor actor) {
+    if (coverages.size() == 1) {
+      return coverages.get(0).actor().equals(actor) ? 0 : -1;
+    }
     return SortedLists.findIndex(
         coverages, actor, (coverage, key) -> coverage.actor().compareTo(key));
   }

@@ -1,10 +1,10 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -76,7 +76,7 @@ public record Manifest(
     if (value == null) {
       return INITIAL;
     }
-    ByteBuf input = Unpooled.wrappedBuffer(value);
+    ByteBuf input = Wire.wrapBytes(value);
     return new Manifest(
         input.readLong(),
         new ReplayPosition(input.readLong(), input.readLong()),
@@ -97,7 +97,7 @@ public record Manifest(
         row -> {
           summaries.put(
               Rows.decodePartitionIndex(row.key()),
-              PartitionSummary.decode(Unpooled.wrappedBuffer(row.value())));
+              PartitionSummary.decode(Wire.wrapBytes(row.value())));
           return true;
         });
     return summaries;

@@ -1,12 +1,12 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.codec.Wire;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,7 +122,7 @@ public final class Rows {
 
   public static List<Key> decodeKeyList(byte[] value) {
     var keys = new ArrayList<Key>();
-    for (ByteBuf input = Unpooled.wrappedBuffer(value); input.isReadable(); ) {
+    for (ByteBuf input = Wire.wrapBytes(value); input.isReadable(); ) {
       keys.add(Key.CODEC.decode(input));
     }
     return keys;
