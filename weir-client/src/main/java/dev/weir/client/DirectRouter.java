@@ -10,6 +10,8 @@ final class DirectRouter {
   /** After a fallback, the cause usually lasts: a fenced transfer, a ban or a catch-up. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final int REPLICA_COUNT = 3;
+
   private final Dispatcher dispatcher;
   private final Router router;
 
@@ -34,7 +36,8 @@ final class DirectRouter {
       return false;
     }
     Node[] replicas = router.getReplicas(operation.slot);
-    List<Connection> recipients = selectRecipients(replicas, selected, nowNanos);
+    List<Connection> recipients =
+        selectRecipients(replicas, selected, command instanceof WriteCommand, nowNanos);
     if (recipients.size() < 2 || suspensionEndNanos.containsKey(replicas)) {
       return false;
     }
@@ -43,23 +46,30 @@ final class DirectRouter {
     return true;
   }
 
-  /** Returns the primary first. It is {@code selected} if that node's replies count. */
-  private static List<Connection> selectRecipients(Node[] replicas, Node selected, long nowNanos) {
-    List<Connection> recipients = new ArrayList<>(3);
+  /** Returns the primary first. It is {@code selected} if that node is likely to give a result. */
+  private static List<Connection> selectRecipients(
+      Node[] replicas, Node selected, boolean isWrite, long nowNanos) {
+    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     // Before the first topology, the replicas of every slot are the seeds.
-    for (int index = 0; index < Math.min(3, replicas.length); index++) {
+    for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
       Node node = replicas[index];
       Connection connection = node.getConnection();
       if (connection != null
           && node.health.getState() == NodeHealth.State.HEALTHY
-          && connection.prepareDirectRequest(nowNanos)) {
+          && connection.prepareDirectRequest(nowNanos)
+          && !(isWrite && connection.clockPoller.clock.isDiskSlow())) {
         boolean isPrimary =
             recipients.isEmpty()
-                || (connection.isVoting && (node == selected || !recipients.get(0).isVoting));
+                || (canBePrimary(connection)
+                    && (node == selected || !canBePrimary(recipients.get(0))));
         recipients.add(isPrimary ? 0 : recipients.size(), connection);
       }
     }
     return recipients;
+  }
+
+  private static boolean canBePrimary(Connection connection) {
+    return connection.isVoting && !connection.clockPoller.clock.isDiskSlow();
   }
 
   void suspendRange(int slot, long nowNanos) {

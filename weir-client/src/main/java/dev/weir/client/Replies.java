@@ -67,7 +67,8 @@ final class Replies {
 
   static ClockSample parseClockSample(Reply reply) {
     long[] fields = getElements(reply).stream().mapToLong(Replies::getInteger).toArray();
-    return new ClockSample(fields[0], new DirectTime(fields[1], fields[2], fields[3], fields[4]));
+    var time = new DirectTime(fields[1], fields[2], fields[3], fields[4]);
+    return new ClockSample(fields[0], time, fields[5] != 0);
   }
 
   static RangePage parseRangePage(Reply reply) {

@@ -75,7 +75,7 @@ final class Topology {
     return firstNodeIndexBySlot[slot];
   }
 
-  /** One event loop carries all regular traffic to a node, which gives the largest batches. */
+  /** One event loop sends all that a node coordinates, which gives the largest batches. */
   int getEventLoopIndex(int slot, int eventLoopCount) {
     return getFirstNodeIndex(slot) % eventLoopCount;
   }

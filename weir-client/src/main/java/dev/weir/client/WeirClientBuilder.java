@@ -18,7 +18,7 @@ public final class WeirClientBuilder {
   // Leaves 100 ms for timer granularity and pauses, so that the caller has a result within 2 s.
   private Duration timeout = Duration.ofMillis(1900);
   private int eventLoopThreadCount =
-      Math.min(4, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+      Math.min(4, (Runtime.getRuntime().availableProcessors() + 3) / 4);
   private Duration maxBatchDelay = Duration.ZERO;
   private int maxPendingRequestCount = 200_000;
   private long maxPendingBytes = 256L << 20;
@@ -70,7 +70,10 @@ public final class WeirClientBuilder {
     return this;
   }
 
-  /** Sets the number of I/O threads. Default: half of the processors, at most 4. */
+  /**
+   * Sets the number of I/O threads. Each has its own connections, so more threads send smaller
+   * batches. Default: a quarter of the processors, at most 4.
+   */
   public WeirClientBuilder eventLoopThreadCount(int eventLoopThreadCount) {
     checkArgument(
         eventLoopThreadCount > 0, "eventLoopThreadCount must be positive", eventLoopThreadCount);

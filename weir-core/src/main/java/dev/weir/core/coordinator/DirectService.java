@@ -60,14 +60,14 @@ public final class DirectService {
   /** A client sends direct requests only to the nodes that have recently given it a sample. */
   public void sampleClock(ResultCallback<ClockSample> callback) {
     try {
-      checkAvailability();
+      checkClocks();
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;
     }
     WriteTime now = context.stamps().getWriteTime();
     var time = new DirectTime(now.stampMs(), now.horizonMs(), now.maxStampMs(), now.wallMs());
-    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time));
+    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time, isDiskSlow()));
   }
 
   /**
@@ -89,6 +89,9 @@ public final class DirectService {
     KeyState delta;
     try {
       start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
+      if (isDiskSlow()) {
+        throw createRefusal("its disk is slow");
+      }
       delta =
           coordinator.deltaFactory.createDelta(
               start.view().getClusterId(), request, acceptTime(time));
@@ -122,6 +125,10 @@ public final class DirectService {
     return writeAdmission.getActiveCount() + readAdmission.getActiveCount();
   }
 
+  private boolean isDiskSlow() {
+    return coordinator.dispatcher.health.isLocalDiskSlow();
+  }
+
   static long hashNode(NodeId node) {
     return Hashing.xxh3_64().hashCharsToLong(node.name());
   }
@@ -129,7 +136,7 @@ public final class DirectService {
   private <T> Operation.Start<T> admitRequest(
       Key key, Admission admission, long receivedNanos, ResultCallback<T> callback) {
     ClusterView view = coordinator.getServingView(key);
-    checkAvailability();
+    checkClocks();
     admission.checkCapacity();
     long nowNanos = context.loop().getNanos();
     if (nowNanos - receivedNanos >= timeoutNanos) {
@@ -139,12 +146,9 @@ public final class DirectService {
   }
 
   /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */
-  private void checkAvailability() {
+  private void checkClocks() {
     if (!context.stamps().hasHeardFromPeer() || !context.clock().isConfirmed()) {
       throw createRefusal("no peer has confirmed its clocks");
-    }
-    if (coordinator.dispatcher.health.isLocalDiskSlow()) {
-      throw createRefusal("its disk is slow");
     }
   }
 

@@ -1,4 +1,9 @@
 package dev.weir.protocol.direct;
 
-/** The reply of {@code DIRECT.CLOCK}: a hash of the node's name, and its times. */
-public record ClockSample(long nodeHash, DirectTime time) {}
+/**
+ * The reply of {@code DIRECT.CLOCK}.
+ *
+ * @param nodeHash a hash of the node's name
+ * @param isDiskSlow whether the node refuses direct writes. Its vote still helps a read.
+ */
+public record ClockSample(long nodeHash, DirectTime time, boolean isDiskSlow) {}

@@ -54,6 +54,10 @@ public final class NodeClock {
     return sample != null && nowNanos - sentNanos <= MAX_SAMPLE_AGE_NANOS;
   }
 
+  public boolean isDiskSlow() {
+    return Objects.requireNonNull(sample).isDiskSlow();
+  }
+
   public long getNodeHash() {
     return Objects.requireNonNull(sample).nodeHash();
   }
