@@ -72,7 +72,9 @@ final class DirectRouter {
     return connection.isVoting && !connection.clockPoller.clock.isDiskSlow();
   }
 
+  /** A missing vote may also mean that the partition has moved. */
   void suspendRange(int slot, long nowNanos) {
+    dispatcher.refreshRequester.run();
     suspensionEndNanos.put(router.getReplicas(slot), nowNanos + SUSPENSION_NANOS);
   }
 

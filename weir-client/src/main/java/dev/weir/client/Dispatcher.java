@@ -32,7 +32,7 @@ final class Dispatcher {
   final ClientConfig config;
   final Counters counters;
   private final Admission admission;
-  private final Runnable refreshRequester;
+  final Runnable refreshRequester;
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();

@@ -28,11 +28,22 @@ class ClientDirectTest extends ClientTestBase {
 
   @Test
   void twoReplicasCompleteWritesWhileTheFirstDoesNotReply() {
-    dropCoordinatedWrites();
+    dropCoordinatedRequests();
     firstNode.dropFilter = arguments -> true;
 
     assertAcknowledged(putMany(100, WRITER));
     assertThat(client.getStats().directCount()).isGreaterThan(100);
+  }
+
+  @Test
+  void fetchesValuesFromAnotherReplicaWhileThePrimaryDoesNotReply() {
+    dropCoordinatedRequests();
+    firstNode.dropFilter = arguments -> true;
+    List<byte[]> keys = List.of(key, cluster.createKey(0, "other"));
+
+    assertThat(client.multiGet(keys))
+        .extracting(read -> read.join().siblings().get(0).value())
+        .containsExactlyElementsOf(keys);
   }
 
   @Test
@@ -58,7 +69,7 @@ class ClientDirectTest extends ClientTestBase {
 
   @Test
   void reportsSupersededWithoutACoordinator() {
-    dropCoordinatedWrites();
+    dropCoordinatedRequests();
     replicas.forEach(node -> node.directReply = "-SUPERSEDED replaced by sequence 9\r\n");
 
     assertThat(
@@ -79,7 +90,7 @@ class ClientDirectTest extends ClientTestBase {
         client.put(key, VALUE, WRITER), OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
   }
 
-  private void dropCoordinatedWrites() {
+  private void dropCoordinatedRequests() {
     cluster.nodes.forEach(node -> node.dropFilter = arguments -> arguments[0][0] == 'K');
   }
 

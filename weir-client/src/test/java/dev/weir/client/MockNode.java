@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 final class MockNode {
   static final String OK = "+OK\r\n";
 
+  private static final Set<String> DIRECT_COMMANDS = Set.of("DIRECT.WRITE", "DIRECT.READ");
+
   final InetSocketAddress address;
 
   /** Every data command received, as its arguments joined by spaces. */
@@ -57,7 +59,7 @@ final class MockNode {
   /** If set, the raw reply to every data command. */
   volatile String fixedReply;
 
-  /** If set, the node gives clock samples, and this is its raw reply to every direct write. */
+  /** If set, the node gives clock samples, and this is its raw vote or error. */
   volatile String directReply;
 
   private final MockCluster cluster;
@@ -152,7 +154,7 @@ final class MockNode {
         return;
       }
       long index = nextIndex++;
-      if (!name.startsWith("KV.") && !name.equals("DIRECT.WRITE")) {
+      if (!name.startsWith("KV.") && !DIRECT_COMMANDS.contains(name)) {
         otherCommandCount.incrementAndGet();
         RespWriter.writeUnorderedHeader(output, index);
         if (name.equals("CLUSTER")) {
@@ -184,7 +186,17 @@ final class MockNode {
   }
 
   private void writeDataReply(ByteBuf output, String name, byte[][] arguments) {
-    String reply = name.equals("DIRECT.WRITE") ? directReply : fixedReply;
+    String reply = DIRECT_COMMANDS.contains(name) ? directReply : fixedReply;
+    if (name.equals("DIRECT.READ")) {
+      output.writeCharSequence("*6\r\n" + reply + ":1\r\n".repeat(4), UTF_8);
+      String role = new String(arguments[2], UTF_8);
+      if (role.equals("SECONDARY")) {
+        output.writeCharSequence("$-1\r\n", UTF_8);
+      } else {
+        writeReadResult(output, arguments[1], "QUORUM");
+      }
+      return;
+    }
     if (reply != null) {
       output.writeCharSequence(reply, UTF_8);
       return;

@@ -47,6 +47,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     if (startVote == Vote.NONE) {
       succeed(UNCOUNTED);
     } else {
+      service.replica.countRead();
       dispatcher.registerOperation(this);
       runStep(() -> readStore(maxValueBytes));
     }

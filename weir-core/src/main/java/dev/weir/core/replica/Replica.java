@@ -67,6 +67,10 @@ public final class Replica {
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
   }
 
+  public void countRead() {
+    readCount++;
+  }
+
   public Status getStatus() {
     return new Status(writeCount, hintWriteCount, readCount);
   }
@@ -164,7 +168,7 @@ public final class Replica {
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
     } else {
-      readCount++;
+      countRead();
       runReadStep(coordinator, read, () -> startRead(coordinator, read));
     }
   }

@@ -2,14 +2,19 @@ package dev.weir.sim.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +66,14 @@ class FenceTest {
     cluster.runUntil(this::isFenced, ClusterDriver.TIMEOUT);
   }
 
+  private void holdFence() {
+    runUntilFenced();
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, messageId) -> messageId != COMMAND_MESSAGE_ID);
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
   private boolean isFenced() {
     Transfer current = cluster.getPlacement(key).transfer();
     return current != null && current.state() == TransferState.FENCED;
@@ -100,11 +113,7 @@ class FenceTest {
 
   @Test
   void fencedQuorumNeedsTwoOldAndTwoNewReplicas() {
-    runUntilFenced();
-    cluster
-        .getNetwork()
-        .setFrameFilter((sender, receiver, messageId) -> messageId != COMMAND_MESSAGE_ID);
-    cluster.runFor(Duration.ofSeconds(2));
+    holdFence();
     SimulatedHost coordinator = keptReplicas.get(0);
     keptReplicas.get(1).getLoop().pause();
     assertThat(cluster.writeValue(coordinator, key, "both sets")).isEqualTo(WriteOutcome.OK);
@@ -116,6 +125,30 @@ class FenceTest {
       paused.getLoop().resume();
     }
     assertThat(isFenced()).isTrue();
+  }
+
+  @Test
+  void directWriteReachesTargetAndHasNoQuorumAfterTheFence() {
+    assertThat(writeDirectly("copying").getResult()).isEqualTo(WriteOutcome.OK);
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(cluster.getDurableValues(target, key)).containsExactly("copying");
+
+    holdFence();
+
+    assertThat(writeDirectly("fenced").getErrorMessage()).contains(DirectClient.NO_RESULT);
+  }
+
+  private Response<WriteOutcome> writeDirectly(String value) {
+    var client = new DirectClient(cluster.getSimulator(), () -> 0);
+    client.pollClocks(cluster.getReplicas(key));
+    cluster.runFor(Duration.ofMillis(5));
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    var response = new Response<WriteOutcome>();
+    client.write(
+        cluster.getReplicas(key),
+        new WriteRequest(Key.of(key), bytes, bytes, 1, null, 0),
+        response);
+    return cluster.waitForResponse(response);
   }
 
   @Test
