@@ -140,7 +140,7 @@ class ExamplesIT {
     return language.equals("python")
         ? "%s examples/python/%s.py "
             .formatted(StockClient.findPython(), name.toLowerCase(Locale.ROOT))
-        : "'%s/bin/java' -XX:TieredStopAtLevel=1 -cp 'lib/*' examples/java/%s.java "
+        : "'%s/bin/java' -XX:TieredStopAtLevel=1 -cp $(cat lib/jars.txt) examples/java/%s.java "
             .formatted(System.getProperty("java.home"), name);
   }
 

@@ -130,7 +130,8 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
     long clientBytes = 10 * 1_000 * CLIENT_WRITE_BYTES;
-    assertThat(completedBytes.get(workClass)).isGreaterThan(multiple * clientBytes);
+    assertThat(completedBytes.get(workClass))
+        .isBetween(multiple * clientBytes, (multiple + 1) * clientBytes);
   }
 
   @Test

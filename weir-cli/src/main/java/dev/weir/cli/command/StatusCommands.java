@@ -6,12 +6,14 @@ import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.api.RequestRefusedException;
+import dev.weir.core.admin.HealthCode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +43,17 @@ public final class StatusCommands {
       JsonNode status =
           waitsUntilHealthy ? pollStatus() : host.createQueryClient().get("/v1/status");
       host.printReply(status, Status::printStatus);
-      if (waitsUntilHealthy && !status.path("health").isEmpty()) {
+      if (waitsUntilHealthy && !listBlockingCodes(status).isEmpty()) {
         throw new CommandException(
-            "the cluster is not healthy at the end of --timeout: "
-                + new LinkedHashSet<>(status.path("health").findValuesAsText("code")));
+            "the cluster is not healthy at the end of --timeout: " + listBlockingCodes(status));
       }
+    }
+
+    /** A certificate that is still valid makes no restart unsafe. */
+    static Set<String> listBlockingCodes(JsonNode status) {
+      Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
+      codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
+      return codes;
     }
 
     /** Returns the first healthy status, or the last one. The node at --host may be restarting. */
@@ -56,7 +64,7 @@ public final class StatusCommands {
       while (true) {
         try {
           JsonNode status = client.get("/v1/status");
-          if (status.path("health").isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+          if (listBlockingCodes(status).isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
             return status;
           }
         } catch (CommandException e) {

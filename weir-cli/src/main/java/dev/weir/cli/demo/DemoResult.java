@@ -40,6 +40,10 @@ record DemoResult(
   private static final long MAX_ERROR_MS = 2_000;
   private static final long MAX_REPAIR_STALL_MS = 10_000;
 
+  // The largest multiples of the baseline's p99, or of the limit, that the host can explain.
+  private static final double MAX_SLOW_HOST_P99_RATIO = 3;
+  private static final double MAX_BUSY_HOST_P99_RATIO = 10;
+
   List<Verdict> listVerdicts() {
     return List.of(
         extendVerdict(report.getVerdict(1), destroyedNode + " killed under load, its disk deleted"),
@@ -98,8 +102,8 @@ record DemoResult(
   }
 
   /**
-   * A slow or busy host explains a long tail. It does not excuse lost throughput, or a fault that
-   * delays the median write of the degraded node's keys by as much as the limit.
+   * A slow or busy host explains a long tail. It does not excuse lost throughput, a stall, or a
+   * fault that delays the median write of the degraded node's keys by as much as the limit.
    */
   private Verdict attributeToHost(Verdict measured) {
     if (measured.status() != Status.FAIL) {
@@ -108,8 +112,12 @@ record DemoResult(
     PhaseReport baseline = report.getPhase(report.config().baselinePhase);
     PhaseReport fault = report.getPhase(report.config().faultPhase);
     boolean isBaselineSlow = baseline.writes().acceptedP99Ms() >= GuaranteeChecks.MAX_P99_MS;
+    double maxP99Ms =
+        Math.max(baseline.writes().acceptedP99Ms(), GuaranteeChecks.MAX_P99_MS)
+            * (hostLoad.isBusy() ? MAX_BUSY_HOST_P99_RATIO : MAX_SLOW_HOST_P99_RATIO);
     boolean isOnlyTailSlow =
-        GuaranteeChecks.getThroughputPercent(baseline.writes(), fault.writes())
+        fault.writes().acceptedP99Ms() <= maxP99Ms
+            && GuaranteeChecks.getThroughputPercent(baseline.writes(), fault.writes())
                 >= GuaranteeChecks.MIN_THROUGHPUT_PERCENT
             && getDegradedMedianMs(fault) - getDegradedMedianMs(baseline)
                 < GuaranteeChecks.MAX_P99_MS;

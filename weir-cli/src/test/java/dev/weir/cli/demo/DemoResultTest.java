@@ -67,20 +67,27 @@ class DemoResultTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0.02, 10, 1000, 5, FAIL",
-    "0.02, 50, 1000, 5, HOST_LIMITED",
-    "0.60, 10, 1000, 5, HOST_LIMITED",
-    "0.60, 70, 799, 5, FAIL",
-    "0.60, 70, 1000, 55, FAIL"
+    "0.02, 10, 1000, 5, 90, FAIL",
+    "0.02, 50, 1000, 5, 151, FAIL",
+    "0.60, 10, 1000, 5, 501, FAIL",
+    "0.02, 50, 1000, 5, 90, HOST_LIMITED",
+    "0.60, 10, 1000, 5, 90, HOST_LIMITED",
+    "0.60, 70, 799, 5, 90, FAIL",
+    "0.60, 70, 1000, 55, 90, FAIL"
   })
   void onlyLongTailOnSlowOrBusyHostIsAttributedToHost(
-      double otherShare, double baselineP99Ms, long faultRate, double faultP50Ms, Status expected) {
+      double otherShare,
+      double baselineP99Ms,
+      long faultRate,
+      double faultP50Ms,
+      double faultP99Ms,
+      Status expected) {
     failedPromise = 4;
     hostLoad = new HostLoad(8, 0, otherShare);
     phases =
         List.of(
             createPhase("healthy", 1000, 5, baselineP99Ms),
-            createPhase("fault", faultRate, faultP50Ms, 90));
+            createPhase("fault", faultRate, faultP50Ms, faultP99Ms));
     assertThat(createResult().listVerdicts().get(3).status()).isEqualTo(expected);
     assertThat(createResult().isPassed()).isEqualTo(expected == Status.HOST_LIMITED);
   }

@@ -240,6 +240,15 @@ final class HealthRules {
           report.name(),
           report.repair().notCaughtUpPartitionCount());
     }
+    if (report.epoch() != 0 && !report.stampClockStarted()) {
+      state = NodeState.FAILING;
+      addCheck(
+          HealthCode.CLOCK_NOT_STARTED,
+          "%s cannot stamp writes, because no peer has confirmed its time. Next: check the peer"
+              + " port and NTP on %s",
+          report.name(),
+          member.descriptor().host());
+    }
     if (report.store().error() == null) {
       if (checkSpeed(member, report)) {
         state = NodeState.SLOW;

@@ -87,6 +87,7 @@ final class NodeInspector {
         context.clock().isSkewed()
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
+        context.stamps().isStarted(),
         context.store().getStatus(),
         repairStatus,
         repairStatus.watermarkLagMillis() > maxWatermarkLagMs,

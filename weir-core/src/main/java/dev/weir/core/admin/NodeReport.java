@@ -30,6 +30,7 @@ public record NodeReport(
     List<NodeId> unreachablePeers,
     List<DataLoss> dataLosses,
     long clockOffsetMs,
+    boolean stampClockStarted,
     StoreStatus store,
     RepairStatus repair,
     boolean watermarkStalled,

@@ -38,6 +38,7 @@ class HealthRulesTest {
   private final List<NodeId> unreachablePeers = new ArrayList<>();
   private CredentialStatus credentialsOfB = CredentialStatus.NONE;
   private boolean hasQuorum = true;
+  private boolean isStampClockOfBStarted = true;
 
   @BeforeEach
   void addHealthyReports() {
@@ -76,6 +77,7 @@ class HealthRulesTest {
             unreachablePeers,
             List.of(),
             0,
+            !name.equals("b") || isStampClockOfBStarted,
             store,
             repair,
             false,
@@ -188,6 +190,13 @@ class HealthRulesTest {
     assertThat(evaluateStatus().health()).isEmpty();
     putReport("c", false, List.of("b"), HEALTHY_STORE, 0);
     assertOnlyCheck(HealthCode.NODE_SLOW, NodeState.SLOW, "b answers writes late");
+  }
+
+  @Test
+  void reportsAStampClockThatHasNotStarted() {
+    isStampClockOfBStarted = false;
+    addHealthyReports();
+    assertOnlyCheck(HealthCode.CLOCK_NOT_STARTED, NodeState.FAILING, "b cannot stamp writes");
   }
 
   @Test

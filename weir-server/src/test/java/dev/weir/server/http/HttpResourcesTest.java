@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +74,11 @@ class HttpResourcesTest {
         new BodyBudget(100_000),
         new BodyBudget(100_000),
         new BodyBudget(100_000));
+  }
+
+  @AfterEach
+  void releaseChannels() {
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
   }
 
   private EmbeddedChannel openConnection() {
