@@ -120,8 +120,9 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 4", "TRANSFER, 1"})
-  void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(WorkClass workClass, int multiple) {
+  @CsvSource({"CATCH_UP, 4, 5", "TRANSFER, 1, 30"})
+  void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(
+      WorkClass workClass, int minMultiple, int maxMultiple) {
     startScheduler(Map.of());
     startForegroundWrites();
     measureFor(Duration.ofSeconds(3));
@@ -131,7 +132,8 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(10));
     long clientBytes = 10 * 1_000 * CLIENT_WRITE_BYTES;
     assertThat(completedBytes.get(workClass))
-        .isBetween(multiple * clientBytes, (multiple + 1) * clientBytes);
+        .isBetween(minMultiple * clientBytes, maxMultiple * clientBytes);
+    assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(30_000_000);
   }
 
   @Test

@@ -172,6 +172,32 @@ class PartitionSyncTest {
     assertThat(fixture.getValues(puller, "key")).hasSize(100);
   }
 
+  @Test
+  void passByKeyHashEndsAlthoughATagGrowsFasterThanItIsListed() {
+    fixture.storeKeys("{log}:a", 1_000, source);
+    fixture.storeKeys("other", 10_000, source);
+    var appendCount = new AtomicLong(1_000_000);
+    fixture
+        .cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              for (int i = 0; id == RepairFixture.SCAN_MESSAGE_ID && i < 300; i++) {
+                assertThat(appendCount.incrementAndGet()).isLessThan(1_100_000);
+                fixture.storeState(
+                    "{log}:b" + appendCount,
+                    createWrite("writer", 1, fixture.getNowMs()),
+                    source,
+                    puller);
+              }
+              return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
+            });
+
+    runSync(OPTIONS.withLeafComparison());
+
+    assertThat(puller.getStore().getKeyCount(0)).isEqualTo(source.getStore().getKeyCount(0));
+  }
+
   private SyncResult runSync(SyncOptions options) {
     return fixture.cluster.callNode(
         puller, node -> node.getRepair().getPartitionSync().syncFrom(0, source.getId(), options));

@@ -97,7 +97,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
 
   CompletableFuture<ScanPage> scanPage(Store store, int partitionIndex, byte @Nullable [] cursor) {
     return dimension == Dimension.KEY_HASH
-        ? store.scanByHash(partitionIndex, first, last, cursor, MAX_PAGE_KEY_COUNT)
+        ? new KeyOrderScan(store, partitionIndex, first, last).readPage(cursor, MAX_PAGE_KEY_COUNT)
         : store.scanByTime(partitionIndex, first, last + 1, cursor, MAX_PAGE_KEY_COUNT);
   }
 }
