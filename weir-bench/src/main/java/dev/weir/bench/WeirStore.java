@@ -30,7 +30,7 @@ public final class WeirStore implements Store {
   private final WeirClient loadClient;
   private final WeirClient inspectionClient;
 
-  /** Only grows, because the topology omits a node while it is sick. */
+  /** Only grows, because the topology omits a node while it is degraded. */
   private final Set<InetSocketAddress> knownAddresses = ConcurrentHashMap.newKeySet();
 
   private final Map<String, InetSocketAddress> addressesByName = new ConcurrentHashMap<>();

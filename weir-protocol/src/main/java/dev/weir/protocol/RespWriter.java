@@ -66,11 +66,6 @@ public final class RespWriter {
     }
   }
 
-  /** Starts a set, which in RESP2 is an array. */
-  public static void writeSetHeader(ByteBuf output, RespVersion version, int elementCount) {
-    writeHeader(output, version == RespVersion.RESP3 ? '~' : '*', elementCount);
-  }
-
   /** Starts {@code [commandIndex, reply]}, the form of every reply after {@code KV.UNORDERED}. */
   public static void writeUnorderedHeader(ByteBuf output, long commandIndex) {
     writeArrayHeader(output, 2);

@@ -103,7 +103,9 @@ class ReplyCodecTest {
               RespWriter.writeUnorderedHeader(output, 12);
               RespWriter.writeMapHeader(output, version, 1);
               RespWriter.writeNull(output, version);
-              RespWriter.writeSetHeader(output, version, 0);
+              output
+                  .writeByte(version == RespVersion.RESP2 ? '*' : '~')
+                  .writeCharSequence("0\r\n", UTF_8);
             });
     assertThat(stream)
         .isEqualTo(

@@ -79,7 +79,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Option(
       names = "--fault",
-      description = "The sick host: slow (the default), stalled, intermittent or paused.")
+      description = "The degraded host: slow (the default), stalled, intermittent or paused.")
   HostFault.Variant variant = HostFault.Variant.SLOW;
 
   @Option(names = "--warmup-seconds", description = "Default: ${DEFAULT-VALUE}.")

@@ -8,7 +8,7 @@ import java.util.Locale;
 
 /** The demo's result table: one row per phase. {@code --json} has every figure. */
 final class PhaseTable {
-  private static final String ROW = "%-10s %7s %9s %9s %7s %7s %8s %12s %9s %12s%n";
+  private static final String ROW = "%-10s %7s %9s %9s %7s %7s %8s %16s %9s %12s%n";
 
   private PhaseTable() {}
 
@@ -22,7 +22,7 @@ final class PhaseTable {
         "p50 ms",
         "p99 ms",
         "p99.9 ms",
-        "sick p99 ms",
+        "degraded p99 ms",
         "read p99",
         "CPU us/write");
     for (PhaseReport phase : phases) {
@@ -42,6 +42,7 @@ final class PhaseTable {
           phase.reads().offered() == 0 ? "-" : Figures.formatLatency(phase.reads().p99Ms()),
           cpuMicros == null ? "-" : Math.round(cpuMicros));
     }
-    out.println("Latency runs from the scheduled send time. \"sick\": the sick host's keys only.");
+    out.println(
+        "Latency runs from the scheduled send time. \"degraded\": the degraded host's keys only.");
   }
 }

@@ -75,7 +75,7 @@ public final class BackupCoordinator {
             .toList();
     var request = new WriteRequest(partitionIndex, time.horizonMs(), new BackupPage(stamped, null));
     var quorum = new Quorum(placement);
-    // A sick replica is written only if the quorum needs it. Otherwise it pulls the keys later.
+    // A degraded replica is written only if the quorum needs it. Otherwise it pulls the keys later.
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
     List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
     List<NodeId> otherOwners = owners.stream().filter(isUsable.negate()).toList();

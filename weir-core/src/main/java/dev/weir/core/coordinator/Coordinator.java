@@ -35,8 +35,8 @@ public final class Coordinator {
 
   /**
    * Gives a fallback the copy of a skipped replica, so that a write made during an outage survives
-   * the loss of both other replicas. Without it, a sick node among 120 machines did not converge
-   * within 60 s (journal/hints.md).
+   * the loss of both other replicas. Without it, a degraded node among 120 machines did not
+   * converge within 60 s (journal/hints.md).
    */
   public static final Setting<Boolean> SPARE_COPY = Setting.ofBoolean("hint.spare_copy", true);
 
@@ -245,7 +245,7 @@ public final class Coordinator {
         readRepair.getRepairCount());
   }
 
-  /** The median ignores a sick minority, which must not reduce what this node admits. */
+  /** The median ignores a degraded minority, which must not reduce what this node admits. */
   private void adaptAdmission() {
     boolean isCongested = dispatcher.health.getMedianLatencyNanos() > timeoutNanos / 5;
     writeAdmission.adaptLimit(isCongested);

@@ -79,10 +79,6 @@ public final class Repair {
     return sync;
   }
 
-  public PartitionStates getPartitionStates() {
-    return context.partitions();
-  }
-
   /** See {@link Exchange#getSyncLagsMs}. */
   public Map<NodeId, Long> getSyncLagsMs() {
     return exchange.getSyncLagsMs();

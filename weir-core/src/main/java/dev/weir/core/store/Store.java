@@ -79,8 +79,8 @@ public interface Store {
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit);
 
   /**
-   * Calls {@code reader} with the partition's live tree, on the thread that updates it. The tree is
-   * empty for an unknown partition. {@code reader} is short, and touches no state of the loop.
+   * Calls {@code reader} with the partition's live tree, on the event loop. The tree is empty for
+   * an unknown partition. {@code reader} is short.
    */
   <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader);
 

@@ -96,11 +96,6 @@ public final class HashTree {
     return CODEC.fromBytes(bytes);
   }
 
-  /** Returns a hash that is equal for two trees over equal key states, and 0 for an empty tree. */
-  public long getRootHash() {
-    return Arrays.stream(leaves).sum();
-  }
-
   /** Returns the leaves. Leaf i covers the order hashes whose top {@link #LEAF_BITS} bits are i. */
   public long[] copyLeaves() {
     return leaves.clone();

@@ -96,7 +96,7 @@ class HashTreeTest {
     assertThat(tree.listBuckets(0, 0)).isEqualTo(buckets);
     tree.updateKey(KEY, expired, KeyState.EMPTY);
     assertThat(tree.listBuckets(0, 0)).isEmpty();
-    assertThat(tree.getRootHash()).isZero();
+    assertThat(tree.copyLeaves()).containsOnly(0);
   }
 
   @Test
