@@ -142,7 +142,8 @@ final class SegmentCleaner {
       return CompletableFuture.completedFuture(0L);
     }
     if (diskSpace.hasCopyBacklog()) {
-      return Checkpointer.awaitCommits(resources.valueWriter).thenApply(unused -> 1L);
+      return Checkpointer.awaitCommits(resources.valueWriter)
+          .handle((unused, failure) -> failure == null ? 1L : 0L);
     }
     return scan.readSlice(sliceBytes, true)
         .thenCompose(
