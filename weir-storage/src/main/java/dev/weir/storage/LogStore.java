@@ -55,7 +55,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final DeltaWriter writer;
   private final ClientWrites clientWrites;
   private final DeferredDeletes deferredDeletes;
-  private final RepairWrites repairWrites;
+  private final BulkWrites repairWrites;
   private final KeyRemover remover;
   private final ValueReader reader;
   private final KeyScanner scanner;
@@ -96,7 +96,7 @@ public final class LogStore implements Store, AutoCloseable {
     clientWrites = new ClientWrites(resources, index, log, writer);
     deferredDeletes =
         new DeferredDeletes(resources, writer, clientWrites, this::makeRoomForDeletes);
-    repairWrites = new RepairWrites(resources, index, writer);
+    repairWrites = new BulkWrites(resources, index, log, diskSpace, writer);
     remover = new KeyRemover(index);
     reader = new ValueReader(resources, index, dataLoss);
     scanner = new KeyScanner(resources, index);

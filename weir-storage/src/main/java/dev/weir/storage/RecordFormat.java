@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import java.util.Arrays;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -20,7 +21,8 @@ import java.util.Objects;
  * payload      = type:u8 partition:u16 keyBytes:u16 key body
  * VALUE          body = the value
  * STAGED_VALUE   body = a value that the index finds in a value segment instead
- * DELTA          body = a key state whose locations are the value frames just before it
+ * DELTA          body = a key state whose locations are the value frames just before it,
+ *                or in value segments
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
  * WATERMARK      no key; body = watermarkMs:i64
  * FORMAT_1_COLLECTION  body = the watermarkMs:i64 at which the key was collected, then
@@ -28,6 +30,8 @@ import java.util.Objects;
  * FORMAT_1_DISCARD     body = the timeMs:i64 before which writes were discarded; no longer written
  * SYNC           no key, no body
  * REFUSAL        no key; body = the address:i64 of a DELTA that was refused after it was logged
+ * VALUE_SEGMENT  no key; body = the segmentId:i32 and durable fileBytes:i64 of a value segment
+ *                that later deltas refer to
  * </pre>
  */
 final class RecordFormat {
@@ -40,6 +44,7 @@ final class RecordFormat {
   static final byte FIRST_DELTA = 7;
   static final byte FORMAT_1_COLLECTION = 8;
   static final byte FORMAT_1_DISCARD = 9;
+  static final byte VALUE_SEGMENT = 11;
 
   private static final int FIXED_HEAD_BYTES = 5;
   private static final int ESTIMATED_METADATA_BYTES = 256;
@@ -64,6 +69,13 @@ final class RecordFormat {
         + version.valueLength();
   }
 
+  /** Returns whether {@code frame}, which has its header, belongs to {@code key}. */
+  static boolean hasKey(byte[] frame, Key key) {
+    int start = FrameFormat.FRAME_HEADER_BYTES + FIXED_HEAD_BYTES;
+    byte[] keyBytes = key.getBytes();
+    return Arrays.equals(frame, start, start + keyBytes.length, keyBytes, 0, keyBytes.length);
+  }
+
   static Frame decodeFrame(ByteBuffer payload) {
     byte type = payload.get();
     int partitionIndex = payload.getChar();
@@ -80,14 +92,27 @@ final class RecordFormat {
         .writeBytes(key);
   }
 
-  /** Logs {@code delta} and returns it with locations. Only its staged values stay loaded. */
+  /** Returns the length of the values that {@link #appendDelta} logs. */
+  static long getLoadedBytes(KeyState delta) {
+    long loadedBytes = 0;
+    for (int i = 0; i < delta.versions().size(); i++) {
+      byte[] value = delta.versions().get(i).value();
+      loadedBytes += value == null ? 0 : value.length;
+    }
+    return loadedBytes;
+  }
+
+  /**
+   * Logs {@code delta} and returns it with locations. Only its staged values stay loaded. A value
+   * that is not loaded must be durable at its location.
+   */
   KeyState appendDelta(
       CommitLog log, int partitionIndex, Key key, KeyState delta, boolean isNewKey) {
-    log.beginRecord(delta.getValueBytes() + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
+    log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
     KeyState located =
         delta.mapVersions(
             version -> {
-              if (version.kind() != Version.Kind.VALUE) {
+              if (version.kind() != Version.Kind.VALUE || (version.value() == null && version.location() != 0)) {
                 return version;
               }
               byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
@@ -112,6 +137,10 @@ final class RecordFormat {
 
   void appendWatermark(CommitLog log, int partitionIndex, long watermarkMs) {
     appendRecord(log, encodeHead(WATERMARK, partitionIndex, NO_BYTES).writeLong(watermarkMs));
+  }
+
+  void appendValueSegment(CommitLog log, int segmentId, long fileBytes) {
+    appendRecord(log, encodeHead(VALUE_SEGMENT, 0, NO_BYTES).writeInt(segmentId).writeLong(fileBytes));
   }
 
   void appendSync(CommitLog log) {

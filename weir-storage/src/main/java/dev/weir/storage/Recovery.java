@@ -1,5 +1,7 @@
 package dev.weir.storage;
 
+import dev.weir.storage.log.SegmentTable;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -52,6 +54,7 @@ final class Recovery {
   final KeyIndex index;
   final DataLossTracker dataLoss;
   private final StoreResources resources;
+  private final IntSet fileIds;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
 
   /** Deltas that a client write would be refused for. They wait for a possible REFUSAL record. */
@@ -69,6 +72,7 @@ final class Recovery {
 
   Recovery(StoreResources resources) throws IOException {
     this.resources = resources;
+    fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     manifest = Manifest.loadFromDatabase(resources.database);
     unmergedAddresses = new LongOpenHashSet(manifest.unmergedAddresses());
     nextSequence = manifest.replayStart().sequence();
@@ -109,15 +113,15 @@ final class Recovery {
     for (PartitionKey key : List.copyOf(deferredDeltas.keySet())) {
       mergeDeferredDeltas(key);
     }
+    discardUnreferencedValues();
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
   }
 
-  /** Fills the segment table, removes unreferenced files and returns the ids to replay. */
+  /** Fills the segment table, removes unreferenced log files and returns the ids to replay. */
   private IntList loadSegments() throws IOException {
     long nowMs = System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS;
-    var fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     for (Segment segment : manifest.segments()) {
       boolean exists = fileIds.contains(segment.id());
       if (!exists
@@ -125,19 +129,8 @@ final class Recovery {
           && segment.lastExpiryMs() <= nowMs) {
         continue; // Removed after the checkpoint, when its last value expired.
       }
-      long fileBytes = exists ? resources.files.getFileBytes(segment.id()) : 0;
-      if (segment.liveBytes() > 0 && fileBytes < segment.fileBytes()) {
-        LOG.error(
-            "segment is missing or truncated: segmentId={}, fileBytes={}, expectedBytes={}",
-            segment.id(),
-            fileBytes,
-            segment.fileBytes());
-        dataLoss.recordLoss();
-        dataLoss.damagedSegmentIds.add(segment.id());
-      }
-      if (fileBytes > segment.fileBytes() && !Addresses.isLogSegment(segment.id())) {
-        resources.files.truncateSegment(
-            segment.id(), segment.fileBytes()); // Copies without a checkpoint.
+      if (segment.liveBytes() > 0) {
+        checkFileLength(segment.id(), segment.fileBytes());
       }
       if (exists || segment.liveBytes() > 0) {
         resources.segments.addSegment(segment);
@@ -154,12 +147,67 @@ final class Recovery {
         if (!isKnown) {
           resources.segments.addSegment(new Segment(segmentId, 0, 0, 0, 0));
         }
-
-      } else if (!isKnown) {
+      } else if (!isKnown && Addresses.isLogSegment(segmentId)) {
         resources.files.removeSegment(segmentId, false);
       }
     }
     return replayIds;
+  }
+
+  private void checkFileLength(int segmentId, long expectedBytes) throws IOException {
+    long fileBytes = fileIds.contains(segmentId) ? resources.files.getFileBytes(segmentId) : 0;
+    if (fileBytes < expectedBytes && dataLoss.damagedSegmentIds.add(segmentId)) {
+      LOG.error(
+          "segment is missing or truncated: segmentId={}, fileBytes={}, expectedBytes={}",
+          segmentId,
+          fileBytes,
+          expectedBytes);
+      dataLoss.recordLoss();
+    }
+  }
+
+  /** Cuts the value segments back to what the checkpoint and the replayed log know of. */
+  private void discardUnreferencedValues() throws IOException {
+    for (int segmentId : fileIds) {
+      if (Addresses.isLogSegment(segmentId)) {
+        continue;
+      }
+      long knownBytes = resources.segments.getFileBytes(segmentId);
+      if (!resources.segments.hasSegment(segmentId)) {
+        resources.files.removeSegment(segmentId, false);
+      } else if (resources.files.getFileBytes(segmentId) > knownBytes) {
+        resources.files.truncateSegment(segmentId, knownBytes);
+      }
+    }
+  }
+
+  private void extendValueSegment(int segmentId, long fileBytes) throws IOException {
+    checkFileLength(segmentId, fileBytes);
+    index.valueLog.skipSegmentId(segmentId);
+    if (fileIds.contains(segmentId)) {
+      SegmentTable segments = resources.segments;
+      if (!segments.hasSegment(segmentId)) {
+        segments.addSegment(new Segment(segmentId, 0, 0, 0, 0));
+      }
+      segments.setFileBytes(segmentId, Math.max(fileBytes, segments.getFileBytes(segmentId)));
+      segments.recordLogReference(segmentId, nextSequence);
+    }
+  }
+
+  /** Keeps the value segments of {@code delta} for another replay; false if one is missing. */
+  private boolean retainValueSegments(KeyState delta) {
+    for (Version version : delta.versions()) {
+      int segmentId = Addresses.getSegmentId(version.location());
+      if (Addresses.isLogSegment(segmentId)) {
+        continue;
+      }
+      if (!fileIds.contains(segmentId)
+          || resources.segments.getFileBytes(segmentId) <= Addresses.getOffset(version.location())) {
+        return false;
+      }
+      resources.segments.recordLogReference(segmentId, nextSequence);
+    }
+    return true;
   }
 
   private void replayCommit(SegmentReader reader, int segmentId) throws IOException {
@@ -170,6 +218,7 @@ final class Recovery {
           nextSequence,
           reader.getCommitSequence());
       dataLoss.recordLoss();
+      nextSequence = reader.getCommitSequence();
     }
     int startOffset = reader.getOffset();
     for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
@@ -196,6 +245,10 @@ final class Recovery {
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         KeyState delta = Rows.decodeState(frame.copyBody());
+        if (!retainValueSegments(delta)) {
+          dataLoss.recordLoss();
+          return;
+        }
         PartitionKey key = frame.owner();
         boolean isNewKey = frame.type() == RecordFormat.FIRST_DELTA;
         replayDelta(
@@ -210,6 +263,7 @@ final class Recovery {
         long timeMs = frame.body().getLong();
         replayPruning(frame, state -> Format1.discardWritesBefore(state, timeMs));
       }
+      case RecordFormat.VALUE_SEGMENT -> extendValueSegment(frame.body().getInt(), frame.body().getLong());
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());

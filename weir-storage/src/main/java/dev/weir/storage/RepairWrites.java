@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class RepairWrites {
   /** About 0.5 ms on the event loop. */
-  private static final long MAX_BATCH_BYTES = 256 << 10;
+  static final long MAX_BATCH_BYTES = 256 << 10;
 
   /** Together they add about 0.5 ms to a commit. */
   private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
@@ -25,7 +25,7 @@ final class RepairWrites {
   /** With this many bytes waiting for lookups, the next batch waits for those of the last. */
   private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES;
 
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
+  static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
   private static final class Write extends OperationQueue.Operation {
@@ -38,7 +38,7 @@ final class RepairWrites {
       this.key = key;
       this.delta = delta;
       this.callback = callback;
-      this.byteCount = delta.getCostBytes() + WRITE_OVERHEAD_BYTES;
+      this.byteCount = computeCostBytes(delta);
     }
   }
 
@@ -59,6 +59,10 @@ final class RepairWrites {
     this.resources = resources;
     this.index = index;
     this.writer = writer;
+  }
+
+  static long computeCostBytes(KeyState delta) {
+    return delta.getCostBytes() + WRITE_OVERHEAD_BYTES;
   }
 
   void applyWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {

@@ -57,6 +57,7 @@ final class StoreResources implements AutoCloseable {
   final SegmentTable segments;
   final CommitWriter logWriter;
   final CommitWriter valueWriter;
+  final IoExecutor valueThread;
   final IoExecutor lookupThread;
   final IoExecutor clientReaders;
   final IoExecutor rangeReaders;
@@ -106,7 +107,8 @@ final class StoreResources implements AutoCloseable {
             Math.min(MAX_PAGE_BYTES, Integer.highestOneBit(segmentBytes / 8)),
             settings.get(StorageSettings.VALUE_CACHE_MIB) << 20);
     logWriter = new CommitWriter(files, pages, createExecutor("log", 1), mailbox);
-    valueWriter = new CommitWriter(files, pages, createExecutor("values", 1), mailbox);
+    valueThread = createExecutor("values", 1);
+    valueWriter = new CommitWriter(files, pages, valueThread, mailbox);
     lookupThread = createExecutor("lookup", 1);
     clientReaders = createReadExecutor("read", 4);
     rangeReaders = createReadExecutor("range", 8);

@@ -147,7 +147,7 @@ final class ValueReader {
     for (FrameRead read : reads) {
       long location = read.version().location();
       byte[] frame = read.frame();
-      if (resources.format.isValid(location, ByteBuffer.wrap(frame))) {
+      if (resources.format.isValid(location, ByteBuffer.wrap(frame)) && RecordFormat.hasKey(frame, keys.get(read.keyIndex()).key())) {
         if (purpose == Purpose.CLIENT && read.missingBytes() > 0) {
           hotFrames.recordDiskRead(location, frame);
         }

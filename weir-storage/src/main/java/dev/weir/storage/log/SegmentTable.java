@@ -37,6 +37,11 @@ public final class SegmentTable {
     long lastExpiryMs;
     long lastExpiryStampMs;
     boolean isOpen;
+    int pinCount;
+
+    /** The last log commit whose deltas may have their values in this value segment. */
+    long lastLogSequence = -1;
+
     @Nullable DeadFrames deadFrames;
   }
 
@@ -77,6 +82,20 @@ public final class SegmentTable {
 
   void closeSegment(int segmentId) {
     usages.get(segmentId).isOpen = false;
+  }
+
+  /** Keeps a segment that holds values which the index does not count yet. */
+  public void pinSegment(int segmentId) {
+    usages.get(segmentId).pinCount++;
+  }
+
+  public void unpinSegment(int segmentId) {
+    usages.get(segmentId).pinCount--;
+  }
+
+  /** Keeps a value segment for as long as a replay includes the commit {@code logSequence}. */
+  public void recordLogReference(int segmentId, long logSequence) {
+    usages.get(segmentId).lastLogSequence = logSequence;
   }
 
   public void setFileBytes(int segmentId, long fileBytes) {
@@ -152,11 +171,17 @@ public final class SegmentTable {
     return segments;
   }
 
-  /** Returns the closed segments that a replay from {@code replayStart} does not read. */
+  /** Returns the closed segments that a replay from {@code replayStart} does not need. */
   public List<Segment> listReclaimable(ReplayPosition replayStart) {
     List<Segment> segments = listSegments();
     segments.removeIf(
-        segment -> usages.get(segment.id()).isOpen || replayStart.isReplayed(segment.id()));
+        segment -> {
+          Usage usage = usages.get(segment.id());
+          return usage.isOpen
+              || usage.pinCount > 0
+              || usage.lastLogSequence >= replayStart.sequence()
+              || replayStart.isReplayed(segment.id());
+        });
     return segments;
   }
 }

@@ -1,13 +1,14 @@
 package dev.weir.storage.log;
 
+import java.util.function.IntPredicate;
 import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 /**
  * Appends values to value segments, one open segment per power of two of the remaining lifetime, so
- * that the values of a segment expire at about the same time. No acknowledgement waits for these
- * writes: until a checkpoint has synced them, the value's previous copy is kept. Event loop only.
+ * that the values of a segment expire at about the same time. No client waits for these writes:
+ * until they are synced, a value keeps its previous copy or is not in the index. Event loop only.
  */
 public final class ValueLog {
   /** A sync per MiB keeps the disk's queue short for the log. Commits grow under a backlog. */
@@ -41,7 +42,7 @@ public final class ValueLog {
   }
 
   /** Returns a number below 64 that is equal for lifetimes between the same two powers of two. */
-  static int getLifetimeClass(long expiresAtMs, long nowMs) {
+  public static int getLifetimeClass(long expiresAtMs, long nowMs) {
     return expiresAtMs == Version.NEVER_EXPIRES
         ? UNLIMITED_LIFETIME_CLASS
         : Long.numberOfLeadingZeros(Math.max(MIN_LIFETIME_MS, expiresAtMs - nowMs));
@@ -84,7 +85,16 @@ public final class ValueLog {
 
   /** Submits all appended values. */
   public void flush() {
-    segmentsByLifetime.values().forEach(segment -> submitCommit(segment.appender()));
+    flushSegments(segmentId -> true);
+  }
+
+  /** Submits the values appended to the segments whose ids {@code isSelected} accepts. */
+  public void flushSegments(IntPredicate isSelected) {
+    for (OpenSegment segment : segmentsByLifetime.values()) {
+      if (isSelected.test(segment.appender().getSegmentId())) {
+        submitCommit(segment.appender());
+      }
+    }
   }
 
   /** Closes the segments whose first value has expired, so that a slow stream is freed too. */
@@ -101,6 +111,11 @@ public final class ValueLog {
         + segmentsByLifetime.values().stream()
             .mapToLong(segment -> segment.appender().getCommitBytes())
             .sum();
+  }
+
+  /** Gives later segments ids above {@code segmentId}. */
+  public void skipSegmentId(int segmentId) {
+    nextSegmentId = Math.max(nextSegmentId, segmentId + Addresses.ID_STEP);
   }
 
   public int getNextSegmentId() {
