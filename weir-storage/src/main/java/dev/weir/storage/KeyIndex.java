@@ -319,12 +319,16 @@ final class KeyIndex {
 
   /** Returns {@code state} with kind EXPIRED for each value whose segment has been freed. */
   KeyState markFreedValues(KeyState state) {
+    return hasFreedValue(state) ? state.mapVersions(each -> isFreed(each) ? each.toExpired() : each) : state;
+  }
+
+  boolean hasFreedValue(KeyState state) {
     for (Version version : state.versions()) {
       if (isFreed(version)) {
-        return state.mapVersions(each -> isFreed(each) ? each.toExpired() : each);
+        return true;
       }
     }
-    return state;
+    return false;
   }
 
   private boolean isFreed(Version version) {

@@ -253,6 +253,13 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<KeyState>> loadValues(int partitionIndex, List<KeyEntry> entries) {
+    return runQuery(
+        () ->
+reader.loadListedValues(partitionIndex, entries));
+  }
+
+  @Override
   public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
     List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
     return runQuery(

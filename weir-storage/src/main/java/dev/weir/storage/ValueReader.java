@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -77,6 +78,16 @@ final class ValueReader {
     return index
         .loadStates(keys, getReaders(purpose))
         .thenCompose(states -> loadValues(keys, states, purpose));
+  }
+
+  /** A value that has moved since its listing needs a lookup, or it would count as expired. */
+  CompletableFuture<List<KeyState>> loadListedValues(int partitionIndex, List<KeyEntry> entries) {
+    List<PartitionKey> keys =
+        entries.stream().map(entry -> new PartitionKey(partitionIndex, entry.key())).toList();
+    List<KeyState> states = entries.stream().map(KeyEntry::state).toList();
+    return states.stream().anyMatch(index::hasFreedValue)
+        ? readStates(keys, Purpose.REPAIR)
+        : loadValues(keys, states, Purpose.REPAIR);
   }
 
   CompletableFuture<List<KeyState>> loadValues(

@@ -53,6 +53,14 @@ public interface Store {
   /** As {@link #read}, in the order of {@code keys}, without delaying client reads. */
   CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys);
 
+  /**
+   * As {@link #readStates}, for entries that a scan of this store has listed. It may return the
+   * listed states, which need no lookup.
+   */
+  default CompletableFuture<List<KeyState>> loadValues(int partitionIndex, List<KeyEntry> entries) {
+    return readStates(partitionIndex, entries.stream().map(KeyEntry::key).toList());
+  }
+
   /** As {@link #readStates}, without loading the values. */
   CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
 

@@ -111,14 +111,18 @@ final class EntryFetcher {
               for (int i = 0; i < entries.size(); i++) {
                 KeyState local = localStates.get(i);
                 observer.accept(entries.get(i), local);
-                KeyState merged = local.merge(entries.get(i).state());
-                if (!merged.equals(local)
-                    && !collectState(target, merged).equals(collectState(target, local))) {
+if (isMissing(target, entries.get(i), local)) {
                   missing.add(entries.get(i));
                 }
               }
               return missing;
             });
+  }
+
+  /** Returns whether {@code entry} adds to the {@code local} state. */
+  boolean isMissing(Target target, KeyEntry entry, KeyState local) {
+    KeyState merged = local.merge(entry.state());
+    return !merged.equals(local) && !collectState(target, merged).equals(collectState(target, local));
   }
 
   /**
@@ -129,7 +133,7 @@ final class EntryFetcher {
     return state.collect(store.getWatermarkMs(target.partitionIndex()));
   }
 
-  private CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {
+  CompletableFuture<Void> fetchEntries(Target target, List<KeyEntry> entries) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -173,28 +177,29 @@ final class EntryFetcher {
             states -> {
               int stateCount = states.size();
               target.source().checkStateCount(stateCount, 1, batch.size());
-              return applyStates(target, batch, states).thenApply(result -> stateCount);
+              List<KeyEntry> deltas = new ArrayList<>();
+              for (int i = 0; i < stateCount; i++) {
+                if (!states.get(i).isEmpty()) {
+                  deltas.add(new KeyEntry(batch.get(i).key(), states.get(i)));
+                }
+              }
+              return applyEntries(target, deltas).thenApply(result -> stateCount);
             });
   }
 
-  private CompletableFuture<Void> applyStates(
-      Target target, List<KeyEntry> batch, List<KeyState> states) {
+  /** Completes when {@code deltas}, whose values are loaded, are durable. */
+  CompletableFuture<Void> applyEntries(Target target, List<KeyEntry> deltas) {
+    if (deltas.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
     // The watermark does not wait for a banned node's data, which may lie below another replica's.
     ClusterView view = context.topology().getView();
     NodeId sourceId = target.source().getSourceId();
     if (view != null && view.isBanned(sourceId)) {
       throw new OperationException("node " + sourceId + " was removed from the cluster");
     }
-    List<KeyEntry> deltas = new ArrayList<>();
-    for (int i = 0; i < states.size(); i++) {
-      KeyState delta = states.get(i);
-      if (!delta.isEmpty()) {
-        deltas.add(new KeyEntry(batch.get(i).key(), delta));
-        context.counters().bytesReceived += delta.getValueBytes();
-      }
-    }
-    if (deltas.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+    for (KeyEntry delta : deltas) {
+      context.counters().bytesReceived += delta.state().getValueBytes();
     }
     return context
         .scheduler()

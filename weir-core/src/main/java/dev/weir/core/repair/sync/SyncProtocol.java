@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.version.Version;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
@@ -52,8 +53,12 @@ final class SyncProtocol {
       List<BucketDigest> buckets,
       long[] leaves) {}
 
+  /**
+   * Asks for a page of metadata. The entries whose versions are all stamped before {@code
+   * valuesBeforeMs} come with their values, as long as their transfer cost fits {@code valueCostBytes}.
+   */
   record ScanRequest(
-      int partitionIndex, WorkClass workClass, ScanRange range, byte @Nullable [] cursor) {}
+      int partitionIndex, WorkClass workClass, ScanRange range, byte @Nullable [] cursor, long valuesBeforeMs, long valueCostBytes) {}
 
   /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
   record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
@@ -71,7 +76,11 @@ final class SyncProtocol {
   private static final Codec<SourceState> STATE = Codec.json(SourceState.class);
   private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
-  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
+  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(Codec.of(
+ (entry, output) -> {
+   boolean isLoaded = isLoaded(entry.state());
+   getEntryCodec(isLoaded).encode(entry, output.writeBoolean(isLoaded));
+ }, input -> getEntryCodec(input.readBoolean()).decode(input)));
   private static final Codec<List<KeyState>> METADATA = Codec.listOf(KeyStateCodec.METADATA);
 
   private static final Codec<List<KeyState>> VALUES = Codec.listOf(KeyStateCodec.WITH_VALUES);
@@ -151,6 +160,29 @@ final class SyncProtocol {
     return METADATA_COST_BYTES + key.getBytes().length + state.getCostBytes();
   }
 
+  /** Returns whether {@code state} has all its values, and so can be stored. */
+  static boolean isLoaded(KeyState state) {
+    for (Version version : state.versions()) {
+      if (version.kind() == Version.Kind.VALUE && version.value() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns 0 for a state without versions. */
+  static long getLatestTimestampMs(KeyState state) {
+    long latestMs = 0;
+    for (Version version : state.versions()) {
+      latestMs = Math.max(latestMs, version.timestampMs());
+    }
+    return latestMs;
+  }
+
+  private static Codec<KeyEntry> getEntryCodec(boolean isLoaded) {
+    return isLoaded ? KeyEntry.VALUES_CODEC : KeyEntry.METADATA_CODEC;
+  }
+
   private static <Q, R> RpcMethod<Q, R> createMethod(
       int id, String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
     return new RpcMethod<>(id, name, TrafficClass.BACKGROUND, requestCodec, responseCodec);
@@ -162,14 +194,15 @@ final class SyncProtocol {
     Wire.writeVarLong(output, request.range().dimension().ordinal());
     output.writeLong(request.range().first()).writeLong(request.range().last());
     writeCursor(request.cursor(), output);
+    Wire.writeVarLong(output, request.valuesBeforeMs());
+    Wire.writeVarLong(output, request.valueCostBytes());
   }
 
   private static ScanRequest readScanRequest(ByteBuf input) {
     return new ScanRequest(
         Wire.readVarInt(input),
         Wire.readEnum(input, WORK_CLASSES),
-        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0),
-        readCursor(input));
+        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0), readCursor(input), Wire.readVarLong(input), Wire.readVarLong(input));
   }
 
   private static void writeCursor(byte @Nullable [] cursor, ByteBuf output) {

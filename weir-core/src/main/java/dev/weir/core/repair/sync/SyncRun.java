@@ -79,9 +79,9 @@ final class SyncRun {
                   .readLocalTree(tree -> tree.findDifferences(current))
                   .thenCompose(
                       differences ->
-                          session.scanSource(
+                          session.pullRanges(
                               ScanRange.coverBuckets(differences, session.getLocalWatermarkMs()),
-                              page -> fetcher.fetchMissing(session.target, page, observer)))
+                              new PagePuller(session, fetcher, observer)))
                   .thenCompose(
                       result ->
                           session.finishPass(
@@ -146,7 +146,7 @@ final class SyncRun {
         .thenCompose(
             differences ->
                 session
-                    .scanSource(ScanRange.coverBuckets(differences, fromMs), this::fetchMissing)
+                    .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
                     .thenCompose(result -> session.finishPass(description.mark()))
                     .thenApply(
                         response ->
@@ -212,7 +212,7 @@ final class SyncRun {
 
   private CompletableFuture<Void> runHashPass(Description description) {
     return session
-        .scanSourceByLeaves(description, this::fetchMissing)
+        .findSourceRanges(description).thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }
@@ -226,6 +226,10 @@ final class SyncRun {
 
   private boolean isBehindWatermark(SourceState source) {
     return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
+  }
+
+  private PagePuller createPuller() {
+    return new PagePuller(session, fetcher, (entry, local) -> {});
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {

@@ -155,19 +155,26 @@ final class SyncSession {
 
   /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
   CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
-    return readLocalTree(HashTree::copyLeaves)
-        .thenApply(
-            leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()))
-        .thenCompose(ranges -> scanSource(ranges, handler));
+    return findSourceRanges(description).thenCompose(ranges -> scanSource(ranges, handler));
   }
 
-  CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
+  /** Returns the ranges that {@link #scanSourceByLeaves} lists. */
+  CompletableFuture<List<ScanRange>> findSourceRanges(Description description) {
+    return readLocalTree(HashTree::copyLeaves)
+        .thenApply(leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
+  }
+
+  CompletableFuture<Void> pullRanges(List<ScanRange> ranges, PagePuller puller) {
+    return scanRanges(ranges, puller::pullPage, entries -> CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
     return scanRanges(
         ranges,
         (range, cursor) ->
             target
                 .source()
-                .scanPage(new ScanRequest(partitionIndex, options.workClass(), range, cursor)),
+                .scanPage(new ScanRequest(partitionIndex, options.workClass(), range, cursor, 0, 0)),
         handler);
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.store.KeyEntry;
+import java.util.ArrayList;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
@@ -101,7 +103,43 @@ public final class SyncSource {
     return submitStep(
         request.workClass(),
         ScanRange.PAGE_COST_BYTES,
-        () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()));
+        () -> request.range().scanPage(store, request.partitionIndex(), request.cursor())).thenCompose(page -> loadValues(request, page));
+  }
+
+  /** Returns {@code page} with the values that {@code request} selects, in any order of keys. */
+  private CompletableFuture<ScanPage> loadValues(ScanRequest request, ScanPage page) {
+    List<KeyEntry> selected = new ArrayList<>();
+    List<KeyEntry> entries = new ArrayList<>();
+    long costBytes = 0;
+    for (KeyEntry entry : page.entries()) {
+      long entryBytes = SyncProtocol.computeTransferCost(entry.key(), entry.state());
+      if (costBytes + entryBytes <= request.valueCostBytes()
+          && SyncProtocol.getLatestTimestampMs(entry.state()) < request.valuesBeforeMs()) {
+        costBytes += entryBytes;
+        selected.add(entry);
+      } else {
+        entries.add(entry);
+      }
+    }
+    if (selected.isEmpty()) {
+      return CompletableFuture.completedFuture(page);
+    }
+    return submitStep(request.workClass(), costBytes, () -> store.loadValues(request.partitionIndex(), selected))
+        .thenApply(
+            states -> {
+              for (int i = 0; i < states.size(); i++) {
+                KeyEntry listed = selected.get(i);
+                KeyState state = states.get(i);
+                // A state that has grown since its listing could exceed the puller's window.
+                if (state.getValueBytes() > listed.state().getValueBytes()) {
+                  entries.add(listed);
+                } else {
+                  entries.add(new KeyEntry(listed.key(), state));
+                  context.counters().bytesSent += state.getValueBytes();
+                }
+              }
+              return new ScanPage(entries, page.nextCursor());
+            });
   }
 
   /** Bypasses the scheduler, because a queue would let the overwrite log overflow. */

@@ -1,0 +1,95 @@
+package dev.weir.core.repair.sync;
+
+import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
+import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists pages of one session's source, and stores what this node lacks of them.
+ *
+ * <p>A new copy receives the current writes, so it lacks exactly the older ones. When a page shows
+ * that, later requests ask for the values up to that age together with their listing. A wrong
+ * prediction costs one page of values or one more request (journal/bulk-fill.md).
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class PagePuller {
+  /** Fewer keys predict nothing about the next page. */
+  private static final int MIN_SAMPLE_KEY_COUNT = 32;
+
+  private final SyncSession session;
+  private final EntryFetcher.Target target;
+  private final EntryFetcher fetcher;
+  private final BiConsumer<KeyEntry, KeyState> observer;
+  private long valuesBeforeMs;
+
+  /** {@code observer} receives each listed entry with the local state before the fetch. */
+  PagePuller(SyncSession session, EntryFetcher fetcher, BiConsumer<KeyEntry, KeyState> observer) {
+    this.session = session;
+    this.target = session.target;
+    this.fetcher = fetcher;
+    this.observer = observer;
+  }
+
+  /** Completes as {@link EntryFetcher#fetchMissing} does. */
+  CompletableFuture<ScanPage> pullPage(ScanRange range, byte @Nullable [] cursor) {
+    long valueCostBytes = 0;
+    if (valuesBeforeMs > 0) {
+      fetcher.checkStoreAccepts();
+      valueCostBytes = target.source().getBatchBytes();
+    }
+    var request =
+        new ScanRequest(
+            target.partitionIndex(), target.workClass(), range, cursor, valuesBeforeMs, valueCostBytes);
+    List<KeyEntry> unloaded = new ArrayList<>();
+    return target
+        .source()
+        .callInWindow(
+            SyncProtocol.SCAN,
+            request,
+            ScanRange.PAGE_COST_BYTES + valueCostBytes,
+            page -> storeLoadedEntries(page.entries(), unloaded).thenApply(stored -> page))
+        .thenCompose(page -> fetcher.fetchEntries(target, unloaded).thenApply(stored -> page));
+  }
+
+  /** Adds the missing entries that came without their values to {@code unloaded}. */
+  private CompletableFuture<Void> storeLoadedEntries(
+      List<KeyEntry> entries, List<KeyEntry> unloaded) {
+    session.checkLocalState();
+    return fetcher
+        .readLocalStates(target, entries)
+        .thenCompose(
+            localStates -> {
+              List<KeyEntry> loaded = new ArrayList<>();
+              long oldestPresentMs = Long.MAX_VALUE;
+              for (int i = 0; i < entries.size(); i++) {
+                KeyEntry entry = entries.get(i);
+                observer.accept(entry, localStates.get(i));
+                if (fetcher.isMissing(target, entry, localStates.get(i))) {
+                  (SyncProtocol.isLoaded(entry.state()) ? loaded : unloaded).add(entry);
+                } else {
+                  oldestPresentMs =
+                      Math.min(oldestPresentMs, SyncProtocol.getLatestTimestampMs(entry.state()));
+                }
+              }
+              predictMissingKeys(entries, oldestPresentMs);
+              return fetcher.applyEntries(target, loaded);
+            });
+  }
+
+  private void predictMissingKeys(List<KeyEntry> entries, long oldestPresentMs) {
+    if (entries.size() >= MIN_SAMPLE_KEY_COUNT) {
+      long olderCount =
+          entries.stream()
+              .filter(entry -> SyncProtocol.getLatestTimestampMs(entry.state()) < oldestPresentMs)
+              .count();
+      valuesBeforeMs = olderCount >= MIN_SAMPLE_KEY_COUNT ? oldestPresentMs : 0;
+    }
+  }
+}
