@@ -1,5 +1,7 @@
 package dev.weir.storage;
 
+import java.util.Comparator;
+import dev.weir.core.version.Key;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.KeyState;
@@ -22,8 +24,8 @@ final class ValueReader {
   /** Splits a large batch over the reader threads. */
   private static final int FRAMES_PER_TASK = 16;
 
-  /** One value's frame; the first {@code missingBytes} are still to be read from disk. */
-  private record FrameRead(int keyIndex, Version version, byte[] frame, int missingBytes) {}
+  /** Repair has several pages in flight, so it needs fewer thread handoffs for one. */
+  private static final int REPAIR_FRAMES_PER_TASK = 64;
 
   /** Who reads, which selects the threads. */
   enum Purpose {
@@ -99,18 +101,9 @@ final class ValueReader {
       states.add(index.markFreedValues(currentStates.get(i)));
       for (Version version : states.get(i).versions()) {
         if (version.kind() == Version.Kind.VALUE) {
-          byte[] hotFrame =
-              purpose == Purpose.CLIENT ? hotFrames.findFrame(version.location()) : null;
-          if (hotFrame != null) {
-            reads.add(new FrameRead(i, version, hotFrame, 0));
-            continue;
-          }
-          byte[] frame = new byte[RecordFormat.getValueFrameBytes(keys.get(i).key(), version)];
-          var read =
-              new FrameRead(
-                  i, version, frame, resources.pages.copyCachedBytes(version.location(), frame));
+FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
           reads.add(read);
-          if (read.missingBytes() > 0) {
+          if (read.missingBytes > 0) {
             diskReads.add(read);
           }
         }
@@ -119,11 +112,13 @@ final class ValueReader {
     if (diskReads.isEmpty()) {
       return attachValues(keys, states, reads, purpose);
     }
+    diskReads.sort(Comparator.comparingLong(FrameRead::getAddress));
+ int framesPerTask = purpose == Purpose.REPAIR ? REPAIR_FRAMES_PER_TASK : FRAMES_PER_TASK;
     var tasks = new ArrayList<CompletableFuture<Void>>();
-    for (int first = 0; first < diskReads.size(); first += FRAMES_PER_TASK) {
+    for (int first = 0; first < diskReads.size(); first += framesPerTask) {
       List<FrameRead> part =
-          diskReads.subList(first, Math.min(diskReads.size(), first + FRAMES_PER_TASK));
-      tasks.add(getValueReaders(purpose).run(() -> readFrames(part)));
+          diskReads.subList(first, Math.min(diskReads.size(), first + framesPerTask));
+      tasks.add(getValueReaders(purpose).run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
     }
     return Futures.awaitAll(tasks)
         .thenCompose(unused -> attachValues(keys, states, reads, purpose));
@@ -141,32 +136,34 @@ final class ValueReader {
     return purpose == Purpose.REPAIR ? resources.repairReaders : getReaders(purpose);
   }
 
-  private void readFrames(List<FrameRead> reads) throws IOException {
-    for (FrameRead read : reads) {
-      try {
-        resources.files.readBytes(read.version().location(), read.frame(), read.missingBytes());
-      } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
-        // The segment was freed during the read, or is damaged. The frame fails its check.
-        Arrays.fill(read.frame(), (byte) 0);
-      }
+  /** Copies what the caches hold, and verifies the frame if that is all of it. */
+  private FrameRead readCachedBytes(int keyIndex, Key key, Version version, Purpose purpose) {
+    byte[] frame = purpose == Purpose.CLIENT ? hotFrames.findFrame(version.location()) : null;
+    int missingBytes = 0;
+    if (frame == null) {
+      frame = new byte[RecordFormat.getValueFrameBytes(key, version)];
+      missingBytes = resources.pages.copyCachedBytes(version.location(), frame);
     }
+    var read = new FrameRead(keyIndex, key, version, frame, missingBytes);
+    if (missingBytes == 0) {
+      read.verifyFrame(resources.format);
+    }
+    return read;
   }
 
   private CompletableFuture<List<KeyState>> attachValues(
       List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, Purpose purpose) {
     var invalidReads = new ArrayList<FrameRead>();
     for (FrameRead read : reads) {
-      long location = read.version().location();
-      byte[] frame = read.frame();
-      if (resources.format.isValid(location, ByteBuffer.wrap(frame)) && RecordFormat.hasKey(frame, keys.get(read.keyIndex()).key())) {
-        if (purpose == Purpose.CLIENT && read.missingBytes() > 0) {
-          hotFrames.recordDiskRead(location, frame);
+      long location = read.version.location();
+byte[] value = read.value;
+if (value != null) {
+        if (purpose == Purpose.CLIENT && read.missingBytes > 0) {
+          hotFrames.recordDiskRead(location, read.frame);
         }
-        byte[] value =
-            Arrays.copyOfRange(frame, frame.length - read.version().valueLength(), frame.length);
-        KeyState state = states.get(read.keyIndex());
+        KeyState state = states.get(read.keyIndex);
         states.set(
-            read.keyIndex(),
+            read.keyIndex,
             state.mapVersions(each -> each.location() == location ? each.withValue(value) : each));
       } else {
         invalidReads.add(read);
@@ -176,13 +173,13 @@ final class ValueReader {
       return CompletableFuture.completedFuture(states);
     }
     List<PartitionKey> retryKeys =
-        invalidReads.stream().map(read -> keys.get(read.keyIndex())).toList();
+        invalidReads.stream().map(read -> keys.get(read.keyIndex)).toList();
     return index
         .visitStates(
             retryKeys,
             (i, current) -> {
               // A value that has moved or expired meanwhile is not corrupt.
-              long location = invalidReads.get(i).version().location();
+              long location = invalidReads.get(i).version.location();
               if (KeyIndex.findVersionAt(index.markFreedValues(current), location) != null) {
                 dataLoss.dropKey(retryKeys.get(i), current, Addresses.getSegmentId(location));
               }
@@ -191,7 +188,7 @@ final class ValueReader {
         .thenApply(
             retriedStates -> {
               for (int i = 0; i < retriedStates.size(); i++) {
-                states.set(invalidReads.get(i).keyIndex(), retriedStates.get(i));
+                states.set(invalidReads.get(i).keyIndex, retriedStates.get(i));
               }
               return states;
             });

@@ -1,0 +1,102 @@
+package dev.weir.storage;
+
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.FrameFormat;
+import dev.weir.storage.log.SegmentFiles;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The read of one value's frame. The event loop owns it, except while a reader thread runs it. */
+final class FrameRead {
+  /** Reading a gap of this size costs less than a second request. */
+  private static final int MAX_GAP_BYTES = 2 * Addresses.BLOCK_BYTES;
+
+  private static final int MAX_RUN_BYTES = 256 << 10;
+
+  final int keyIndex;
+  final Version version;
+  final byte[] frame;
+
+  /** The length of the prefix of {@link #frame} that comes from disk. */
+  final int missingBytes;
+
+  private final Key key;
+
+  /** Null unless the frame has passed {@link #verifyFrame}. */
+  byte @Nullable [] value;
+
+  FrameRead(int keyIndex, Key key, Version version, byte[] frame, int missingBytes) {
+    this.keyIndex = keyIndex;
+    this.key = key;
+    this.version = version;
+    this.frame = frame;
+    this.missingBytes = missingBytes;
+  }
+
+  long getAddress() {
+    return version.location();
+  }
+
+  private long getMissingEnd() {
+    return getAddress() + missingBytes;
+  }
+
+  void verifyFrame(FrameFormat format) {
+    if (format.isValid(getAddress(), ByteBuffer.wrap(frame)) && RecordFormat.hasKey(frame, key)) {
+      value = Arrays.copyOfRange(frame, frame.length - version.valueLength(), frame.length);
+    }
+  }
+
+  /** Reads and verifies {@code reads}, which are sorted by address. Blocks. */
+  static void readFrames(List<FrameRead> reads, SegmentFiles files, FrameFormat format)
+      throws IOException {
+    for (int first = 0, end = 1; first < reads.size(); first = end++) {
+      while (end < reads.size()
+          && reads.get(end).getAddress() - reads.get(end - 1).getMissingEnd() <= MAX_GAP_BYTES
+          && reads.get(end).getMissingEnd() - reads.get(first).getAddress() <= MAX_RUN_BYTES) {
+        end++;
+      }
+      readRun(reads.subList(first, end), files);
+    }
+    reads.forEach(read -> read.verifyFrame(format));
+  }
+
+  private static void readRun(List<FrameRead> run, SegmentFiles files) throws IOException {
+    if (run.size() > 1) {
+      long address = run.get(0).getAddress();
+      byte[] bytes = new byte[(int) (run.get(run.size() - 1).getMissingEnd() - address)];
+      if (tryReadBytes(files, address, bytes, bytes.length)) {
+        for (FrameRead read : run) {
+          System.arraycopy(
+              bytes, (int) (read.getAddress() - address), read.frame, 0, read.missingBytes);
+        }
+        return;
+      }
+    }
+    // A truncated segment may still hold the first frames of a run.
+    for (FrameRead read : run) {
+      if (!tryReadBytes(files, read.getAddress(), read.frame, read.missingBytes)) {
+        Arrays.fill(read.frame, (byte) 0);
+      }
+    }
+  }
+
+  /** Returns false if the segment was freed during the read, or is truncated. */
+  private static boolean tryReadBytes(SegmentFiles files, long address, byte[] target, int length)
+      throws IOException {
+    try {
+      files.readBytes(address, target, length);
+      return true;
+    } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
+      return false;
+    }
+  }
+}
