@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import java.util.concurrent.Executor;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
@@ -182,13 +183,17 @@ public final class LogStore implements Store, AutoCloseable {
   /** Runs {@code operation} after {@code barrier}, and completes as the interface requires. */
   private <T> CompletableFuture<T> runAfter(
       CompletableFuture<Void> barrier, Supplier<CompletableFuture<T>> operation) {
+    return runAfter(barrier, operation, resources.mailbox::post);
+  }
+
+  private <T> CompletableFuture<T> runAfter(
+      CompletableFuture<Void> barrier, Supplier<CompletableFuture<T>> operation, Executor completer) {
     var future = new CompletableFuture<T>();
     barrier
         .thenCompose(unused -> operation.get())
         .whenComplete(
             (result, failure) ->
-                resources.mailbox.post(
-                    failure == null
+completer.execute(failure == null
                         ? () -> future.complete(result)
                         : () -> future.completeExceptionally(resources.translateFailure(failure))));
     return future;
@@ -199,9 +204,9 @@ public final class LogStore implements Store, AutoCloseable {
     return clientWrites.hasUnmergedAnswers() ? clientWrites.awaitMerged() : COMPLETED;
   }
 
-  /** Runs {@code query} once the index shows every acknowledged write and every removal. */
+  /** Runs {@code query} once the index shows every acknowledged write and every removal, and completes in a background task. */
   private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
-    return runAfter(CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()), query);
+    return runAfter(CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()), query, resources.loop::executeBackground);
   }
 
   @Override

@@ -44,8 +44,8 @@ final class StoreResources implements AutoCloseable {
   final DiskFaults faults;
   final Mailbox mailbox = new Mailbox();
 
-  /** Carries the completions that no client waits for. */
-  final Mailbox backgroundMailbox = new Mailbox();
+  /** Carries the completions that no client waits for. Each is a task of its own. */
+  final Mailbox backgroundMailbox;
 
   final RecordFormat records = new RecordFormat();
   final SegmentFiles files;
@@ -80,6 +80,7 @@ final class StoreResources implements AutoCloseable {
     this.settings = settings;
     this.loop = loop;
     this.faults = faults;
+    backgroundMailbox = new Mailbox(loop::executeBackground);
     Path segmentDirectory = directory.resolve("segments");
     DurableFiles.createDirectories(segmentDirectory);
     files = new SegmentFiles(segmentDirectory, opener, faults);

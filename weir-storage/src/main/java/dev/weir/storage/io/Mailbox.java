@@ -15,7 +15,17 @@ public final class Mailbox {
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(256);
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final Runnable drainTask = this::drain;
+  private final Executor taskRunner;
   private volatile @Nullable Executor owner;
+
+  public Mailbox() {
+    this(Runnable::run);
+  }
+
+  /** {@link #drain} passes each task to {@code taskRunner}, which must run it on the owner. */
+  public Mailbox(Executor taskRunner) {
+    this.taskRunner = taskRunner;
+  }
 
   /** Transfers ownership to {@code executor}. */
   public void attach(Executor executor) {
@@ -50,7 +60,7 @@ public final class Mailbox {
     isDrainScheduled.set(false);
     Runnable task;
     for (int count = tasks.size(); count > 0 && (task = tasks.poll()) != null; count--) {
-      task.run();
+      taskRunner.execute(task);
     }
   }
 }
