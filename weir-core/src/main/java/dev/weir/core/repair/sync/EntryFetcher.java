@@ -31,9 +31,13 @@ final class EntryFetcher {
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
+  /** The scheduler runs no more at once. */
+  private static final long MAX_UNSTORED_BYTES = 4 << 20;
+
   private final RepairContext context;
   private final Store store;
 
+  private long unstoredBytes;
   private boolean isBackingOff;
 
   EntryFetcher(RepairContext context) {
@@ -92,6 +96,10 @@ final class EntryFetcher {
             context.loop().scheduleMillis(REFUSAL_BACKOFF_MS, () -> isBackingOff = false);
           }
         });
+  }
+
+  boolean isStoreBehind() {
+    return unstoredBytes > MAX_UNSTORED_BYTES;
   }
 
   /** Throws shortly after a refused apply, so that a full or failed disk receives little. */
@@ -201,9 +209,12 @@ if (isMissing(target, entries.get(i), local)) {
     for (KeyEntry delta : deltas) {
       context.counters().bytesReceived += delta.state().getValueBytes();
     }
+    long costBytes = computeCost(deltas);
+    unstoredBytes += costBytes;
     return context
         .scheduler()
-        .submit(target.workClass(), computeCost(deltas), () -> storeDeltas(target, deltas))
+        .submit(target.workClass(), costBytes, () -> storeDeltas(target, deltas))
+        .whenComplete((result, failure) -> unstoredBytes -= costBytes)
         .thenRun(() -> recordRepair(target.partitionIndex(), deltas));
   }
 

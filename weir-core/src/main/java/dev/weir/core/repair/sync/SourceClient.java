@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import java.util.function.BooleanSupplier;
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.context.NodeContext;
@@ -23,11 +24,11 @@ final class SourceClient {
   private final SourceWindow window;
   private final UnacknowledgedBytes unacknowledgedBytes;
 
-  SourceClient(RepairContext context, NodeId sourceId) {
+  SourceClient(RepairContext context, NodeId sourceId, BooleanSupplier isStoreBehind) {
     this.node = context.node();
     this.unacknowledgedBytes = context.counters().unacknowledgedBytes;
     this.sourceId = sourceId;
-    this.window = new SourceWindow(node.loop());
+    this.window = new SourceWindow(node.loop(), isStoreBehind);
   }
 
   NodeId getSourceId() {

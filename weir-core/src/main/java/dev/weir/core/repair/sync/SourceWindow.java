@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import java.util.function.BooleanSupplier;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
  * Limits the bytes that this node has requested from one source and not yet made durable.
  *
  * <p>The limit halves when a request is slow, so a slow disk on either side receives little, and
- * queues stay well below the request timeout. One request is always admitted, whatever its size,
+ * queues stay well below the request timeout. It also shrinks while the local store is behind, so that the windows of many sources do not all wait on the heap. One request is always admitted, whatever its size,
  * because a key's state cannot be split.
  *
  * <p>Thread ownership: the event loop.
@@ -29,11 +30,14 @@ final class SourceWindow {
   private record Waiter(long costBytes, CompletableFuture<Void> admission) {}
 
   private final EventLoop loop;
+  private final BooleanSupplier isStoreBehind;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long limitBytes = MAX_BATCH_BYTES;
   private long inFlightBytes;
 
-  SourceWindow(EventLoop loop) {
+  /** {@code isStoreBehind} tells whether received data waits for the local store. */
+  SourceWindow(EventLoop loop, BooleanSupplier isStoreBehind) {
+    this.isStoreBehind = isStoreBehind;
     this.loop = loop;
   }
 
@@ -64,10 +68,13 @@ final class SourceWindow {
 
   private void releaseBytes(long costBytes, long startNanos) {
     inFlightBytes -= costBytes;
-    limitBytes =
-        loop.getNanos() - startNanos > SLOW_REQUEST_NANOS
-            ? Math.max(MIN_LIMIT_BYTES, limitBytes / 2)
-            : Math.min(MAX_LIMIT_BYTES, limitBytes + costBytes / 2);
+    if (loop.getNanos() - startNanos > SLOW_REQUEST_NANOS) {
+      limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes / 2);
+    } else if (isStoreBehind.getAsBoolean()) {
+      limitBytes = Math.max(getBatchBytes(), limitBytes - costBytes / 2);
+    } else {
+      limitBytes = Math.min(MAX_LIMIT_BYTES, limitBytes + costBytes / 2);
+    }
     loop.execute(this::admitWaiters);
   }
 

@@ -14,7 +14,8 @@ class SourceWindowTest {
 
   private final Simulator simulator = new Simulator(1);
   private final SimulatedLoop loop = new SimulatedLoop(simulator, "receiver");
-  private final SourceWindow window = new SourceWindow(loop);
+  private boolean isStoreBehind;
+  private final SourceWindow window = new SourceWindow(loop, () -> isStoreBehind);
   private long requestDurationMs = 10;
   private long inFlightBytes;
 
@@ -32,6 +33,17 @@ class SourceWindowTest {
     assertThat(inFlightBytes).isBetween(1L << 20, 4L << 20);
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(inFlightBytes).isBetween(REQUEST_BYTES, 64L << 10);
+  }
+
+  @Test
+  void shrinksToOneBatchWhileTheStoreIsBehind() {
+    for (int i = 0; i < 20_000; i++) {
+      window.runRequest(REQUEST_BYTES, this::startRequest);
+    }
+    simulator.runFor(Duration.ofMillis(205));
+    isStoreBehind = true;
+    simulator.runFor(Duration.ofMillis(200));
+    assertThat(inFlightBytes).isEqualTo(320 << 10);
   }
 
   private CompletableFuture<Void> startRequest() {
