@@ -102,7 +102,9 @@ final class DeltaWriter {
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {
     // A value may be copied to a value segment, and each of its frames repeats the key.
     diskSpace.chargeBytes(
-        2 * RecordFormat.getLoadedBytes(delta) + 3L * key.key().getBytes().length + RECORD_OVERHEAD_BYTES);
+        2 * RecordFormat.getLoadedBytes(delta)
+            + 3L * key.key().getBytes().length
+            + RECORD_OVERHEAD_BYTES);
     return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
   }
 

@@ -319,7 +319,9 @@ final class KeyIndex {
 
   /** Returns {@code state} with kind EXPIRED for each value whose segment has been freed. */
   KeyState markFreedValues(KeyState state) {
-    return hasFreedValue(state) ? state.mapVersions(each -> isFreed(each) ? each.toExpired() : each) : state;
+    return hasFreedValue(state)
+        ? state.mapVersions(each -> isFreed(each) ? each.toExpired() : each)
+        : state;
   }
 
   boolean hasFreedValue(KeyState state) {

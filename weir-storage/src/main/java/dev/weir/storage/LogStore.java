@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import java.util.concurrent.Executor;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
@@ -31,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -187,13 +187,16 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   private <T> CompletableFuture<T> runAfter(
-      CompletableFuture<Void> barrier, Supplier<CompletableFuture<T>> operation, Executor completer) {
+      CompletableFuture<Void> barrier,
+      Supplier<CompletableFuture<T>> operation,
+      Executor completer) {
     var future = new CompletableFuture<T>();
     barrier
         .thenCompose(unused -> operation.get())
         .whenComplete(
             (result, failure) ->
-completer.execute(failure == null
+                completer.execute(
+                    failure == null
                         ? () -> future.complete(result)
                         : () -> future.completeExceptionally(resources.translateFailure(failure))));
     return future;
@@ -204,9 +207,15 @@ completer.execute(failure == null
     return clientWrites.hasUnmergedAnswers() ? clientWrites.awaitMerged() : COMPLETED;
   }
 
-  /** Runs {@code query} once the index shows every acknowledged write and every removal, and completes in a background task. */
+  /**
+   * Runs {@code query} once the index shows every acknowledged write and every removal, and
+   * completes in a background task.
+   */
   private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
-    return runAfter(CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()), query, resources.loop::executeBackground);
+    return runAfter(
+        CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()),
+        query,
+        resources.loop::executeBackground);
   }
 
   @Override
@@ -259,9 +268,7 @@ completer.execute(failure == null
 
   @Override
   public CompletableFuture<List<KeyState>> loadValues(int partitionIndex, List<KeyEntry> entries) {
-    return runQuery(
-        () ->
-reader.loadListedValues(partitionIndex, entries));
+    return runQuery(() -> reader.loadListedValues(partitionIndex, entries));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import java.util.Arrays;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -12,6 +11,7 @@ import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.ValueLog;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -112,7 +112,8 @@ final class RecordFormat {
     KeyState located =
         delta.mapVersions(
             version -> {
-              if (version.kind() != Version.Kind.VALUE || (version.value() == null && version.location() != 0)) {
+              if (version.kind() != Version.Kind.VALUE
+                  || (version.value() == null && version.location() != 0)) {
                 return version;
               }
               byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
@@ -140,7 +141,8 @@ final class RecordFormat {
   }
 
   void appendValueSegment(CommitLog log, int segmentId, long fileBytes) {
-    appendRecord(log, encodeHead(VALUE_SEGMENT, 0, NO_BYTES).writeInt(segmentId).writeLong(fileBytes));
+    appendRecord(
+        log, encodeHead(VALUE_SEGMENT, 0, NO_BYTES).writeInt(segmentId).writeLong(fileBytes));
   }
 
   void appendSync(CommitLog log) {

@@ -1,7 +1,5 @@
 package dev.weir.storage;
 
-import dev.weir.storage.log.SegmentTable;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -17,10 +15,12 @@ import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
+import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.log.SegmentTable.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -202,7 +202,8 @@ final class Recovery {
         continue;
       }
       if (!fileIds.contains(segmentId)
-          || resources.segments.getFileBytes(segmentId) <= Addresses.getOffset(version.location())) {
+          || resources.segments.getFileBytes(segmentId)
+              <= Addresses.getOffset(version.location())) {
         return false;
       }
       resources.segments.recordLogReference(segmentId, nextSequence);
@@ -263,7 +264,8 @@ final class Recovery {
         long timeMs = frame.body().getLong();
         replayPruning(frame, state -> Format1.discardWritesBefore(state, timeMs));
       }
-      case RecordFormat.VALUE_SEGMENT -> extendValueSegment(frame.body().getInt(), frame.body().getLong());
+      case RecordFormat.VALUE_SEGMENT ->
+          extendValueSegment(frame.body().getInt(), frame.body().getLong());
       case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());

@@ -1,21 +1,15 @@
 package dev.weir.storage;
 
-import java.util.Comparator;
-import dev.weir.core.version.Key;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.log.Addresses;
-import java.io.EOFException;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -101,7 +95,7 @@ final class ValueReader {
       states.add(index.markFreedValues(currentStates.get(i)));
       for (Version version : states.get(i).versions()) {
         if (version.kind() == Version.Kind.VALUE) {
-FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
+          FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
           reads.add(read);
           if (read.missingBytes > 0) {
             diskReads.add(read);
@@ -113,12 +107,14 @@ FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
       return attachValues(keys, states, reads, purpose);
     }
     diskReads.sort(Comparator.comparingLong(FrameRead::getAddress));
- int framesPerTask = purpose == Purpose.REPAIR ? REPAIR_FRAMES_PER_TASK : FRAMES_PER_TASK;
+    int framesPerTask = purpose == Purpose.REPAIR ? REPAIR_FRAMES_PER_TASK : FRAMES_PER_TASK;
     var tasks = new ArrayList<CompletableFuture<Void>>();
     for (int first = 0; first < diskReads.size(); first += framesPerTask) {
       List<FrameRead> part =
           diskReads.subList(first, Math.min(diskReads.size(), first + framesPerTask));
-      tasks.add(getValueReaders(purpose).run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
+      tasks.add(
+          getValueReaders(purpose)
+              .run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
     }
     return Futures.awaitAll(tasks)
         .thenCompose(unused -> attachValues(keys, states, reads, purpose));
@@ -156,8 +152,8 @@ FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
     var invalidReads = new ArrayList<FrameRead>();
     for (FrameRead read : reads) {
       long location = read.version.location();
-byte[] value = read.value;
-if (value != null) {
+      byte[] value = read.value;
+      if (value != null) {
         if (purpose == Purpose.CLIENT && read.missingBytes > 0) {
           hotFrames.recordDiskRead(location, read.frame);
         }

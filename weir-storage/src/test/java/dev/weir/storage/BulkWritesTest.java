@@ -5,6 +5,7 @@ import static dev.weir.storage.StoreFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
@@ -171,6 +172,36 @@ class BulkWritesTest extends StoreTestBase {
     assertResults(startRepair(0, 100, others), ApplyResult.DURABLE);
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(0, 100, others);
+  }
+
+  @Test
+  void loadsListedValueThatHasMovedSinceItsListing() throws IOException {
+    fixture.settings.put("storage.checkpoint_kib", "64");
+    fixture.restart();
+    assertResults(startRepair(0, 2000, BulkWritesTest::createExpiringPut), ApplyResult.DURABLE);
+    var listed = new ArrayList<KeyEntry>();
+    var removed = new ArrayList<KeyEntry>();
+    fixture
+        .scanPartition(0)
+        .forEach(
+            (key, state) ->
+                (key.getHash() % 8 == 0 ? listed : removed).add(new KeyEntry(key, state)));
+    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, removed));
+    waitUntil(
+        () -> {
+          fixture.runMaintenance();
+          fixture.writeCheckpoint();
+          return fixture.loop.get(
+              () ->
+                  listed.stream()
+                      .map(KeyEntry::state)
+                      .anyMatch(fixture.store.index::hasFreedValue));
+        });
+
+    assertThat(fixture.loop.call(() -> fixture.store.loadValues(0, listed)))
+        .hasSameSizeAs(listed)
+        .allMatch(state -> state.getValueBytes() == 1000)
+        .allSatisfy(StoreFixture::verifyValues);
   }
 
   @Test

@@ -161,6 +161,40 @@ class PartitionSyncTest {
   }
 
   @Test
+  void sendsOldValuesWithTheirListingToCopyThatHasOnlyRecentWrites() {
+    for (int i = 0; i < 8_000; i++) {
+      fixture.storeState("old" + i, createWrite("writer", 1, fixture.getNowMs() - 20_000), source);
+    }
+    fixture.storeKeys("recent", 1_500, source, puller);
+    var fetchCount = new AtomicLong();
+    fixture
+        .cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> {
+              fetchCount.addAndGet(id == RepairFixture.FETCH_MESSAGE_ID ? 1 : 0);
+              return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
+            });
+
+    runSync(OPTIONS.withLeafComparison());
+
+    assertThat(getStatus(puller).keysRepaired()).isEqualTo(8_000);
+    assertThat(fixture.cluster.getDurableValues(puller, "old7")).containsExactly("writer:1");
+    assertThat(fetchCount).hasValueBetween(1, 4);
+    assertThat(getStatus(source).bytesSent()).isLessThan(8_200L * "writer:1".length());
+  }
+
+  @Test
+  void sendsNoOtherValuesWhenFewKeysAreMissing() {
+    fixture.storeKeys("shared", 10_000, source, puller);
+    fixture.storeKeys("missing", 1_000, source);
+
+    runSync(OPTIONS.withLeafComparison());
+
+    assertThat(getStatus(source).bytesSent()).isEqualTo(1_000L * "writer:1".length());
+  }
+
+  @Test
   void copiesMoreSiblingsThanClientsMayCreate() {
     for (int i = 0; i < 100; i++) {
       fixture.storeState(

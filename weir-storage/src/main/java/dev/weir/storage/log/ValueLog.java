@@ -1,9 +1,9 @@
 package dev.weir.storage.log;
 
-import java.util.function.IntPredicate;
 import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.IntPredicate;
 
 /**
  * Appends values to value segments, one open segment per power of two of the remaining lifetime, so

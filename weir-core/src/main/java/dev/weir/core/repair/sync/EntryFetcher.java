@@ -119,7 +119,7 @@ final class EntryFetcher {
               for (int i = 0; i < entries.size(); i++) {
                 KeyState local = localStates.get(i);
                 observer.accept(entries.get(i), local);
-if (isMissing(target, entries.get(i), local)) {
+                if (isMissing(target, entries.get(i), local)) {
                   missing.add(entries.get(i));
                 }
               }
@@ -130,7 +130,8 @@ if (isMissing(target, entries.get(i), local)) {
   /** Returns whether {@code entry} adds to the {@code local} state. */
   boolean isMissing(Target target, KeyEntry entry, KeyState local) {
     KeyState merged = local.merge(entry.state());
-    return !merged.equals(local) && !collectState(target, merged).equals(collectState(target, local));
+    return !merged.equals(local)
+        && !collectState(target, merged).equals(collectState(target, local));
   }
 
   /**

@@ -46,7 +46,12 @@ final class PagePuller {
     }
     var request =
         new ScanRequest(
-            target.partitionIndex(), target.workClass(), range, cursor, valuesBeforeMs, valueCostBytes);
+            target.partitionIndex(),
+            target.workClass(),
+            range,
+            cursor,
+            valuesBeforeMs,
+            valueCostBytes);
     List<KeyEntry> unloaded = new ArrayList<>();
     return target
         .source()

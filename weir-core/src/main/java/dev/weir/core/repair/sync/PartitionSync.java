@@ -43,7 +43,8 @@ public final class PartitionSync {
     private final Map<NodeId, SourceClient> sources = new HashMap<>();
 
     SourceClient getSource(NodeId source) {
-      return sources.computeIfAbsent(source, id -> new SourceClient(context, id, fetcher::isStoreBehind));
+      return sources.computeIfAbsent(
+          source, id -> new SourceClient(context, id, fetcher::isStoreBehind));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import java.util.function.BooleanSupplier;
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.context.NodeContext;
@@ -15,6 +14,7 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** This node's requests to one source, within that source's window. */

@@ -1,20 +1,21 @@
 package dev.weir.core.repair.sync;
 
-import java.util.function.BooleanSupplier;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Limits the bytes that this node has requested from one source and not yet made durable.
  *
  * <p>The limit halves when a request is slow, so a slow disk on either side receives little, and
- * queues stay well below the request timeout. It also shrinks while the local store is behind, so that the windows of many sources do not all wait on the heap. One request is always admitted, whatever its size,
- * because a key's state cannot be split.
+ * queues stay well below the request timeout. It also shrinks while the local store is behind, so
+ * that the windows of many sources do not all wait on the heap. One request is always admitted,
+ * whatever its size, because a key's state cannot be split.
  *
  * <p>Thread ownership: the event loop.
  */

@@ -1,6 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.version.Version;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.RpcMethod;
@@ -13,6 +12,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -55,10 +55,16 @@ final class SyncProtocol {
 
   /**
    * Asks for a page of metadata. The entries whose versions are all stamped before {@code
-   * valuesBeforeMs} come with their values, as long as their transfer cost fits {@code valueCostBytes}.
+   * valuesBeforeMs} come with their values, as long as their transfer cost fits {@code
+   * valueCostBytes}.
    */
   record ScanRequest(
-      int partitionIndex, WorkClass workClass, ScanRange range, byte @Nullable [] cursor, long valuesBeforeMs, long valueCostBytes) {}
+      int partitionIndex,
+      WorkClass workClass,
+      ScanRange range,
+      byte @Nullable [] cursor,
+      long valuesBeforeMs,
+      long valueCostBytes) {}
 
   /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
   record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
@@ -76,11 +82,14 @@ final class SyncProtocol {
   private static final Codec<SourceState> STATE = Codec.json(SourceState.class);
   private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
-  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(Codec.of(
- (entry, output) -> {
-   boolean isLoaded = isLoaded(entry.state());
-   getEntryCodec(isLoaded).encode(entry, output.writeBoolean(isLoaded));
- }, input -> getEntryCodec(input.readBoolean()).decode(input)));
+  private static final Codec<List<KeyEntry>> ENTRIES =
+      Codec.listOf(
+          Codec.of(
+              (entry, output) -> {
+                boolean isLoaded = isLoaded(entry.state());
+                getEntryCodec(isLoaded).encode(entry, output.writeBoolean(isLoaded));
+              },
+              input -> getEntryCodec(input.readBoolean()).decode(input)));
   private static final Codec<List<KeyState>> METADATA = Codec.listOf(KeyStateCodec.METADATA);
 
   private static final Codec<List<KeyState>> VALUES = Codec.listOf(KeyStateCodec.WITH_VALUES);
@@ -202,7 +211,10 @@ final class SyncProtocol {
     return new ScanRequest(
         Wire.readVarInt(input),
         Wire.readEnum(input, WORK_CLASSES),
-        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0), readCursor(input), Wire.readVarLong(input), Wire.readVarLong(input));
+        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0),
+        readCursor(input),
+        Wire.readVarLong(input),
+        Wire.readVarLong(input));
   }
 
   private static void writeCursor(byte @Nullable [] cursor, ByteBuf output) {

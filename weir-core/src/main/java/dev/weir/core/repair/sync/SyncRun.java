@@ -212,7 +212,8 @@ final class SyncRun {
 
   private CompletableFuture<Void> runHashPass(Description description) {
     return session
-        .findSourceRanges(description).thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
+        .findSourceRanges(description)
+        .thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }

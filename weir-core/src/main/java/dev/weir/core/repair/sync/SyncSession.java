@@ -161,7 +161,8 @@ final class SyncSession {
   /** Returns the ranges that {@link #scanSourceByLeaves} lists. */
   CompletableFuture<List<ScanRange>> findSourceRanges(Description description) {
     return readLocalTree(HashTree::copyLeaves)
-        .thenApply(leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
+        .thenApply(
+            leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
   }
 
   CompletableFuture<Void> pullRanges(List<ScanRange> ranges, PagePuller puller) {
@@ -174,7 +175,8 @@ final class SyncSession {
         (range, cursor) ->
             target
                 .source()
-                .scanPage(new ScanRequest(partitionIndex, options.workClass(), range, cursor, 0, 0)),
+                .scanPage(
+                    new ScanRequest(partitionIndex, options.workClass(), range, cursor, 0, 0)),
         handler);
   }
 

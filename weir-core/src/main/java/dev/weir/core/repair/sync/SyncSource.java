@@ -1,7 +1,5 @@
 package dev.weir.core.repair.sync;
 
-import dev.weir.core.store.KeyEntry;
-import java.util.ArrayList;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
@@ -17,12 +15,14 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -101,9 +101,10 @@ public final class SyncSource {
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return submitStep(
-        request.workClass(),
-        ScanRange.PAGE_COST_BYTES,
-        () -> request.range().scanPage(store, request.partitionIndex(), request.cursor())).thenCompose(page -> loadValues(request, page));
+            request.workClass(),
+            ScanRange.PAGE_COST_BYTES,
+            () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()))
+        .thenCompose(page -> loadValues(request, page));
   }
 
   /** Returns {@code page} with the values that {@code request} selects, in any order of keys. */
@@ -124,7 +125,10 @@ public final class SyncSource {
     if (selected.isEmpty()) {
       return CompletableFuture.completedFuture(page);
     }
-    return submitStep(request.workClass(), costBytes, () -> store.loadValues(request.partitionIndex(), selected))
+    return submitStep(
+            request.workClass(),
+            costBytes,
+            () -> store.loadValues(request.partitionIndex(), selected))
         .thenApply(
             states -> {
               for (int i = 0; i < states.size(); i++) {
