@@ -9,6 +9,7 @@ import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -145,6 +146,34 @@ class ExchangeTest {
     fixture.runSeconds(15);
 
     assertThat(getStatus(first).keysScanned() + getStatus(second).keysScanned()).isZero();
+  }
+
+  @Test
+  void exchangesLittleWithNodeThatIsBeingRefilled() {
+    waitForWatermarkStep();
+    for (int i = 0; i < 1_000; i++) {
+      fixture.storeState(
+          "key" + i, createWrite("writer", 1, fixture.getNowMs() + 500L * i), first, second);
+    }
+    KeyState write = createWrite("writer", 1, fixture.getNowMs());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != RepairFixture.SCAN_MESSAGE_ID || !sender.equals(third.getId()));
+    third.crash();
+    third.replaceDisk(new DiskImage());
+    third.start();
+    fixture.runSeconds(5);
+    fixture.storeState("shared", write, first, second, third);
+    long startBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
+    fixture.runSeconds(30);
+
+    assertThat(cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND) - startBytes)
+        .isLessThan(500_000);
+    assertThat(getStatus(first).keysScanned() + getStatus(second).keysScanned()).isZero();
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of one peer's changed buckets of one partition are worth pulling. It uses no clock,
@@ -62,6 +63,7 @@ final class BucketTracker {
   final SyncLag lag = new SyncLag();
 
   private Cursor cursor;
+  private @Nullable Cursor skippedCursor;
 
   /** By bucket start. */
   private Map<Long, Mismatch> mismatches = new HashMap<>();
@@ -78,7 +80,7 @@ final class BucketTracker {
   }
 
   Cursor getCursor() {
-    return cursor;
+    return skippedCursor == null ? cursor : skippedCursor;
   }
 
   Set<Long> getUnresolvedBucketsMs() {
@@ -95,9 +97,17 @@ final class BucketTracker {
     return missingVersionCount;
   }
 
-  /** Gives the estimate of a round whose buckets cannot be compared. */
-  void setMissingVersionCount(long count) {
-    missingVersionCount = count;
+  /** Records a round whose buckets cannot be compared, so that the peer does not repeat them. */
+  void skipRound(Cursor position, long estimatedMissingCount) {
+    skippedCursor = position;
+    missingVersionCount = estimatedMissingCount;
+  }
+
+  /** Asks for the skipped buckets again. If it returns true, this round's summary lacks them. */
+  boolean stopSkipping() {
+    boolean wasSkipping = skippedCursor != null;
+    skippedCursor = null;
+    return wasSkipping;
   }
 
   boolean isBehind() {

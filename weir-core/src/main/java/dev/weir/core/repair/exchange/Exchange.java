@@ -56,7 +56,11 @@ public final class Exchange {
     this.sync = sync;
     this.catchUp = catchUp;
     this.watermarks = watermarks;
-    this.source = new ExchangeSource(context, sync, this::isBehind);
+    this.source =
+        new ExchangeSource(
+            context,
+            sync,
+            index -> isBehind(index) || (!catchUp.isCaughtUp(index) && sync.isRecovering(index)));
     context.partitions().addResetListener(trackers::remove);
   }
 
@@ -167,13 +171,16 @@ public final class Exchange {
       watermarks.recordCompleteTime(
           partitionIndex, peer, summary.placementEpoch(), summary.completeTimeMs());
       if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
-        comparisons.add(
-            findDifferences(partitionIndex, summary.buckets())
-                .thenAccept(
-                    differences -> resolveDifferences(peer, summary, tracker, differences)));
+        if (!tracker.stopSkipping()) {
+          comparisons.add(
+              findDifferences(partitionIndex, summary.buckets())
+                  .thenAccept(
+                      differences -> resolveDifferences(peer, summary, tracker, differences)));
+        }
         continue;
       }
-      tracker.setMissingVersionCount(
+      tracker.skipRound(
+          summary.position(),
           Math.max(0, summary.keyCount() - context.store().getKeyCount(partitionIndex)));
       if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
