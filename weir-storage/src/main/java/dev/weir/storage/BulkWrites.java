@@ -30,7 +30,7 @@ final class BulkWrites {
   private static final int MIN_CLASS_BYTES = 32 << 10;
 
   private static final int GROUP_BYTES = 1 << 20;
-  private static final long GROUP_DELAY_MS = 10;
+  private static final long GROUP_DELAY_MS = 20;
 
   /** An eighth of the unsynced values at which {@link DeltaWriter} refuses clients. */
   private static final long MAX_UNSYNCED_BYTES = 4 << 20;

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.storage.index.StateCache;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
@@ -89,32 +90,40 @@ final class RepairWrites {
     if (!isRunning) {
       return;
     }
-    var knownWrites = new ArrayList<Write>();
-    var unknownWrites = new ArrayList<Write>();
-    long unknownBytes = 0;
+    var writes = new ArrayList<Write>();
+    var keys = new ArrayList<PartitionKey>();
     for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
       Write write = queue.remove();
       batchBytes += write.byteCount;
-      if (index.getKnownState(write.key) != null) {
-        knownWrites.add(write);
-      } else {
+      writes.add(write);
+      keys.add(write.key);
+    }
+    var unknownWrites = new ArrayList<Write>();
+    for (int i = 0; i < writes.size(); i++) {
+      if (i % StateCache.PREFETCH_COUNT == 0) {
+        index.prefetchWrites(keys.subList(i, Math.min(keys.size(), i + StateCache.PREFETCH_COUNT)));
+      }
+      Write write = writes.get(i);
+      KeyState current = index.getKnownState(write.key);
+      if (current == null) {
         unknownWrites.add(write);
-        unknownBytes += write.byteCount;
+        lookupBytes += write.byteCount;
+      } else {
+        applyQueuedWrite(write, current);
+        finishWrite(write);
       }
     }
-    lookupBytes += unknownBytes;
-    long releasedBytes = unknownBytes;
-    CompletableFuture<Void> lookups =
-        applyWrites(unknownWrites).thenRun(() -> lookupBytes -= releasedBytes);
-    CompletableFuture<Void> applied = applyWrites(knownWrites);
+    CompletableFuture<Void> lookups = applyAfterLookup(unknownWrites);
+    if (lookupBytes >= MAX_LOOKUP_BYTES) {
+      lookups = lookups.thenRun(this::scheduleNextBatch);
+    } else {
+      scheduleNextBatch();
+    }
     Futures.detachFuture(resources.loop, lookups);
-    Futures.detachFuture(
-        resources.loop,
-        (lookupBytes >= MAX_LOOKUP_BYTES ? lookups : applied).thenRun(this::scheduleNextBatch));
   }
 
   /** Completes normally, also if the writes are refused. */
-  private CompletableFuture<Void> applyWrites(List<Write> writes) {
+  private CompletableFuture<Void> applyAfterLookup(List<Write> writes) {
     List<PartitionKey> keys = writes.stream().map(write -> write.key).toList();
     return index
         .visitStates(keys, (keyIndex, current) -> applyQueuedWrite(writes.get(keyIndex), current))
@@ -125,11 +134,16 @@ final class RepairWrites {
                 writes.forEach(write -> writer.refuseWrite(write.callback));
               }
               for (Write write : writes) {
-                queuedBytes -= write.byteCount;
-                unfinishedWrites.finishOperation(write);
+                lookupBytes -= write.byteCount;
+                finishWrite(write);
               }
               return null;
             });
+  }
+
+  private void finishWrite(Write write) {
+    queuedBytes -= write.byteCount;
+    unfinishedWrites.finishOperation(write);
   }
 
   private void scheduleNextBatch() {

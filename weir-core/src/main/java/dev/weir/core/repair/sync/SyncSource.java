@@ -135,7 +135,7 @@ public final class SyncSource {
                 KeyEntry listed = selected.get(i);
                 KeyState state = states.get(i);
                 // A state that has grown since its listing could exceed the puller's window.
-                if (state.getValueBytes() > listed.state().getValueBytes()) {
+                if (state.getCostBytes() > listed.state().getCostBytes()) {
                   entries.add(listed);
                 } else {
                   entries.add(new KeyEntry(listed.key(), state));
