@@ -104,7 +104,7 @@ final class DeltaWriter {
     diskSpace.chargeBytes(
         2 * RecordFormat.getLoadedBytes(delta)
             + 3L * key.key().getBytes().length
-            + RECORD_OVERHEAD_BYTES);
+            + (long) RECORD_OVERHEAD_BYTES * delta.vector().countEntries());
     return resources.records.appendDelta(log, key.partitionIndex(), key.key(), delta, isNewKey);
   }
 

@@ -1,11 +1,11 @@
 package dev.weir.storage;
 
-import dev.weir.storage.index.StateCache;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.StateCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -165,7 +165,8 @@ class ExchangeTest {
     third.replaceDisk(new DiskImage());
     third.start();
     fixture.runSeconds(5);
-    fixture.storeState("shared", write, first, second, third);
+    fixture.storeState("shared", write, third);
+    fixture.storeState("shared", createWrite("writer", 2, fixture.getNowMs()), first, second);
     long startBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
     fixture.runSeconds(30);
 

@@ -205,14 +205,14 @@ public final class Exchange {
 
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
-    tracker.recordRound(summary.position(), differences, summary.isBehind());
+    int partitionIndex = summary.position().partitionIndex();
+    tracker.recordRound(summary, differences, context.store().getWatermarkMs(partitionIndex));
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {
-      int partitionIndex = summary.position().partitionIndex();
       startPull(
           tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
     }
