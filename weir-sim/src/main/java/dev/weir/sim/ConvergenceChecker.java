@@ -67,21 +67,30 @@ public final class ConvergenceChecker {
       keys.addAll(heldKeys);
     }
     long nowMs = cluster.getSimulator().getWallClockMillis();
-    // A clock that was fast at the write prolongs a value only on the replicas that still hold it.
-    long stampMs =
-        cluster.getHost(placement.replicas().get(0)).getNode().getContext().stamps().getMillis();
+    long watermarkMs =
+        placement.replicas().stream()
+            .mapToLong(
+                replica -> cluster.getHost(replica).getStore().getWatermarkMs(partitionIndex))
+            .max()
+            .orElseThrow();
     for (Key key : keys) {
       List<List<Version>> copies =
           placement.replicas().stream()
               .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
-              .map(state -> state.retainVersions(it -> it.getExpiryStampMs() > stampMs))
-              .map(state -> getLiveVersions(state, nowMs))
+              .map(state -> listUnexpiredPuts(state.dropPassedVersions(watermarkMs), nowMs))
               .toList();
       if (!copies.stream().allMatch(copies.get(0)::equals)) {
         return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
       }
     }
     return Optional.empty();
+  }
+
+  /** Includes a value that was written and freed under fast clocks. */
+  private static List<Version> listUnexpiredPuts(KeyState state, long nowMs) {
+    return state.versions().stream()
+        .filter(it -> it.kind() != Version.Kind.TOMBSTONE && it.expiresAtMs() > nowMs)
+        .toList();
   }
 
   /** Replicas collect tombstones and expired versions at different times, so those may differ. */

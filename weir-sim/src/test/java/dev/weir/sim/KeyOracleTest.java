@@ -97,6 +97,14 @@ class KeyOracleTest {
   }
 
   @Test
+  void rejectsValueThatGotSuperseded() {
+    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+    sendPut("a", "first", 1, Set.of(), 0).recordSuperseded();
+    assertThat(checkRead("a")).get().asString().contains("superseded value is visible");
+  }
+
+  @Test
   void ordersWritesByEpochBeforeSequence() {
     acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
     acknowledgeWrite(

@@ -87,6 +87,9 @@ public final class KeyOracle {
 
   /** The answer {@code SUPERSEDED} needs a replacer of {@code attempt}, or of its original. */
   public Optional<String> checkSuperseded(WriteAttempt attempt) {
+    if (!attempt.isSuperseded && lastShownNanos.containsKey(attempt.write.name())) {
+      return Optional.empty(); // The refusal said that the write may take effect, and it did.
+    }
     for (WriteAttempt original : attempts) {
       if ((isSameWrite(original, attempt) || original.write.mayEqualDelete(attempt.write))
           && mayBeRemembered(original, attempt)
@@ -183,6 +186,9 @@ public final class KeyOracle {
                   .findFirst()
                   .map(
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
+      if (violation.isEmpty() && isSupersededByRequiredWrite(attempt, required)) {
+        violation = Optional.of("superseded value is visible: " + attempt);
+      }
       // No retry brings back a value without a TTL that was stored and replaced.
       if (violation.isPresent() && attempt.write.isPermanent() && required.contains(attempt)) {
         return violation;
@@ -190,6 +196,18 @@ public final class KeyOracle {
       hasLiveAttempt |= violation.isEmpty();
     }
     return hasLiveAttempt ? Optional.empty() : violation;
+  }
+
+  /** A refusal may rest on an unacknowledged write, which a read need not see. */
+  private boolean isSupersededByRequiredWrite(WriteAttempt attempt, List<WriteAttempt> required) {
+    return attempt.isSuperseded
+        && attempts.stream()
+            .filter(it -> it.interval.startNanos <= attempt.interval.endNanos)
+            .filter(
+                it ->
+                    it.write.followsInSequence(attempt.write)
+                        || it.write.contextValues().contains(attempt.write.name()))
+            .allMatch(required::contains);
   }
 
   private boolean mustReplaceAll(WriteAttempt replacer, String value, RequestInterval read) {

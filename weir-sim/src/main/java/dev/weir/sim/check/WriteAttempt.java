@@ -8,6 +8,7 @@ public final class WriteAttempt {
   final WriteRecord write;
   final RequestInterval interval;
   @Nullable WriteOutcome outcome;
+  boolean isSuperseded;
 
   WriteAttempt(WriteRecord write, RequestInterval interval) {
     this.write = write;
@@ -16,6 +17,10 @@ public final class WriteAttempt {
 
   public void recordAcknowledgement(WriteOutcome newOutcome) {
     outcome = newOutcome;
+  }
+
+  public void recordSuperseded() {
+    isSuperseded = true;
   }
 
   boolean isOkBefore(long nanos) {

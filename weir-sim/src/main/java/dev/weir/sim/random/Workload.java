@@ -8,6 +8,7 @@ import dev.weir.core.range.RangeQuery;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
@@ -236,6 +237,9 @@ final class Workload {
               scheduleWhileRunning(random.nextInt(3), () -> sendRead(tracked));
             }
           } else if (RequestSender.isSuperseded(response)) {
+            if (response.getErrorCode() == ErrorCode.SUPERSEDED) {
+              attempt.recordSuperseded();
+            }
             reportViolation(
                 tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
           } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
