@@ -77,6 +77,11 @@ public final class Membership implements Topology {
   }
 
   @Override
+  public boolean isReplayingViews() {
+    return gossip.isReplayingViews();
+  }
+
+  @Override
   public void onEpochMismatch(NodeId peer) {
     gossip.onEpochMismatch(peer);
   }

@@ -56,6 +56,7 @@ final class ViewGossip {
   private long lastAnnouncedEpoch;
   private int announceRound;
   private boolean heardFromCluster;
+  private long firstNewerEpoch;
 
   ViewGossip(NodeContext context, ViewStore views) {
     this.context = context;
@@ -80,6 +81,10 @@ final class ViewGossip {
     return heardFromCluster;
   }
 
+  boolean isReplayingViews() {
+    return views.getEpoch() < firstNewerEpoch;
+  }
+
   /** Whichever of the two nodes is behind pulls: a node that is ahead answers an announcement. */
   void onEpochMismatch(NodeId peer) {
     if (recentMismatchPeers.add(peer)) {
@@ -91,6 +96,7 @@ final class ViewGossip {
   void onEpochAnnounced(NodeId sender, long epoch) {
     heardFromCluster |= epoch > 0;
     if (epoch > views.getEpoch()) {
+      firstNewerEpoch = firstNewerEpoch == 0 ? epoch : firstNewerEpoch;
       announcedEpochs.put(sender, epoch);
       pullIfBehind();
     } else if (epoch < views.getEpoch()) {

@@ -16,4 +16,7 @@ public interface Topology {
 
   /** Starts a rate-limited view exchange with {@code peer}, which replied in another epoch. */
   void onEpochMismatch(NodeId peer);
+
+  /** Returns whether the view is older than the first newer one that a peer has announced. */
+  boolean isReplayingViews();
 }

@@ -54,7 +54,11 @@ final class Operator {
     repeatUntil(
         () -> cluster.getView().isBanned(node),
         acceptDataLoss ? "replace node with data loss" : "replace node",
-        target -> target.getOperations().replaceNode(node, replacement, acceptDataLoss, false));
+        // A delayed command to add the node cancels its departure, and leaves both as members.
+        target ->
+            cluster.getView().getMember(replacement) == null
+                ? target.getOperations().replaceNode(node, replacement, acceptDataLoss, false)
+                : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
   }
 
   void hangTransfers(int count) {

@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -42,12 +43,41 @@ class FalseDataLossTest {
     checkRebootBesideEmptyDisk(original);
   }
 
+  @Test
+  void diskFromBeforeCompletedForcedRemovalIsTheOnlyLoss() {
+    SimulatedHost restored = cluster.getHost(0);
+    NodeId removed = cluster.getHost(1).getId();
+    NodeId replacement = cluster.addHost().getId();
+    cluster.runFor(Duration.ofSeconds(5));
+    DiskImage backup = restored.getDisk().getImage().copy();
+    cluster.writeValue(restored, "key", "value");
+    cluster.getHost(removed).crash();
+    cluster.callNode(
+        restored, node -> node.getOperations().replaceNode(removed, replacement, true, false));
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.waitUntilConverged();
+
+    // Without ring pulls, the node passes through each old view of the metadata log.
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != 21);
+    restored.replaceDisk(backup);
+    restored.start();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertNoLossIsReported();
+  }
+
   private void checkRebootBesideEmptyDisk(SimulatedHost rebooted) {
     rebooted.cutPower();
     cluster.getHost(1).replaceDisk(new DiskImage());
     startHostsAndConverge();
+    assertNoLossIsReported();
+  }
 
+  private void assertNoLossIsReported() {
     assertThat(cluster.getHosts())
+        .filteredOn(SimulatedHost::isRunning)
         .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossDetector().listLosses())
         .isEmpty();
   }

@@ -209,8 +209,11 @@ public final class CatchUp {
     Attempt attempt = getAttempt(partitionIndex);
     List<NodeId> sources = listSources(partitionIndex);
     for (NodeId replica : context.getPlacement(partitionIndex).replicas()) {
-      // Only a replica that was removed by force is no source.
-      if (!replica.equals(context.node().selfId()) && !sources.contains(replica)) {
+      // Only a replica that was removed by force is no source. A restored disk also passes through
+      // removals that had finished before its loss.
+      if (!replica.equals(context.node().selfId())
+          && !sources.contains(replica)
+          && !context.topology().isReplayingViews()) {
         lossDetector.recordLostReplica(partitionIndex, replica);
       }
     }
