@@ -35,11 +35,13 @@ final class PartitionRepair {
 
   private final RepairContext context;
   private final int partitionIndex;
+  private final long creationNanos;
   private final List<Pull> pulls = new ArrayList<>();
 
   PartitionRepair(RepairContext context, int partitionIndex) {
     this.context = context;
     this.partitionIndex = partitionIndex;
+    this.creationNanos = context.loop().getNanos();
   }
 
   /** The result completes when {@code goal} is satisfied, and fails if its own pull does. */
@@ -148,7 +150,8 @@ final class PartitionRepair {
       long usableCopyCount =
           context.getOtherReplicas(partitionIndex).stream().filter(context.isPeerUsable()).count();
       this.slotRequest =
-          slots.createRequest((int) usableCopyCount, this::run, this::getSessionLatencyNanos);
+          slots.createRequest(
+              (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos);
     }
 
     boolean isRunning() {

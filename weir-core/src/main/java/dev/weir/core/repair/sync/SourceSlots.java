@@ -18,16 +18,24 @@ final class SourceSlots {
   private static final int SLOT_COUNT = 4;
 
   /**
-   * A request for a slot. The partition with the fewest usable copies is served first.
+   * A request for a slot. The partition with the fewest usable copies is served first, and then the
+   * one that has been busy longest, so that partitions become complete one after another.
    *
    * @param sequence unique, and increasing with the time of the request
    */
-  record Request(int usableCopyCount, long sequence, Runnable onGrant, LongSupplier latencyNanos) {}
+  record Request(
+      int usableCopyCount,
+      long busySinceNanos,
+      long sequence,
+      Runnable onGrant,
+      LongSupplier latencyNanos) {}
 
   private final EventLoop loop;
   private final TreeSet<Request> queued =
       new TreeSet<>(
-          Comparator.comparingInt(Request::usableCopyCount).thenComparingLong(Request::sequence));
+          Comparator.comparingInt(Request::usableCopyCount)
+              .thenComparingLong(Request::busySinceNanos)
+              .thenComparingLong(Request::sequence));
   private final Set<Request> granted = new HashSet<>();
   private long requestCount;
 
@@ -35,8 +43,9 @@ final class SourceSlots {
     this.loop = loop;
   }
 
-  Request createRequest(int usableCopyCount, Runnable onGrant, LongSupplier latencyNanos) {
-    return new Request(usableCopyCount, ++requestCount, onGrant, latencyNanos);
+  Request createRequest(
+      int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos) {
+    return new Request(usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos);
   }
 
   /** Returns the highest latency per page of the running pulls, or 0 without any. */
