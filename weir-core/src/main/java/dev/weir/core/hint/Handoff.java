@@ -53,7 +53,7 @@ public final class Handoff {
   private static final long OFFER_TIMEOUT_MS = 10_000;
 
   private static final long PROBE_TIMEOUT_MS = 2_000;
-  private static final long PULL_POLL_MS = 500;
+  private static final long PULL_POLL_MS = 2_000;
 
   private final NodeContext context;
   private final EventLoop loop;

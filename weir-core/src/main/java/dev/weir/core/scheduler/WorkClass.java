@@ -2,13 +2,15 @@ package dev.weir.core.scheduler;
 
 /** The kinds of background work, from the highest risk of data loss to the lowest. */
 public enum WorkClass {
-  /** Delivery of hints, whose writes may have fewer than 2 copies on replicas. */
-  HANDOFF(Priority.RECOVERY),
   /**
    * Finding and fetching the writes that a replica lacks: by exchange, after a restart, or in a
    * transfer that restores a missing copy.
    */
   CATCH_UP(Priority.RECOVERY),
+  /**
+   * Delivery of hints. Their writes have 2 copies already, and a delay makes the batches larger.
+   */
+  HANDOFF(Priority.RECOVERY),
   /** The move of a partition that has all its copies. */
   TRANSFER(Priority.TRANSFER),
   READ_REPAIR(Priority.ROUTINE),
