@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.repair.sync.SyncGoal.Scope;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.ArrayList;
@@ -88,6 +89,10 @@ final class PartitionRepair {
       if (candidates.stream().anyMatch(Pull::isRunning)) {
         candidates.removeIf(pull -> !pull.isRunning());
       } else if (!isPreempted) {
+        // A wider pull goes first, since it satisfies or shortens the others.
+        if (candidates.stream().anyMatch(pull -> pull.goal.scope() == Scope.ALL_BUCKETS)) {
+          candidates.removeIf(pull -> pull.goal.scope() == Scope.SOME_BUCKETS);
+        }
         // A slow pull continues until its replacement has a slot.
         group.stream().filter(Pull::isRunning).forEach(candidates::add);
       }
