@@ -37,6 +37,8 @@ final class BucketTracker {
   /** Overwrites are in flight for at most about a quarter of a round. */
   private static final int OVERWRITES_PER_IN_FLIGHT = 4;
 
+  private static final int MIN_BACKLOG_BUCKET_COUNT = 16;
+
   /**
    * A bucket that has differed in consecutive rounds.
    *
@@ -73,6 +75,7 @@ final class BucketTracker {
   private final Map<Long, Long> pulledSequences = new HashMap<>();
 
   private long missingVersionCount;
+  private long keyDeficit;
   private boolean isPulling;
   private List<BucketDigest> confirmedBuckets = List.of();
 
@@ -98,10 +101,22 @@ final class BucketTracker {
     return missingVersionCount;
   }
 
-  /** Records a round whose buckets cannot be compared, so that the peer does not repeat them. */
+  /** Returns whether so many buckets await a pull that comparing them again would delay it. */
+  boolean hasBacklog() {
+    return isPulling && confirmedBuckets.size() >= MIN_BACKLOG_BUCKET_COUNT;
+  }
+
+  /** Records the peer's key count minus this node's, and returns its rise since the last round. */
+  long updateKeyDeficit(long newKeyDeficit) {
+    long rise = newKeyDeficit - keyDeficit;
+    keyDeficit = newKeyDeficit;
+    return rise;
+  }
+
+  /** Records a round whose buckets are not compared, so that the peer does not repeat them. */
   void skipRound(Cursor position, long estimatedMissingCount) {
     skippedCursor = position;
-    missingVersionCount = estimatedMissingCount;
+    missingVersionCount = Math.max(0, estimatedMissingCount);
   }
 
   /** Asks for the skipped buckets again. If it returns true, this round's summary lacks them. */

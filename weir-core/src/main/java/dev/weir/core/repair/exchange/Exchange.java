@@ -170,8 +170,12 @@ public final class Exchange {
       context.partitions().raiseWatermark(partitionIndex, summary.watermarkMs());
       watermarks.recordCompleteTime(
           partitionIndex, peer, summary.placementEpoch(), summary.completeTimeMs());
+      long keyDeficit = summary.keyCount() - context.store().getKeyCount(partitionIndex);
+      long deficitRise = tracker.updateKeyDeficit(keyDeficit);
       if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
-        if (!tracker.stopSkipping()) {
+        if (tracker.hasBacklog()) {
+          tracker.skipRound(summary.position(), tracker.getMissingVersionCount() + deficitRise);
+        } else if (!tracker.stopSkipping()) {
           comparisons.add(
               findDifferences(partitionIndex, summary.buckets())
                   .thenAccept(
@@ -179,9 +183,7 @@ public final class Exchange {
         }
         continue;
       }
-      tracker.skipRound(
-          summary.position(),
-          Math.max(0, summary.keyCount() - context.store().getKeyCount(partitionIndex)));
+      tracker.skipRound(summary.position(), keyDeficit);
       if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
         SyncOptions options = createOptions(partitionIndex);

@@ -29,7 +29,7 @@ import java.util.function.BiConsumer;
  * <p>Thread ownership: the event loop.
  */
 public final class PartitionSync {
-  private static final long TICK_MS = 250;
+  private static final long TICK_MS = 500;
   private static final int PARALLEL_VERIFY_COUNT = 4;
 
   private record SlotKey(NodeId source, int priority) {}

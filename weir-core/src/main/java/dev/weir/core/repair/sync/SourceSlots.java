@@ -50,7 +50,11 @@ final class SourceSlots {
 
   /** Returns the highest latency per page of the running pulls, or 0 without any. */
   long getLatencyNanos() {
-    return granted.stream().mapToLong(it -> it.latencyNanos().getAsLong()).max().orElse(0);
+    long maxNanos = 0;
+    for (Request request : granted) {
+      maxNanos = Math.max(maxNanos, request.latencyNanos().getAsLong());
+    }
+    return maxNanos;
   }
 
   boolean isGranted(Request request) {
