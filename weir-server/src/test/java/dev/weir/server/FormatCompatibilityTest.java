@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.store.StoreStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,28 @@ class FormatCompatibilityTest {
 
   /** Whether half of the keys have a hash tag, as in every archive but the first. */
   private boolean hasTags = true;
+
+  private ServerSocket portLock;
+
+  /** Concurrent builds on one host would otherwise both find {@link #PORTS} free. */
+  @BeforeEach
+  void lockPorts() throws Exception {
+    TestSupport.waitUntil(
+        "no other build uses the archive's ports",
+        () -> {
+          try {
+            portLock = TestSupport.bindLoopback(PORTS[0] - 1);
+            return true;
+          } catch (BindException e) {
+            return false;
+          }
+        });
+  }
+
+  @AfterEach
+  void unlockPorts() throws IOException {
+    portLock.close();
+  }
 
   private String formatIndex(int index) {
     return hasTags && index % 2 == 1 ? "{" + index + "}" : Integer.toString(index);
