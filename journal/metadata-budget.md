@@ -16,7 +16,8 @@ few thousand such writes held every event loop for seconds.
 | Higher sequences of known writers | 5 of 41 accepted, slowest 2.3 s | all accepted, p99 63 ms |
 | `KV.GET` | median 194 ms, p99 448 ms | median 39 ms, p99 169 ms |
 
-The bucket's burst still delays other writes once, by about 400 ms.
+The bucket's burst still delays other writes once, by about 400 ms; in one of two runs it shed 5 of 162 probe writes. A key with exactly 128 entries is not metered, because a write
+that adds no sibling must pass. The same flood on such a key is ordinary overload: the probe's median was 187 ms, and 1 of 21 writes was shed.
 
 ## Options
 

@@ -94,6 +94,16 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
+  void answersEachPositionOfARepeatedKeyInASequenceRead() throws Exception {
+    client.call("KV.PUT", "twice", "v", "WRITER", "w", "SEQ", "7");
+    TestSupport.waitUntil(
+        "n0 has its copy", () -> client.callForList("KV.LOCALSEQ", "twice").get(0) != null);
+
+    assertThat(client.call("KV.LOCALSEQ", "twice", "absent", "twice"))
+        .isEqualTo(Arrays.asList("7", null, "7"));
+  }
+
+  @Test
   void refusesAContextWithTooManyEntries() throws IOException {
     VersionVector context =
         IntStream.rangeClosed(0, Limits.MAX_CONTEXT_ENTRY_COUNT)

@@ -55,10 +55,10 @@ final class LocalRead {
             key,
             maxValueBytes,
             state -> {
-              if (state != null && state.getValueBytes() > maxValueBytes && !isFinished) {
+              if (state != null && state.getCostBytes() > maxValueBytes && !isFinished) {
                 reservation =
                     budget.reserve(
-                        state.getValueBytes(),
+                        state.getCostBytes(),
                         () -> readStore(partitionIndex, Long.MAX_VALUE, timeout));
               } else {
                 timeout.cancel();

@@ -9,7 +9,9 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,14 @@ final class LocalSequenceReader {
       return;
     }
     Map<Integer, List<Integer>> keyIndexesByPartition = new LinkedHashMap<>();
+    // A repeated key is read once, because its state may be large.
+    var firstIndexesByKey = new Object2IntOpenHashMap<Key>(keys.size());
+    int[] firstIndexes = new int[keys.size()];
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      firstIndexes[keyIndex] = firstIndexesByKey.mergeInt(keys.get(keyIndex), keyIndex, Math::min);
+      if (firstIndexes[keyIndex] != keyIndex) {
+        continue;
+      }
       keyIndexesByPartition
           .computeIfAbsent(
               view.getPartitionIndex(keys.get(keyIndex).getSlot()), index -> new ArrayList<>())
@@ -68,6 +77,7 @@ final class LocalSequenceReader {
         hasSucceeded.thenAccept(
             isSuccess -> {
               if (isSuccess) {
+                Arrays.setAll(sequences, keyIndex -> sequences[firstIndexes[keyIndex]]);
                 callback.onSuccess(sequences);
               } else {
                 callback.onFailure(ErrorCode.UNAVAILABLE, LocalRead.describeFailure(context));
