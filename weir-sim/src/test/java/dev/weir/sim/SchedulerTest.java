@@ -120,7 +120,7 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 4, 5", "TRANSFER, 1, 30"})
+  @CsvSource({"CATCH_UP, 9, 10", "TRANSFER, 1, 30"})
   void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(
       WorkClass workClass, int minMultiple, int maxMultiple) {
     startScheduler(Map.of());
@@ -189,7 +189,7 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 25, 55", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
+  @CsvSource({"CATCH_UP, 7, 9", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
   void keepsOnlyRecoveryAboveFloorWhileLoopLags(WorkClass workClass, long minMib, long maxMib) {
     startScheduler(Map.of());
     startForegroundWrites();

@@ -113,8 +113,8 @@ final class StoreResources implements AutoCloseable {
     lookupThread = createExecutor("lookup", 1);
     clientReaders = createReadExecutor("read", 4);
     rangeReaders = createReadExecutor("range", 8);
-    backgroundReaders = createExecutor("scan", 4, backgroundMailbox, loop::fail);
-    repairReaders = createExecutor("repair", 12, backgroundMailbox, loop::fail);
+    backgroundReaders = createBackgroundExecutor("scan", 4);
+    repairReaders = createBackgroundExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
     compactionThread = createExecutor("compaction", 1);
     fileThread = createExecutor("files", 2);
@@ -127,18 +127,30 @@ final class StoreResources implements AutoCloseable {
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, mailbox, loop::fail);
+    return createExecutor(name, threadCount, Thread.NORM_PRIORITY, mailbox, loop::fail);
   }
 
   /** Its tasks change no state, so a bug in one fails that read alone. */
   private IoExecutor createReadExecutor(String name, int threadCount) {
     return createExecutor(
-        name, threadCount, mailbox, bug -> loop.reportIfUnexpected("disk " + name, bug));
+        name,
+        threadCount,
+        Thread.NORM_PRIORITY,
+        mailbox,
+        bug -> loop.reportIfUnexpected("disk " + name, bug));
+  }
+
+  private IoExecutor createBackgroundExecutor(String name, int threadCount) {
+    return createExecutor(name, threadCount, Thread.MIN_PRIORITY, backgroundMailbox, loop::fail);
   }
 
   private IoExecutor createExecutor(
-      String name, int threadCount, Mailbox completions, Consumer<Throwable> bugHandler) {
-    var executor = new IoExecutor("weir-" + name, threadCount, completions, bugHandler);
+      String name,
+      int threadCount,
+      int priority,
+      Mailbox completions,
+      Consumer<Throwable> bugHandler) {
+    var executor = new IoExecutor("weir-" + name, threadCount, priority, completions, bugHandler);
     executors.add(executor);
     return executor;
   }

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  * <ol>
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
- *   <li>Recovery keeps a guaranteed rate, unless the disk is slow.
+ *   <li>Recovery has a guaranteed rate, which falls only while the delay exceeds the latency limit.
+ *       A slow disk ends it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -20,8 +21,10 @@ final class RateController {
   /** A limit that is far above the rate in use would admit the next burst unthrottled. */
   private static final double MAX_UNUSED_RATIO = 1.5;
 
-  /** With the default floor, about 35,000 keys of 1 KB per second. */
-  private static final double RECOVERY_FLOOR_FACTOR = 96;
+  /** The range of the guaranteed rate; by default about 6,000 to 70,000 keys of 1 KB per second. */
+  private static final double MIN_RECOVERY_FLOOR_FACTOR = 16;
+
+  private static final double MAX_RECOVERY_FLOOR_FACTOR = 192;
 
   /** The clients' rate at which routine work gets half of the limit. */
   private static final double HALF_SHARE_BYTES_PER_SECOND = 2 << 20;
@@ -51,6 +54,7 @@ final class RateController {
   private final double limitNanos;
   private Interval last = new Interval(0, 0, 0, 0);
   private double limitBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double guaranteedBytesPerSecond;
   private double meanUsedBytesPerSecond;
   private double meanClientBytesPerSecond;
   private double baselineNanos;
@@ -64,9 +68,7 @@ final class RateController {
 
   double getBytesPerSecond(Priority priority) {
     return switch (priority) {
-      case RECOVERY ->
-          Math.max(
-              limitBytesPerSecond, isDiskSlow ? 0 : RECOVERY_FLOOR_FACTOR * floorBytesPerSecond);
+      case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : guaranteedBytesPerSecond);
       case TRANSFER -> limitBytesPerSecond;
       case ROUTINE ->
           limitBytesPerSecond / (1 + meanClientBytesPerSecond / HALF_SHARE_BYTES_PER_SECOND);
@@ -81,6 +83,14 @@ final class RateController {
     double delayNanos = Math.min(interval.getDelayNanos(), last.getDelayNanos());
     isDiskSlow = Math.min(interval.getDiskNanos(), last.getDiskNanos()) > limitNanos;
     last = interval;
+    guaranteedBytesPerSecond =
+        Math.max(
+            MIN_RECOVERY_FLOOR_FACTOR * floorBytesPerSecond,
+            delayNanos > limitNanos
+                ? Math.min(guaranteedBytesPerSecond, meanUsedBytesPerSecond) / 2
+                : Math.min(
+                    guaranteedBytesPerSecond + INCREASE_BYTES_PER_SECOND,
+                    MAX_RECOVERY_FLOOR_FACTOR * floorBytesPerSecond));
 
     boolean isNearFloor =
         interval.usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;

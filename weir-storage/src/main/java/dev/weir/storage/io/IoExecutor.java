@@ -29,12 +29,18 @@ public final class IoExecutor implements AutoCloseable {
   private final Consumer<Throwable> bugHandler;
   private volatile boolean isClosed;
 
+  public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
+    this(name, threadCount, Thread.NORM_PRIORITY, mailbox, bugHandler);
+  }
+
   /**
    * Creates an executor whose threads start on demand.
    *
+   * @param priority a {@link Thread} priority, which the launcher maps to a nice value
    * @param bugHandler receives unchecked exceptions of tasks, on the mailbox's owner
    */
-  public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
+  public IoExecutor(
+      String name, int threadCount, int priority, Mailbox mailbox, Consumer<Throwable> bugHandler) {
     this.mailbox = mailbox;
     this.bugHandler = bugHandler;
     threads =
@@ -47,6 +53,7 @@ public final class IoExecutor implements AutoCloseable {
             task -> {
               var thread = new Thread(task, name);
               thread.setDaemon(true);
+              thread.setPriority(priority);
               return thread;
             },
             new ThreadPoolExecutor.DiscardPolicy());
