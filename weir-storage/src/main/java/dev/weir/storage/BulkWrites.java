@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 final class BulkWrites {
   /** A lifetime class with less in a batch goes through the log, which costs no further sync. */
-  private static final int MIN_CLASS_BYTES = 32 << 10;
+  private static final int MIN_CLASS_BYTES = 8 << 10;
 
   private static final int GROUP_BYTES = 1 << 20;
   private static final long GROUP_DELAY_MS = 20;
