@@ -188,6 +188,10 @@ class WritePathTest extends StoreTestBase {
             .map(WritePathTest::blockThreads)
             .toList();
     var repair = fixture.startApply(0, KEY, createPut("remote", 1), Origin.REPAIR);
+    // The repair passes two queues, and must start its lookup before a client's write caches KEY.
+    for (int i = 0; i < 3; i++) {
+      fixture.loop.get(() -> true);
+    }
     var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
     fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
     fixture.verifyKeys(0, 500, StoreTestBase::createFirstPut);
