@@ -21,7 +21,7 @@ import org.rocksdb.RocksDB;
 final class IndexOptions implements AutoCloseable {
   static final int SYNC_BYTES = 1 << 20;
 
-  /** Halves the index of history at no measurable CPU cost (journal/history-steady-state.md). */
+  /** Halves the index of history for 0.3 µs per write (journal/history-steady-state.md). */
   static final CompressionType COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
   private static final int COMPACTION_TRIGGER_FILE_COUNT = 10;
