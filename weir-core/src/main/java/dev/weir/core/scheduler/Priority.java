@@ -6,6 +6,8 @@ enum Priority {
   RECOVERY,
   /** Moves partitions, which an operator waits for. */
   TRANSFER,
+  /** Reclaims space, and must keep up with the clients' writes. */
+  MAINTENANCE,
   /** Has no deadline. */
   ROUTINE
 }

@@ -70,6 +70,7 @@ final class RateController {
     return switch (priority) {
       case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : guaranteedBytesPerSecond);
       case TRANSFER -> limitBytesPerSecond;
+      case MAINTENANCE -> limitBytesPerSecond;
       case ROUTINE ->
           limitBytesPerSecond / (1 + meanClientBytesPerSecond / HALF_SHARE_BYTES_PER_SECOND);
     };

@@ -13,15 +13,15 @@ public enum WorkClass {
   HANDOFF(Priority.RECOVERY),
   /** The move of a partition that has all its copies. */
   TRANSFER(Priority.TRANSFER),
+  /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
+  MAINTENANCE(Priority.MAINTENANCE),
   READ_REPAIR(Priority.ROUTINE),
   /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */
   COMPARISON(Priority.ROUTINE),
   /** Hash tree rebuild from the stored data. */
   REBUILD(Priority.ROUTINE),
   /** The reads of a backup and the writes of a restore. */
-  BACKUP(Priority.ROUTINE),
-  /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
-  MAINTENANCE(Priority.ROUTINE);
+  BACKUP(Priority.ROUTINE);
 
   final Priority priority;
 
