@@ -4,12 +4,12 @@ import asyncio
 import io
 import secrets
 import time
-from collections import deque
+from collections import Counter, deque
 
 from cluster import compute_slot
 from fleet import ABSENT, FAILED, INVALID
 from history import Read, build_histories
-from resp import encode_command, read_reply
+from resp import ErrorReply, encode_command, read_reply
 from workload import parse_read
 
 CONVERGENCE_SECONDS = 60
@@ -57,16 +57,17 @@ class NodeReader:
         return replies
 
     async def read_batch(self):
-        """Returns (key, reply) pairs. A network failure fails every waiting key, with the reply None."""
+        """Returns (key, reply) pairs. A network failure is the error reply of every waiting key."""
         keys = self.take_batch()
         try:
             return zip(keys, await asyncio.wait_for(self.fetch_replies(keys), READ_TIMEOUT_SECONDS))
-        except (OSError, EOFError, asyncio.TimeoutError):
+        except (OSError, EOFError, asyncio.TimeoutError) as error:
             self.close()
             keys += [*self.retry_keys, *self.unread_keys]
             self.retry_keys.clear()
             self.unread_keys.clear()
-            return [(key, None) for key in keys]
+            reply = ErrorReply("DISCONNECTED", repr(error))
+            return [(key, reply) for key in keys]
 
     def close(self):
         if self.writer:
@@ -86,6 +87,7 @@ class CopyReader:
         self.lagging_keys = {}
         self.nodes = {}
         self.tasks = {}
+        self.error_counts = Counter()
 
     def queue_keys(self, keys, slot_table):
         """Queues each copy in `slot_table` that has no final result, and forgets those of former replicas."""
@@ -108,6 +110,8 @@ class CopyReader:
         while node.unread_keys or node.retry_keys:
             start = time.monotonic()
             for key, reply in await node.read_batch():
+                if isinstance(reply, ErrorReply):
+                    self.error_counts[node.address, reply.message] += 1
                 copies = self.results[key]
                 if node.address in copies and copies[node.address] is None:
                     result = copies[node.address] = self.parse_reply(key, start, reply)
@@ -127,6 +131,8 @@ class CopyReader:
                 self.queue_keys(lagging_keys, slot_table)
         for node in self.nodes.values():
             node.close()
+        if self.error_counts:
+            print(f"most frequent errors of {self.command.decode()}: {self.error_counts.most_common(2)}", flush=True)
         return self.results
 
 

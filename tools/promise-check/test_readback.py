@@ -31,7 +31,7 @@ class ReadbackTest(unittest.TestCase):
     def read_values(self, keys, replicas, deadline=math.inf):
         cluster = Cluster("weir", {}, {})
         cluster.fetch_slot_table = lambda: [list(replicas)] * SLOT_COUNT
-        return read_copies(cluster, keys, READ_COPY, lambda *reply: reply[2] or b"", lambda _, v: v == b"new", deadline)
+        return read_copies(cluster, keys, READ_COPY, lambda *reply: reply[2], lambda _, v: v == b"new", deadline)
 
     def test_rereads_lagging_copy_during_first_pass(self):
         keys, read_keys = [str(index) for index in range(5 * BATCH_SIZE)], []
