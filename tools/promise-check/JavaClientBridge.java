@@ -187,7 +187,7 @@ public final class JavaClientBridge {
     if (error instanceof WeirException failure && failure.getCode() != ErrorCode.ERR) {
       return failure.getCode().name();
     }
-    return error instanceof LinkageError ? "UNSENT" : "UNKNOWN";
+    return error instanceof LinkageError ? "UNSUPPORTED" : "UNKNOWN";
   }
 
   private static List<String> readCommand(DataInputStream input) throws IOException {

@@ -217,13 +217,16 @@ def main():
     print(f"times are monotonic seconds; add {offset_seconds:.3f} for Unix time", flush=True)
     windows = tuple((start - offset_seconds, end - offset_seconds) for start, end in options.wrong_clocks)
     record = Record(Conditions(options.grace_ms / 1000, windows), offset_seconds)
-    with ExitStack() as stack:
-        stack.callback(lambda: (options.record or directory / "record.pickle").write_bytes(pickle.dumps(record)))
-        cluster = open_cluster(options, directory, stack)
-        java_bridge = stack.enter_context(run_java_bridge(cluster, options.client_jars, directory / "classes"))
-        record_run(cluster, java_bridge, record, options, directory)
-    if not print_verdicts(record):
-        return 1
+    path = options.record or directory / "record.pickle"
+    with ExitStack() as pending_save:
+        with ExitStack() as stack:
+            # A child process saves the record, also after an exception, while this one checks it.
+            stack.callback(lambda: pending_save.callback(start_process(lambda: path.write_bytes(pickle.dumps(record)))))
+            cluster = open_cluster(options, directory, stack)
+            java_bridge = stack.enter_context(run_java_bridge(cluster, options.client_jars, directory / "classes"))
+            record_run(cluster, java_bridge, record, options, directory)
+        if not print_verdicts(record):
+            return 1
     shutil.rmtree(directory)
     return 0
 

@@ -20,6 +20,7 @@ class RangeRead:
     pages: list = field(default_factory=list)
     is_complete: bool = False
     is_converged: bool = False
+    error_code: str = ""
 
     def list_entries(self):
         return [read for page in self.pages for read in page]

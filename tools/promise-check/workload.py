@@ -6,6 +6,7 @@ import itertools
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import get_hash_tag
 from history import ACKNOWLEDGED, Read, Write
@@ -71,15 +72,20 @@ class Workload:
 
     def read_all_ranges(self):
         """Reads every tag of the shared keys through each endpoint, after convergence."""
-        prefixes = {write.key[:-1] for write in self.writes if write.key.startswith("shared-")}
-        for index in range(len(self.endpoints)):
+        prefixes = list({write.key[:-1] for write in self.writes if write.key.startswith("shared-")})
+        shard_count = CLIENT_COUNT // len(self.endpoints)
+
+        def read_shard(index):
             client = Client(self, index, 0)
-            for prefix in prefixes:
+            for prefix in prefixes[index // len(self.endpoints) :: shard_count]:
                 # A node of the endpoint may have been removed or destroyed.
                 for _ in range(RANGE_ATTEMPT_COUNT):
                     if (range_read := client.read_range(prefix, 0, KEYS_PER_TAG)).is_complete:
                         break
-                range_read.is_converged = True
+                range_read.is_converged = range_read.error_code != "UNSUPPORTED"
+
+        with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+            list(executor.map(read_shard, range(CLIENT_COUNT)))
 
     def repeat_step(self, step):
         try:
@@ -185,6 +191,7 @@ class Client:
             start = time.monotonic()
             node, reply = self.send_command(*query, *(["CURSOR", cursor] if cursor else []))
             if not isinstance(reply, list):
+                range_read.error_code = reply.code if reply else "UNKNOWN"
                 break
             cursor, entries = reply
             page = [parse_read(key.decode(), start, result, f"KV.RANGE on {node}") for key, result in entries]
