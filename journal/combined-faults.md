@@ -77,6 +77,7 @@ Each failed one seed in 1,000 to 10,000.
 | A node that had lost data saw no risk in removing a member that its stale view lacked. | Any unconfirmed name is a risk, and a newer view keeps the loss open. | `StaleViewRemovalTest` |
 | A value written under fast clocks returned after it was replaced. | A value ends at its bound; see `markers-and-bounds.md`. | `ClockSkewTest` |
 | A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `StampClockTest` |
+| A forward step of most clocks freed a live value whose coordinator had a lagging stamp clock. | Freeing follows a step at 5%. A process that starts under fast clocks can still free such a value early, by at most the lag. | `ClockSkewTest` |
 | Samples of unreachable peers overruled a corrected clock. | A stale sample overrules nothing. | `ClockSkewTest` |
 | Reads showed expired values after frequent restarts, and before a peer had sent its stamp clock. | Save at each start, and use wall time alone until the first contact. | `ClockSkewTest` |
 | A false `DATA_LOSS` followed a clone, or a lost disk that had had a fast clock. | Peers follow the last process, not the highest incarnation. | `FalseDataLossTest` |

@@ -6,6 +6,7 @@ import dev.weir.core.admin.FanOut;
 import dev.weir.core.admin.LastCopyTracker;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
+import dev.weir.core.context.ExpiryClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.DirectService;
@@ -24,9 +25,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
-import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.transfer.TransferExecutor;
-import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -45,8 +44,6 @@ public final class Node {
               ClusterOperations.SETTINGS)
           .flatMap(List::stream)
           .toList();
-
-  private static final long EXPIRY_INTERVAL_MS = 1_000;
 
   private final NodeContext context;
   private final Membership topology;
@@ -119,19 +116,7 @@ public final class Node {
     lastCopies.start();
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
-    context.loop().scheduleRepeating(EXPIRY_INTERVAL_MS, this::updateExpiryTime);
-  }
-
-  /** Freeing a value cannot be undone, so it needs a wall clock that the peers agree with. */
-  private void updateExpiryTime() {
-    if (context.clock().isVerified() && !context.clock().isSkewed()) {
-      context
-          .store()
-          .setExpiryTime(
-              new ExpiryTime(
-                  context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS,
-                  context.stamps().getMillis()));
-    }
+    new ExpiryClock(context).start();
   }
 
   public NodeContext getContext() {

@@ -111,7 +111,16 @@ class ClockSkewTest {
 
   @Test
   void keepsTtlOfHintFromNodesThatWereDownDuringClockCorrection() {
-    SimulatedCluster cluster = startClusterWithFastClocks();
+    checkHintOfLaggingNodes(startClusterWithFastClocks(), 0);
+  }
+
+  @Test
+  void forwardStepFreesNoValueWithLaggingStamp() {
+    checkHintOfLaggingNodes(SimulatedCluster.builder().build(), HOUR_MS);
+  }
+
+  private static void checkHintOfLaggingNodes(SimulatedCluster cluster, long laterSkewMs) {
+    cluster.runFor(Duration.ofSeconds(1));
     List<SimulatedHost> fallbacks = cluster.getFallbacks(KEY);
     fallbacks.forEach(SimulatedHost::crash);
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
@@ -122,7 +131,11 @@ class ClockSkewTest {
 
     writeExpiringValue(cluster, fallbacks.get(0)).getResult();
     cluster.getNetwork().heal();
-    cluster.runFor(Duration.ofSeconds(40));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(laterSkewMs));
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.readValues(fallbacks.get(0), KEY)).containsExactly("a");
   }
