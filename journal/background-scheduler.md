@@ -93,7 +93,7 @@ The launcher has only `InlineSmallCode=1000`, which was not measured here by its
 ## The three modes on real processes
 
 Measured with `benchmarks/ablation` at `22fa0c8`, during 20 s triple faults, while a second cluster shared the disk.
-[docs/protections.md](../docs/protections.md) has every run.
+[runs/protections.md](runs/protections.md) has every run.
 
 | Mode | p99 ms at 20,000 writes/s: slow; intermittent (2 runs) | Trees, slow disk | p99 ms at 60,000 writes/s, stalled (1 run) | Trees |
 |---|---|---|---|---|

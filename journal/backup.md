@@ -45,7 +45,7 @@ replicas' schedulers, so a replica checks its seal when the step starts, and the
 
 ## Measurements
 
-docs/backup.md has the rates, one run each, with the defaults as first written: pages of 512 KiB, restore requests of 256 KiB and
+runs/backup.md has the rates, one run each, with the defaults as first written: pages of 512 KiB, restore requests of 256 KiB and
 8 partitions at a time. Nothing was tuned or profiled. The backup's key count equalled that of the load generator's own history
 (1,395,379). Write p99 rose from 12 to 18 ms to 22 ms under either command, and its worst second to 56 ms; the generator shared two
 cores with the command and sent up to 43 ms late, so part of that is the rig's.

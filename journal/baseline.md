@@ -53,7 +53,7 @@ but the newer check pauses its sample while copies are behind and ends 9 s later
 
 ## The peak against `c069cf2`
 
-Overwrites with the command in docs/performance.md, in this order. `c069cf2` had its cache. New keys were not run again.
+Overwrites with the command in runs/performance.md, in this order. `c069cf2` had its cache. New keys were not run again.
 
 | Commit | Warm-up: writes/s; p99 ms; µs | Measured writes/s | p99; p99.9 ms | µs per write | Server cores | Refused | CPU time withheld by the host, s |
 |---|---|---|---|---|---|---|---|

@@ -25,7 +25,7 @@ node within a few milliseconds, long before it is cooled.
 
 ## What it is worth on real processes
 
-Measured with `benchmarks/ablation` at `22fa0c8`; [docs/protections.md](../docs/protections.md) has every run. All five peers
+Measured with `benchmarks/ablation` at `22fa0c8`; [runs/protections.md](runs/protections.md) has every run. All five peers
 cooled the sick host within 500 ms in 41 of 45 faults: a slow disk after about 400 ms, a stalled or paused host after about 300 ms.
 
 The guess was that the triple fault fails without the cool-down. It mostly does not. At 60,000 writes/s, the p99 without it was

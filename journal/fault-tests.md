@@ -106,7 +106,7 @@ The slowest reply took 1,983 ms, and the triple fault had a p99 of at most 36 ms
 
 ### One run of every scenario at `4c50056`
 
-No scenario was repeated. 26 of 36 passed; [the manual](../docs/fault-tests.md#results) lists the failures. That equals the first
+No scenario was repeated. 26 of 36 passed; [the manual](runs/fault-tests.md#results) lists the failures. That equals the first
 run's count, so the 31 above overstated the state: the 1 Mbit/s, slow-disk and flipped-bit scenarios had passed their second run and failed again.
 The run predates `2e78a68`, which changes one condition in the collection of tombstones.
 
@@ -210,7 +210,7 @@ A model that wrote none of these changes read their diffs. It did not run the ol
 ## With the ahead-of-time cache
 
 While the [cache](aot-cache.md) and the faster recovery were being built, the hardest scenarios ran on 8-core VMs. Each figure is one run's worst checked p99 in ms. These runs
-decided which scenarios got 16 cores in the [final run](../docs/fault-tests.md#results); they were made before it, and no limit, rate or fault was changed.
+decided which scenarios got 16 cores in the [final run](runs/fault-tests.md#results); they were made before it, and no limit, rate or fault was changed.
 
 | Scenario | Cache | Cache and idle compiler | `cfe131e`, with 2 to 8% steal time |
 |---|---|---|---|

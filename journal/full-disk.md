@@ -9,7 +9,7 @@ checkpoint could free what it had emptied, and it ignored segments that were ove
 ## Invariant
 
 After all admitted work is written, there is room for a checkpoint and for a copy of the fullest segment's live values. Every
-use of space has a floor that leaves room for the more important ones (docs/storage.md has the table). The unit of the floors is
+use of space has a floor that leaves room for the more important ones (weir-storage/README.md has the table). The unit of the floors is
 the fullest segment's live bytes, and segments shrink with the file system, so the invariant holds on small volumes too.
 
 ## Options

@@ -4,7 +4,7 @@
 
 A write must get a reply or an explicit error within 2 s. Earlier runs saw 2.07 s and 3.9 s through the Java client, 3.6 s
 for a RESP pipeline without a quorum, and timers 3.3 s late (that one was fixed by [input scheduling](network-batching.md#overload)).
-Goodput at 10 times the peak had not been measured. [Workloads](../docs/workloads.md) has the rig and the final figures.
+Goodput at 10 times the peak had not been measured. [Workloads](runs/workloads.md) has the rig and the final figures.
 
 ## Where the queue was
 

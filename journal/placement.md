@@ -19,7 +19,7 @@ separate hosts and zones, and move little. The hard part is keeping the peer bou
 A replica set may be any 3 nodes within 8 positions. That bounds peers to 16, and sets overlap, so load can flow round the
 circle. The solver repairs violating sets, then moves single replicas along shortest augmenting paths, only for nodes more
 than 8% from their share. It therefore changes nothing on its own output, and a new metadata leader can recompute the goal
-instead of storing it. The figures are in `docs/membership.md`.
+instead of storing it. The figures are in `runs/membership.md`.
 
 ## Measured mistakes
 

@@ -20,7 +20,7 @@ A node under load repairs 45,000 to 60,000 keys of 1 KB a second, and the larges
 2.06 million keys. After a 2-minute outage, overwrites meet the 20 s target and new keys miss it. A 10-minute outage of new keys
 leaves 6 million, which **cannot converge in 60 s** at this rate; it was not run.
 
-On [12 separate 2-core machines](../docs/scale.md) under full load, a node that missed 1.1 million new keys gains about 35,000 a second
+On [12 separate 2-core machines](runs/scale.md) under full load, a node that missed 1.1 million new keys gains about 35,000 a second
 and catches up in 36 to 40 s (`021d53f`). It is short of CPU time, 40% of which goes to that network's tunnels.
 
 Each row is one run of commit `14e5d00`, whose launcher had no inlining option, on JDK 25. Nodes have 2 AMD EPYC cores and take 3,333 writes/s and 333 reads/s each.
@@ -40,7 +40,7 @@ Unless noted, four nodes and the generator share one 8-core virtual machine and 
   sixth of the writes. The separate machines had a p99 of 26 ms when healthy and 46 ms during the fault.
 - Six nodes on one 8-core machine, split in half for 40 s at 2,000 writes/s, converged in 8 to 9 s. All six JVMs then compile at once.
   After a 15 s split, the write p99 of the next 10 s was **28 to 51 ms** in six runs, and **120 ms** in one run with a check of 20,000 reads/s.
-- The [check](../docs/benchmarking.md#convergence) reads one vehicle in 16. Except for overwrites it outlasted the run, so the time is when
+- The [check](../weir-bench/README.md#convergence) reads one vehicle in 16. Except for overwrites it outlasted the run, so the time is when
   it last saw a copy behind; the repair counters stopped within a second of that.
 
 A node is killed when the phase `outage` begins, and started when `healed` begins:

@@ -1,6 +1,6 @@
 # Running on 120 machines
 
-The method and the current figures are in [docs/scale.md](../docs/scale.md).
+The method and the current figures are in [runs/scale.md](runs/scale.md).
 
 ## The first run collapsed
 

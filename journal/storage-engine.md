@@ -5,7 +5,7 @@ The problem: 10,000 replica writes/s of 1 KB per node, in two shapes. 100,000 ho
 saturation, from prototypes without version vectors or hash trees. Plain RocksDB had cost 21-42 µs.
 
 Figures are from `StoreBenchmark` on 2 cores of an otherwise idle VM (JDK 25, G1), unless marked *shared*, which
-means a machine at a load average of 100-180. Current figures are in `docs/storage.md`. `storage-growth.md` describes
+means a machine at a load average of 100-180. Current figures are in `runs/storage.md`. `storage-growth.md` describes
 what later replaced the collection rows and the filter's rebuild at each start.
 
 ## Separating TTL values (reasoned, not measured)

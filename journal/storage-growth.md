@@ -3,7 +3,7 @@
 A node must hold 250 million history keys on 8 GiB, and expire 10,000 a second. Its index is then about 30 GB.
 Nothing had been measured outside the page cache. `StoreBenchmark` got a simulated clock, so that a two-minute fill
 reaches the steady state of 20 million keys, and a cgroup left about 400 MB of page cache for a 2.2 GB index.
-Figures are from 2 cores of a VM, one run each unless stated. Current ones are in `docs/storage.md`.
+Figures are from 2 cores of a VM, one run each unless stated. Current ones are in `runs/storage.md`.
 
 ## Before
 
@@ -134,7 +134,7 @@ A profile of a whole start on 2 cores, with a tail of about 50,000 small writes 
 | Loading the key filters | 1% |
 
 No part dominates, and most of the work is loading 5,500 classes and compiling. The options were timed alternately with 19.1 million
-keys on an idle VM (`docs/storage.md`), in seconds to the first acknowledged write. The last round was slower for every option.
+keys on an idle VM (`runs/storage.md`), in seconds to the first acknowledged write. The last round was slower for every option.
 
 | Option | As it is | RocksDB's library and Jackson loaded on the preloader's thread |
 |---|---|---|

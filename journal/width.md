@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only fleet writes had been tuned. [Workloads](../docs/workloads.md) times the other uses, to find the worst gap.
+Only fleet writes had been tuned. [Workloads](runs/workloads.md) times the other uses, to find the worst gap.
 
 ## Findings
 

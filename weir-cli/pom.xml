@@ -162,7 +162,7 @@
       </build>
     </profile>
     <profile>
-      <!-- The long set of docs/fault-tests.md. -->
+      <!-- The long set of FAULT-TESTS.md. -->
       <id>fault-tests</id>
       <properties>
         <faults.excluded_tags>soak</faults.excluded_tags>

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Writes the history of a fleet to a running cluster, or times range reads of it and checks every
- * value. docs/range-reads.md has the commands.
+ * value. benchmarks/README.md has the commands.
  */
 public final class RangeBenchmark {
   private static final int VALUE_BYTES = 1024;

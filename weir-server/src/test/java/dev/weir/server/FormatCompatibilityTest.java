@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts nodes on the committed data directories of every released format. A released archive is
- * never generated again; docs/storage.md has the command that adds one.
+ * never generated again; weir-storage/README.md has the command that adds one.
  */
 class FormatCompatibilityTest {
   /** The archived ring has these addresses. */

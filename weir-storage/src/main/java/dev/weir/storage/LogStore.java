@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link Store}: a group-committed log that holds the values, and a RocksDB index
- * behind a write-back cache. docs/storage.md describes the design and the file formats.
+ * behind a write-back cache. weir-storage/README.md describes the design and the file formats.
  */
 public final class LogStore implements Store, AutoCloseable {
   private static final long TICK_INTERVAL_MS = 1_000;

@@ -5,7 +5,7 @@ import dev.weir.core.runtime.Settings;
 import java.util.List;
 import java.util.Map;
 
-/** The settings of {@link LogStore}, which docs/storage.md describes. */
+/** The settings of {@link LogStore}, which docs/configuration.md describes. */
 public final class StorageSettings {
   static final Setting<Integer> SEGMENT_KIB =
       Setting.ofInt("storage.segment_kib", 64 << 10, 64, 256 << 10);

@@ -33,8 +33,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Measures one store on Linux. Arguments are {@code name=value}: the fields below, and any {@code
- * storage.*} setting. {@code rocksdb_layout} selects {@link PlainRocksDbEngine}. docs/storage.md
- * has the command. CPU time includes the load generator.
+ * storage.*} setting. {@code rocksdb_layout} selects {@link PlainRocksDbEngine}.
+ * benchmarks/README.md has the command. CPU time includes the load generator.
  */
 public final class StoreBenchmark {
   private static final long TICK_NANOS = 500_000;

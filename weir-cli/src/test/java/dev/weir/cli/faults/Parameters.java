@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The {@code faults.*} system properties; docs/fault-tests.md describes them. */
+/** The {@code faults.*} system properties; FAULT-TESTS.md describes them. */
 final class Parameters {
   private static final double MIN_SWEEP_RATE = 7_500;
   private static final boolean IS_LONG_SET = Boolean.getBoolean("faults.long");

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Runs whole nodes without the per-view ownership check. See docs/scale.md for larger sizes. */
+/** Runs whole nodes without the per-view ownership check. Larger sizes: journal/runs/scale.md. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LargeClusterTest {

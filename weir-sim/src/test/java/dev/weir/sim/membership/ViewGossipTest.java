@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Runs only membership, so that many nodes fit. See docs/membership.md for larger sizes. */
+/** Runs only membership, so that many nodes fit. Larger sizes: journal/runs/membership.md. */
 class ViewGossipTest {
   private static final int NODE_COUNT = Integer.getInteger("gossip.nodes", 150);
   private static final int PARTITION_COUNT = Integer.getInteger("gossip.partitions", 512);

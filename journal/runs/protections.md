@@ -1,5 +1,7 @@
 # What each protection is worth
 
+This is a record of earlier runs. [Performance](../../docs/performance.md) has the current figures.
+
 `benchmarks/ablation` runs the triple fault on a new cluster per configuration, and prints one line per phase. It needs Linux,
 16 CPUs, Python 3.9, `patch` and about 25 GB of disk. One run takes 3 minutes, and the default is 27 runs.
 
@@ -45,7 +47,7 @@ A cluster's first fault starts with 3 to 5 s at a p99 of about 30 to 55 ms, whic
 
 The target is 8 MiB per sender. Four nodes shared 4 cores, with their data on tmpfs. One was killed, missed 25 s of new 1 KB keys
 at 10,000 writes/s, and was started again beside 1,000 writes/s. It then had a disk fault for 30 s, under `weir repair start --full`.
-The figures are its [`weir_repair_unacknowledged_peak_bytes`](monitoring.md#metrics) in three runs each, in MiB.
+The figures are its [`weir_repair_unacknowledged_peak_bytes`](../../docs/monitoring.md#metrics) in three runs each, in MiB.
 
 | Fault | Peak at the end of the fault | Peak 6 s after `weir fault clear` | Values received during the fault |
 |---|---|---|---|

@@ -1,6 +1,8 @@
 # Scale
 
-Measurements on separate machines, with the [procedure](deployment.md#the-scale-test-on-any-hosts) for any list of hosts.
+This is a record of earlier runs. [Performance](../../docs/performance.md) has the current figures.
+
+Measurements on separate machines, with the [procedure](../../benchmarks/README.md#the-scale-test-on-any-hosts) for any list of hosts.
 The build is `b37ed55` unless noted. [Performance](performance.md#cluster-size) has the summary by cluster size.
 
 ## Method
@@ -40,12 +42,12 @@ The fault lasts 60 s in the mixed runs and 120 s in the others. Convergence lies
 - No run lost a write or returned a wrong answer. Each history run read 102 million keys back.
 - **History 5 held promises 1 to 5 together**, and is the only run on 120 servers with the ahead-of-time cache and the faster catch-up. Its sick node had missed
   1.1 million keys. Two of its 20 generators had a fault p99 over 50 ms: 52 ms for the one that owns most of the sick node's keys, and 70 ms for one that had 114 ms without faults.
-- In history 3 and 4 the check's [read rate was too low](../journal/scale.md#the-third-series) to finish. The sick node caught up in about 50 s by its key count.
+- In history 3 and 4 the check's [read rate was too low](../scale.md#the-third-series) to finish. The sick node caught up in about 50 s by its key count.
 - History 1 missed promise 3: the check's own reads and retries, then without a backoff, competed with the catch-up for the sick node's CPU.
 - History 2 missed promise 4: 110 unrelated machines were removed from the network 48 s into the fault. That stalled it for
   up to 330 ms, and the p99 of a second, at most 49 ms until then, exceeded 50 ms repeatedly for 40 s.
-- Two of the three 12-server history runs **missed promise 4**, on hosts that stole up to 10% of the CPU; so did `1a09a98` there, at 57 to 60 ms, and [three later runs](../journal/scale.md#the-fourth-series). Their sick node
-  [caught up](repair.md#speed) on 1.1 million keys in 36 to 40 s by its key count. The p99 after healing was **86 to 143 ms**, and highest while the check read its sample.
+- Two of the three 12-server history runs **missed promise 4**, on hosts that stole up to 10% of the CPU; so did `1a09a98` there, at 57 to 60 ms, and [three later runs](../scale.md#the-fourth-series). Their sick node
+  [caught up](../repair-runs.md#speed) on 1.1 million keys in 36 to 40 s by its key count. The p99 after healing was **86 to 143 ms**, and highest while the check read its sample.
 - In the mixed runs promise 4 holds by 3 to 5 ms. The run that missed it changed the priority of the background threads every 5 s, and was slow at both priorities.
 - After the faults end, the p99 is 41 ms for overwrites and **102 ms** for new keys on 120 servers (56 to 70 ms with the slower catch-up and check of history 1 to 4), and **69 to 135 ms** in the mixed runs on 12. Catch-up,
   the spare's transfers and the check all run then.
@@ -124,9 +126,9 @@ With 15 processes on a machine, 120 nodes missed the promise too, at 63 ms.
 ## Status and idle cost
 
 `weir status`, the dashboard, `/metrics/cluster` and the repair commands travel along a spanning tree of the
-[overlay that spreads views](membership.md#the-metadata-log), so a node calls at most 10 of 1,000 others, on connections that are open
+[overlay that spreads views](../../docs/membership.md#the-metadata-log), so a node calls at most 10 of 1,000 others, on connections that are open
 already. A relay that does not answer within 300 ms is bypassed. A node whose report is missing after 5 s is `unknown`, unless its
-peers [show that it is down](cli.md#health-codes).
+peers [show that it is down](../../docs/monitoring.md#health-codes).
 
 One run each. The processes come from `weir cluster start --small --nodes 120 --partitions 2048` on one 8-core VM, which gives a node
 about as many replicas as at 1,000 nodes. Simulated times count network and disk delays, and no CPU time.
@@ -148,7 +150,7 @@ about as many replicas as at 1,000 nodes. Simulated times count network and disk
 | The same, a third of the nodes without power | | 2.4 s | 2.7 s, and exactly those are `down` |
 | The Java client's slot table | | | 0.2 MB, against 3.6 MB for `CLUSTER SLOTS` (computed) |
 
-[membership.md](membership.md#the-metadata-log) has the size and the spread time of ring updates. An idle node's cost follows its own
+[membership.md](../../docs/membership.md#the-metadata-log) has the size and the spread time of ring updates. An idle node's cost follows its own
 replicas and peers: with 16,384 partitions, 410 replicas each, the 120 processes use 5.6 to 6.4% of a core and 285 MiB each, which
 leaves 32 GiB no room for a load generator. At 2,048 partitions the VM is saturated by 1,600 writes/s.
 

@@ -1,5 +1,7 @@
 # Workloads
 
+This is a record of earlier runs. [Performance](../../docs/performance.md) has the current figures.
+
 Figures beside the [main job](performance.md). Each comes from 3 nodes and their load on loopback, in one VM with 8 AMD EPYC
 cores, JDK 25 and one disk. A node has 2 cores and a value 1 KB, unless stated otherwise. CPU is the sum over the nodes.
 The same run varies by up to 30%.
@@ -38,7 +40,7 @@ taskset -c 6,7 benchmarks/flood 127.0.0.1:7400 50x32:25 50x32:8 1000x256:12 50x3
 taskset -c 6,7 benchmarks/flood 127.0.0.1:7400 --value-size 1024 50x32:6 1000x256:12 2000x512:12
 ```
 
-Three runs, before `c069cf2` gave client input more time in a long loop pass, which [may lower](../journal/promise-check.md#the-input-budget-under-overload) the goodput at 2,000 × 512. The peak of a row is the mean of the 50 × 32 phases before and after it, or for 1 KB the one before. Those phases vary by a
+Three runs, before `c069cf2` gave client input more time in a long loop pass, which [may lower](../promise-check.md#the-input-budget-under-overload) the goodput at 2,000 × 512. The peak of a row is the mean of the 50 × 32 phases before and after it, or for 1 KB the one before. Those phases vary by a
 factor of 2 from minute to minute, so a share can exceed 100%.
 
 | Connections × pipeline | Value | Accepted/s | Share of the peak | Refused/s | Slowest reply, s |
