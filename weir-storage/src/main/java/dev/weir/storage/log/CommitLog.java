@@ -158,8 +158,8 @@ public final class CommitLog {
     return writer.getSubmittedBytes() + appender.getCommitBytes();
   }
 
-  /** A burst of expiring values grows the log, and prewriting would double its writes. */
+  /** Prewriting doubles the writes of a growing log, and saves a large commit little time. */
   public boolean needsSpare() {
-    return appender.getSegmentBytes() > segmentBytes / 2 && !stagingPolicy.isExpiringBurst();
+    return appender.getSegmentBytes() > segmentBytes / 2 && !stagingPolicy.isBusy();
   }
 }

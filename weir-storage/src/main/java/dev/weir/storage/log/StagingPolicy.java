@@ -48,8 +48,8 @@ final class StagingPolicy {
     segmentStartMs = System.currentTimeMillis();
   }
 
-  /** Returns whether expiring values stay in the log at a rate that loads the disk. */
-  boolean isExpiringBurst() {
-    return isBusy && retainedClass != ValueLog.UNLIMITED_LIFETIME_CLASS;
+  /** Returns whether the previous segment was written at a rate that loads the disk. */
+  boolean isBusy() {
+    return isBusy;
   }
 }
