@@ -244,7 +244,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     turnArgumentCount += 1 + arguments.length;
-    session.recordCommand(command != null && command.isWrite(), arguments.length);
+    session.recordCommand(command, arguments.length);
     if (command != null && command.isBarrier()) {
       waitingBarrier = request;
       reader.setCountedBytes(CommandDispatcher.estimateRequestBytes(command, arguments));

@@ -29,6 +29,12 @@ final class InputScheduler {
 
   private static final int WAIT_TO_BUDGET_RATIO = 4;
 
+  /**
+   * A direct write is a replica's work and causes none on other nodes. Like a peer's frame it must
+   * keep up, so direct writers get as much time as the rest of the pass, up to this.
+   */
+  private static final long MAX_DIRECT_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** Fewer waiting connections indicate a pause of the process, not a queue. */
   private static final int CONTENDED_CONNECTION_COUNT = 16;
 
@@ -41,6 +47,7 @@ final class InputScheduler {
   private final long maxInputBytes;
 
   private final ArrayDeque<ClientConnection> readyWriters = new ArrayDeque<>();
+  private final ArrayDeque<ClientConnection> readyDirectWriters = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> readyUnclassified = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> readyReaders = new ArrayDeque<>();
   private final ArrayDeque<ClientConnection> expiredConnections = new ArrayDeque<>();
@@ -71,6 +78,7 @@ final class InputScheduler {
   private ArrayDeque<ClientConnection> getRotation(ClientConnection connection) {
     return switch (connection.getRole()) {
       case WRITER -> readyWriters;
+      case DIRECT_WRITER -> readyDirectWriters;
       case UNCLASSIFIED -> readyUnclassified;
       case READER -> readyReaders;
     };
@@ -85,6 +93,7 @@ final class InputScheduler {
   private void scheduleTurns() {
     if (!isScheduled
         && !(readyWriters.isEmpty()
+            && readyDirectWriters.isEmpty()
             && readyUnclassified.isEmpty()
             && readyReaders.isEmpty()
             && expiredConnections.isEmpty())) {
@@ -96,9 +105,14 @@ final class InputScheduler {
 
   private void runTurns() {
     long startNanos = shedExpiredInput();
-    long shareNanos = (startNanos - lastRunEndNanos) / WAIT_TO_BUDGET_RATIO;
-    long budgetNanos = Math.max(PASS_BUDGET_NANOS, Math.min(MAX_PASS_BUDGET_NANOS, shareNanos));
+    long waitNanos = startNanos - lastRunEndNanos;
+    long budgetNanos =
+        Math.max(
+            PASS_BUDGET_NANOS, Math.min(MAX_PASS_BUDGET_NANOS, waitNanos / WAIT_TO_BUDGET_RATIO));
+    long directBudgetNanos =
+        Math.max(PASS_BUDGET_NANOS, Math.min(MAX_DIRECT_BUDGET_NANOS, waitNanos));
     long nowNanos = runRotation(readyWriters, startNanos, budgetNanos);
+    nowNanos = runRotation(readyDirectWriters, nowNanos, directBudgetNanos);
     nowNanos = runRotation(readyUnclassified, nowNanos, budgetNanos);
     runRotation(readyReaders, nowNanos, budgetNanos);
     isScheduled = false;

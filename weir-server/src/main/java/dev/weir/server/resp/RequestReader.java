@@ -34,8 +34,7 @@ final class RequestReader {
     decoder.setMaxRequestBytes(
         isAuthenticated ? RequestDecoder.MAX_REQUEST_BYTES : MAX_UNAUTHENTICATED_REQUEST_BYTES);
     boolean isInline = decoder.isWithinRequest() && decoder.getArgumentCount() == 0;
-    boolean mayUseReserve =
-        isInline ? session.getRole() == Session.Role.WRITER : !session.isReader();
+    boolean mayUseReserve = isInline ? session.isWriter() : !session.isReader();
     decoder.setAvailableBytes(
         isAuthenticated
             ? budget.getAvailableBytes(countedBytes, mayUseReserve)

@@ -10,6 +10,8 @@ final class Session {
   enum Role {
     /** Writes are a notable part of its recent commands. */
     WRITER,
+    /** A writer that has sent a direct write. */
+    DIRECT_WRITER,
     /** It has sent no write and few other commands. */
     UNCLASSIFIED,
     READER
@@ -40,7 +42,7 @@ final class Session {
   /** The initial value covers a client library's handshake. */
   private int writerCredit = CREDIT_PER_WRITE;
 
-  private boolean hasWritten;
+  private Role writerRole = Role.UNCLASSIFIED;
 
   Session(
       long id,
@@ -63,8 +65,11 @@ final class Session {
     return permission != Permission.NONE;
   }
 
-  void recordCommand(boolean isWrite, int argumentCount) {
-    hasWritten |= isWrite;
+  void recordCommand(@Nullable Command command, int argumentCount) {
+    boolean isWrite = command != null && command.isWrite();
+    if (isWrite && writerRole != Role.DIRECT_WRITER) {
+      writerRole = command == Command.DIRECT_WRITE ? Role.DIRECT_WRITER : Role.WRITER;
+    }
     int credit = writerCredit + (isWrite ? CREDIT_PER_WRITE : -argumentCount);
     writerCredit = Math.max(0, Math.min(MAX_WRITER_CREDIT, credit));
   }
@@ -80,11 +85,12 @@ final class Session {
     return writerCredit == 0;
   }
 
+  boolean isWriter() {
+    return !isReader() && writerRole != Role.UNCLASSIFIED;
+  }
+
   Role getRole() {
-    if (isReader()) {
-      return Role.READER;
-    }
-    return hasWritten ? Role.WRITER : Role.UNCLASSIFIED;
+    return isReader() ? Role.READER : writerRole;
   }
 
   /** Records a failed operation in {@code target} if it has delayed the operations behind it. */

@@ -45,6 +45,23 @@ class ConnectionIsolationTest extends ConnectionTestBase {
     assertThat(loop.getStatus().requestFailureCount()).as("dispatched deletes").isZero();
   }
 
+  @Test
+  void directWritesKeepUpAfterALongPass() {
+    EmbeddedChannel direct = openConnection();
+    EmbeddedChannel coordinated = openConnection();
+    // Without their arguments, both are answered with an error of one line.
+    sendBytes(direct, "DIRECT.WRITE\r\n");
+    sendBytes(coordinated, "KV.PUT\r\n");
+    runAllPasses();
+
+    sendBytes(direct, "DIRECT.WRITE\r\n".repeat(500));
+    sendBytes(coordinated, "KV.PUT\r\n".repeat(500));
+    runTickAndPassAfter(0);
+
+    assertThat(readReplies(direct).lines()).hasSize(501);
+    assertThat(readReplies(coordinated).lines()).hasSizeBetween(2, 400);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void commandThatThrowsFailsAlone(long seed) {
