@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 /**
  * A heap buffer whose most frequent methods access the array directly. All of Netty's buffers share
  * the inherited methods, so in a server the JIT compiler finds those too large to inline
- * (journal/write-path-speed.md).
+ * (journal/saturation.md).
  */
 final class ArrayBuffer extends UnpooledHeapByteBuf {
   private static final VarHandle LITTLE_ENDIAN_LONGS =

@@ -120,7 +120,7 @@ final class Dispatcher {
     Attempt attempt = takeAttempt(sender, reply.requestId());
     if (attempt != null && attempt.operation instanceof ReadOperation read) {
       long nowNanos = context.loop().getNanos();
-      attempt.peer.recordReadReply(nowNanos);
+      attempt.peer.recordReadReply(attempt.getSentNanos(), nowNanos);
       read.handleReply(attempt, reply, nowNanos);
     }
   }

@@ -41,7 +41,7 @@ public final class Peer {
   private int intervalSampleCount;
   private long latencyNanos;
   private long meanLatencyNanos;
-  private long lastReadReplyNanos;
+  private long lastReadProgressNanos;
   long lastSampleNanos;
   long lastHeardNanos;
   long lastUsedNanos;
@@ -53,7 +53,7 @@ public final class Peer {
     this.id = id;
     this.window = window;
     this.readWindow = readWindow;
-    lastReadReplyNanos = nowNanos;
+    lastReadProgressNanos = nowNanos;
     stateChangeNanos = nowNanos;
     lastSampleNanos = nowNanos;
     lastHeardNanos = nowNanos;
@@ -75,12 +75,12 @@ public final class Peer {
   }
 
   /**
-   * Returns for how long reads have been pending without progress. A cooled peer's replies are no
-   * progress, because a node with a stalled disk still answers from its cache.
+   * Returns for how long reads have been pending without progress. For a cooled peer, only a reply
+   * to its oldest read is progress, because a node with a stalled disk still answers from its
+   * cache.
    */
   public long getReadStallNanos(long nowNanos) {
-    long oldestAgeNanos = readWindow.getOldestAgeNanos(nowNanos);
-    return isUsable() ? Math.min(oldestAgeNanos, nowNanos - lastReadReplyNanos) : oldestAgeNanos;
+    return Math.min(readWindow.getOldestAgeNanos(nowNanos), nowNanos - lastReadProgressNanos);
   }
 
   /** Returns whether this peer is unreachable, and has sent nothing for a second. */
@@ -88,9 +88,12 @@ public final class Peer {
     return !isReachable() && nowNanos - lastHeardNanos > PeerHealth.SILENCE_NANOS;
   }
 
-  public void recordReadReply(long nowNanos) {
+  /** Call after the read, which was sent at {@code sentNanos}, has left the window. */
+  public void recordReadReply(long sentNanos, long nowNanos) {
     recordReply(nowNanos);
-    lastReadReplyNanos = nowNanos;
+    if (isUsable() || nowNanos - sentNanos >= readWindow.getOldestAgeNanos(nowNanos)) {
+      lastReadProgressNanos = nowNanos;
+    }
   }
 
   void abandonRequests(long minAgeNanos, long nowNanos) {
