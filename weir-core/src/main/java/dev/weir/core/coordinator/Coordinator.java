@@ -50,6 +50,7 @@ public final class Coordinator {
       long readRepairCount) {}
 
   private static final long ADMISSION_INTERVAL_MS = 100;
+  private static final long NORMAL_LATENCY_NANOS = MILLISECONDS.toNanos(10);
   private static final int READ_BACKLOG_COUNT = 1_024;
   private static final int MAX_STALLED_READ_COUNT = 4_096;
 
@@ -221,10 +222,14 @@ public final class Coordinator {
     return Math.min(writeAdmission.getCountLimit(), readAdmission.getCountLimit());
   }
 
-  /** Returns whether more reads would only wait, here or on the replicas, or be refused. */
+  /**
+   * Returns whether more reads would only wait or be refused. The limit falls as writes get slower,
+   * so that reads are held back long before congestion lowers the admission limit of writes.
+   */
   public boolean hasReadBacklog() {
-    return readAdmission.getActiveCount()
-        >= Math.min(READ_BACKLOG_COUNT, readAdmission.getCountLimit() / 2);
+    long latencyNanos = Math.max(NORMAL_LATENCY_NANOS, dispatcher.health.getMedianLatencyNanos());
+    long maxCount = READ_BACKLOG_COUNT * NORMAL_LATENCY_NANOS / latencyNanos;
+    return readAdmission.getActiveCount() >= Math.min(maxCount, readAdmission.getCountLimit() / 2);
   }
 
   /** Returns the number of unfinished writes and quorum reads. */

@@ -40,7 +40,10 @@ final class ReadOperation extends Operation<ReadResult> {
   private static final long MAX_BUDGET_WAIT_NANOS = MILLISECONDS.toNanos(750);
 
   /** Longer than a collection pause or a ring change, both of which should cause backpressure. */
-  private static final long STALL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** When most nodes are slow, reads must keep their backpressure, or they deepen the overload. */
+  private static final int LATENCIES_PER_STALL = 8;
 
   /** After a pause of this process, every peer looks stalled until its replies have been read. */
   private static final int MIN_STALL_CHECK_COUNT = 5;
@@ -172,11 +175,13 @@ final class ReadOperation extends Operation<ReadResult> {
     }
   }
 
-  /** Once one read has waited for {@link #STALL_NANOS}, later ones need not repeat that wait. */
+  /** Once one read has waited for the stall delay, later ones need not repeat that wait. */
   private boolean isStallDue(long nowNanos) {
-    boolean hasWaited = checkCount >= MIN_STALL_CHECK_COUNT && nowNanos - startNanos >= STALL_NANOS;
+    long stallNanos =
+        Math.max(MIN_STALL_NANOS, LATENCIES_PER_STALL * dispatcher.health.getMedianLatencyNanos());
+    boolean hasWaited = checkCount >= MIN_STALL_CHECK_COUNT && nowNanos - startNanos >= stallNanos;
     return (hasWaited || resources.stalled().getActiveCount() > 0)
-        ? !canFormQuorum(STALL_NANOS, true, nowNanos)
+        ? !canFormQuorum(stallNanos, true, nowNanos)
         : !canFormQuorum(Long.MAX_VALUE, true, nowNanos);
   }
 
