@@ -178,6 +178,23 @@ class ExchangeTest {
   }
 
   @Test
+  void doesNotRepeatBacklogOfBucketsWhileItsPullIsPending() {
+    waitForWatermarkStep();
+    fixture.runSeconds(100); // The keys are then stamped above the watermark.
+    cluster.getNetwork().delayFrames(third.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 9_000);
+    fixture.storeKeys("key", 10_000, first, second);
+    fixture.runSeconds(6);
+    long initialBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);
+
+    fixture.runSeconds(4);
+
+    // One repetition of the 400 buckets takes over 10,000 bytes.
+    assertThat(cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND) - initialBytes)
+        .isLessThan(10_000);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
   void repairsFromOnePeerWhileTheOtherIsStalled() {
     fixture.storeKeys("key", 500, first, second);
     second.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
