@@ -327,7 +327,7 @@ class SchedulerTest {
             (proxy, method, arguments) ->
                 method.getName().equals("getStatus")
                     ? new StoreStatus(
-                        0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null, 0, null)
+                        0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null, 0, null, false)
                     : runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0));
   }
 

@@ -428,7 +428,8 @@ public final class LogStore implements Store, AutoCloseable {
         maintenance.getBacklog(),
         describeError(),
         resources.files.getReadErrors().getErrorCount(),
-        resources.files.getReadErrors().getRecentError());
+        resources.files.getReadErrors().getRecentError(),
+        diskSpace.isLow());
   }
 
   private @Nullable String describeError() {

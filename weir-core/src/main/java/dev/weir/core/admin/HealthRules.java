@@ -217,7 +217,9 @@ final class HealthRules {
           member.descriptor().host());
     }
     // The store's reserve grows with its index, so it can be full above MIN_FREE_DISK_BYTES.
-    if (report.store().hasFullDisk() || report.store().freeDiskBytes() < MIN_FREE_DISK_BYTES) {
+    if (report.store().hasFullDisk()
+        || report.store().diskLow()
+        || report.store().freeDiskBytes() < MIN_FREE_DISK_BYTES) {
       addCheck(
           HealthCode.DISK_FULL,
           "%s has %d MiB of disk space left. Next: free some, or `weir node add NAME`",

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param maintenanceBacklog 0 with nothing to do; 1 when writes are about to suffer for it
  * @param error why appends fail now, or null
  * @param recentReadError the latest failed disk read of the last 30 s, or null
+ * @param diskLow whether the values of hints and repair are refused for lack of space
  */
 public record StoreStatus(
     long keyCount,
@@ -20,7 +21,8 @@ public record StoreStatus(
     double maintenanceBacklog,
     @Nullable String error,
     long readErrorCount,
-    @Nullable String recentReadError) {
+    @Nullable String recentReadError,
+    boolean diskLow) {
   /** Part of {@code error} while appends are refused for lack of space. */
   public static final String DISK_FULL_ERROR = "disk is full";
 

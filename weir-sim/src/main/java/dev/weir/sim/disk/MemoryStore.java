@@ -367,7 +367,8 @@ public final class MemoryStore implements Store {
         0,
         getError(),
         0,
-        null);
+        null,
+        freeBytes == 0);
   }
 
   private @Nullable String getError() {
