@@ -42,7 +42,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The next command index to consider for failover. */
   long failoverCursor;
 
-  private final Node node;
+  final Node node;
   private final Dispatcher dispatcher;
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
@@ -109,7 +109,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Operation<?> operation, long nowNanos) {
     if (isReady() && !isBacklogged()) {
       sendAttempt(operation, nowNanos);
-    } else {
+    } else if (!dispatcher.directRouter.tryBypassQueue(operation, node, nowNanos)) {
       unsentOperations.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
@@ -117,12 +117,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void sendQueued(long nowNanos) {
     Operation<?> operation;
-    while (!closed
-        && isReady()
-        && window.isOpen()
-        && (operation = unsentOperations.poll()) != null) {
-      if (!operation.done) {
+    while (!closed && isReady() && (operation = unsentOperations.peek()) != null) {
+      if (!operation.done && window.isOpen()) {
+        unsentOperations.poll();
         sendAttempt(operation, nowNanos);
+      } else if (operation.done
+          || dispatcher.directRouter.tryBypassQueue(operation, node, nowNanos)) {
+        unsentOperations.poll();
+      } else {
+        break;
       }
     }
     probeWindow(nowNanos);
@@ -135,12 +138,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Asks for a clock sample if one is due, and returns whether a copy can be sent now. */
-  boolean prepareDirectRequest(long nowNanos) {
+  /** Asks for a clock sample if one is due, and returns whether the latest is current. */
+  boolean refreshClock(long nowNanos) {
     if (!closed && isReady() && clockPoller.tryStartPoll(nowNanos)) {
       writeRequest(clockPoller, false, nowNanos);
     }
-    return !closed && clockPoller.clock.isCurrent(nowNanos) && window.hasRoomForCopy();
+    return !closed && clockPoller.clock.isCurrent(nowNanos);
+  }
+
+  boolean hasRoomForCopy() {
+    return window.hasRoomForCopy();
+  }
+
+  long getLagNanos(long nowNanos) {
+    return window.getLagNanos(nowNanos);
   }
 
   void sendCopy(DirectAttempt.Copy copy, boolean mayDelay, long nowNanos) {

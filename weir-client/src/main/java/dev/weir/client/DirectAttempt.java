@@ -12,12 +12,15 @@ import dev.weir.protocol.direct.Vote;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends one operation to its replicas, and does what {@link DirectQuorum} decides. It counts as one
  * active attempt of the operation, and each copy counts as possibly stored. Event loop only.
  */
 final class DirectAttempt<T> {
+  private static final long MAX_PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** The request to one replica. */
   static final class Copy implements OutboundRequest {
     private final DirectAttempt<?> attempt;
@@ -33,11 +36,11 @@ final class DirectAttempt<T> {
       return attempt.operation;
     }
 
-    /** A refusal stops the node's direct requests even if the other replicas were enough. */
+    /** A prompt refusal stops the node's direct requests. A late one shows only a past queue. */
     void handleReply(Connection connection, Reply reply, long nowNanos) {
       if (reply instanceof Reply.SimpleError error) {
         WeirException failure = WeirException.fromReply(error);
-        if (failure.isTemporary()) {
+        if (failure.isTemporary() && nowNanos - attempt.startNanos < MAX_PROMPT_NANOS) {
           connection.clockPoller.recordRefusal(nowNanos);
         }
         attempt.handleError(this, failure, nowNanos);
@@ -46,7 +49,7 @@ final class DirectAttempt<T> {
       }
     }
 
-    /** Stops waiting for the reply, because the node is cooled down or the connection is lost. */
+    /** Stops waiting for the reply, because the node is silent or the connection is lost. */
     void abandonReply(long nowNanos) {
       if (attempt.tryFinishCopy(this)) {
         attempt.applyDecision(attempt.quorum.recordFailure(), nowNanos);
@@ -71,6 +74,7 @@ final class DirectAttempt<T> {
   private final long[] recipientHashes;
   private final DirectTime time;
   private final DirectQuorum<Connection, T> quorum;
+
   private final long startNanos;
   private int unfinishedCount;
   private boolean lacksVote;
@@ -87,6 +91,7 @@ final class DirectAttempt<T> {
     this.operation = operation;
     this.command = command;
     this.recipients = recipients;
+    startNanos = nowNanos;
     recipientHashes = new long[recipients.size()];
     List<NodeClock> clocks = new ArrayList<>(recipients.size());
     for (int index = 0; index < recipients.size(); index++) {
@@ -95,7 +100,6 @@ final class DirectAttempt<T> {
     }
     time = NodeClock.computeWriteTime(clocks, nowNanos);
     quorum = new DirectQuorum<>(recipients.size(), nowNanos);
-    startNanos = nowNanos;
   }
 
   void sendCopies(long nowNanos) {
@@ -159,7 +163,7 @@ final class DirectAttempt<T> {
 
   private void applyDecision(Decision decision, long nowNanos) {
     if (decision == Decision.SUCCEED) {
-      dispatcher.completeDirectly(operation, quorum.getResult(), nowNanos - startNanos);
+      dispatcher.completeDirectly(operation, quorum.getResult());
     } else if (decision == Decision.FETCH) {
       sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
     } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {

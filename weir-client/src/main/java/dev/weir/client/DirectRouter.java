@@ -1,14 +1,22 @@
 package dev.weir.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an operation is sent to its replicas directly, and to which. Event loop only. */
 final class DirectRouter {
   /** After a fallback, the cause usually lasts: a fenced transfer, a ban or a catch-up. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Copies pass a closed window up to this lag, half of that at which a node refuses them. */
+  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Beyond this, a coordinator is faster if it can replace the node with a fallback. */
+  private static final long MAX_REQUIRED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int REPLICA_COUNT = 3;
 
@@ -24,52 +32,104 @@ final class DirectRouter {
   }
 
   /**
-   * Replaces the first attempt of {@code operation}, which is about to be sent to {@code selected},
-   * with a direct one if possible. Deciding this late leaves queues and refusals the same for both
-   * paths.
+   * Replaces the first attempt of {@code operation}, which the window of {@code selected} has
+   * admitted, with a direct one if possible.
+   *
+   * @return false if the caller must send the operation itself
    */
   <T> boolean tryStartAttempt(Operation<T> operation, Node selected, long nowNanos) {
-    if (!dispatcher.config.directRequests()
-        || operation.sentAttemptCount > 0
-        || operation.hasDirectAttempt
-        || !(operation.command instanceof DirectCommand<T> command && command.allowsDirect())) {
+    List<Connection> recipients = listAvailable(operation, nowNanos);
+    boolean areAllAvailable = recipients.size() == REPLICA_COUNT;
+    long maxLagNanos = areAllAvailable ? MAX_LAG_NANOS : MAX_REQUIRED_LAG_NANOS;
+    Node lagging = removeLagging(recipients, maxLagNanos, nowNanos);
+    if (recipients.size() >= 2) {
+      startAttempt(operation, recipients, selected, nowNanos);
+    } else if (areAllAvailable && lagging != null) {
+      // A coordinator would wait for the same nodes, and cost more CPU time.
+      dispatcher.moveUnsent(operation, selected, lagging, nowNanos);
+    } else {
       return false;
     }
-    Node[] replicas = router.getReplicas(operation.slot);
-    List<Connection> recipients =
-        selectRecipients(replicas, selected, command instanceof WriteCommand, nowNanos);
-    if (recipients.size() < 2 || suspensionEndNanos.containsKey(replicas)) {
-      return false;
-    }
-    operation.replaceWithDirectAttempt(selected);
-    new DirectAttempt<>(dispatcher, operation, command, recipients, nowNanos).sendCopies(nowNanos);
     return true;
   }
 
-  /** Returns the primary first. It is {@code selected} if that node is likely to give a result. */
-  private static List<Connection> selectRecipients(
-      Node[] replicas, Node selected, boolean isWrite, long nowNanos) {
-    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
+  /**
+   * Starts a direct attempt although the window of {@code selected} is closed, if any two replicas
+   * have room. The copies of other operations could keep that window closed indefinitely.
+   */
+  <T> boolean tryBypassQueue(Operation<T> operation, Node selected, long nowNanos) {
+    List<Connection> recipients = listAvailable(operation, nowNanos);
+    removeLagging(recipients, MAX_LAG_NANOS, nowNanos);
+    int openCount = 0;
+    for (int index = 0; index < recipients.size(); index++) {
+      openCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
+    }
+    if (openCount >= 2) {
+      startAttempt(operation, recipients, selected, nowNanos);
+    }
+    return openCount >= 2;
+  }
+
+  private <T> void startAttempt(
+      Operation<T> operation, List<Connection> recipients, Node selected, long nowNanos) {
+    movePrimaryFirst(recipients, selected);
+    operation.replaceWithDirectAttempt(selected);
+    var command = (DirectCommand<T>) operation.command;
+    new DirectAttempt<>(dispatcher, operation, command, recipients, nowNanos).sendCopies(nowNanos);
+  }
+
+  /** Includes a cooling node, since a late third reply delays nothing. */
+  private List<Connection> listAvailable(Operation<?> operation, long nowNanos) {
+    List<Connection> available = new ArrayList<>(REPLICA_COUNT);
+    if (!dispatcher.config.directRequests()
+        || operation.sentAttemptCount > 0
+        || operation.hasDirectAttempt
+        || !(operation.command instanceof DirectCommand<?> command && command.allowsDirect())
+        || suspensionEndNanos.containsKey(router.getReplicas(operation.slot))) {
+      return available;
+    }
+    Node[] replicas = router.getReplicas(operation.slot);
     // Before the first topology, the replicas of every slot are the seeds.
     for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
-      Node node = replicas[index];
-      Connection connection = node.getConnection();
+      Connection connection = replicas[index].getConnection();
       if (connection != null
-          && node.health.getState() == NodeHealth.State.HEALTHY
-          && connection.prepareDirectRequest(nowNanos)
-          && !(isWrite && connection.clockPoller.clock.isDiskSlow())) {
-        boolean isPrimary =
-            recipients.isEmpty()
-                || (canBePrimary(connection)
-                    && (node == selected || !canBePrimary(recipients.get(0))));
-        recipients.add(isPrimary ? 0 : recipients.size(), connection);
+          && replicas[index].health.getState() != NodeHealth.State.UNRESPONSIVE
+          && connection.refreshClock(nowNanos)
+          && !(command instanceof WriteCommand && connection.clockPoller.clock.isDiskSlow())) {
+        available.add(connection);
       }
     }
-    return recipients;
+    return available;
+  }
+
+  /** Returns one of the removed nodes, if possible one whose queue is not full. */
+  private static @Nullable Node removeLagging(
+      List<Connection> recipients, long maxLagNanos, long nowNanos) {
+    Node lagging = null;
+    for (int index = recipients.size() - 1; index >= 0; index--) {
+      if (recipients.get(index).getLagNanos(nowNanos) >= maxLagNanos) {
+        Node node = recipients.remove(index).node;
+        lagging = lagging == null || lagging.isFull(nowNanos) ? node : lagging;
+      }
+    }
+    return lagging;
+  }
+
+  /** The primary is {@code selected} if that node is likely to give a result. */
+  private static void movePrimaryFirst(List<Connection> recipients, Node selected) {
+    for (int index = 1; index < recipients.size(); index++) {
+      Connection connection = recipients.get(index);
+      if (canBePrimary(connection)
+          && (connection.node == selected || !canBePrimary(recipients.get(0)))) {
+        Collections.swap(recipients, 0, index);
+      }
+    }
   }
 
   private static boolean canBePrimary(Connection connection) {
-    return connection.isVoting && !connection.clockPoller.clock.isDiskSlow();
+    return connection.isVoting
+        && connection.node.health.getState() == NodeHealth.State.HEALTHY
+        && !connection.clockPoller.clock.isDiskSlow();
   }
 
   /** A missing vote may also mean that the partition has moved. */

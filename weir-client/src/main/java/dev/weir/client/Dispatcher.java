@@ -151,9 +151,9 @@ final class Dispatcher {
     operation.future.complete(result);
   }
 
-  <T> void completeDirectly(Operation<T> operation, T result, long latencyNanos) {
+  /** Records no latency, which would put the hedge delay below that of a coordinator. */
+  <T> void completeDirectly(Operation<T> operation, T result) {
     counters.directResults.increment();
-    hedgePolicy.recordLatency(latencyNanos);
     finishOperation(operation);
     operation.future.complete(result);
   }
@@ -227,6 +227,17 @@ final class Dispatcher {
     }
   }
 
+  /** Moves an attempt that was not sent to the queue of {@code target}, or refuses it. */
+  void moveUnsent(Operation<?> operation, Node source, Node target, long nowNanos) {
+    if (target.isFull(nowNanos)) {
+      refuseUnsent(operation, target.overloadRefusal);
+    } else {
+      operation.cancelAttempt(source);
+      operation.awaitsReplica = true;
+      startAttempt(operation, target, nowNanos);
+    }
+  }
+
   /** Ends an attempt that has waited too long to be sent. */
   void refuseUnsent(Operation<?> operation, RefusedException refusal) {
     if (!operation.done && --operation.activeAttemptCount == 0) {
@@ -276,9 +287,8 @@ final class Dispatcher {
       }
       if (healthiest != null && isHealthier(healthiest, node)) {
         failOver(node, connection, nowNanos);
-      } else {
-        sendHedges(connection, nowNanos);
       }
+      sendHedges(connection, nowNanos);
     }
   }
 
@@ -322,7 +332,9 @@ final class Dispatcher {
         index < inFlight.getNextIndex();
         index++) {
       if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
-        copy.abandonReply(nowNanos);
+        if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
+          copy.abandonReply(nowNanos);
+        }
       } else if (inFlight.get(index) instanceof Operation<?> operation
           && !operation.hasHealthyHedge()) {
         tryMoveOperation(operation, node, nowNanos);
@@ -331,7 +343,9 @@ final class Dispatcher {
     connection.failoverCursor = inFlight.getNextIndex();
     for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
       Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
-      if (tryMoveOperation(operation, node, nowNanos)) {
+      boolean mustStay =
+          operation.awaitsReplica && node.health.getState() != NodeHealth.State.UNRESPONSIVE;
+      if (!mustStay && tryMoveOperation(operation, node, nowNanos)) {
         operation.cancelAttempt(node);
       } else if (!operation.done) {
         connection.unsentOperations.add(operation, nowNanos);

@@ -48,6 +48,10 @@ final class SendQueue {
     }
   }
 
+  @Nullable Operation<?> peek() {
+    return operations.peek();
+  }
+
   @Nullable Operation<?> poll() {
     Operation<?> operation = operations.poll();
     if (operation != null) {

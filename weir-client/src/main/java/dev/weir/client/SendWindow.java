@@ -34,9 +34,14 @@ final class SendWindow {
     return unreadBytes + refusedBytes < limitBytes;
   }
 
-  /** Queued operations keep the window closed, so the copies of other nodes' may exceed it. */
+  /** A direct write takes room in the windows of three nodes instead of one. */
   boolean hasRoomForCopy() {
-    return unreadBytes + refusedBytes < 2 * limitBytes;
+    return unreadBytes + refusedBytes < 3 * limitBytes;
+  }
+
+  /** Returns the age of the oldest unread request, or 0 while the window is open. */
+  long getLagNanos(long nowNanos) {
+    return isOpen() || unreadBytes == 0 ? 0 : nowNanos - inFlight.getSendNanos(firstUnreadIndex);
   }
 
   /** Returns whether a reply to one more request, such as a PING, would open the window. */

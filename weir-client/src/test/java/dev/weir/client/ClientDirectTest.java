@@ -15,7 +15,7 @@ class ClientDirectTest extends ClientTestBase {
 
   @BeforeEach
   void connectAndSampleClocks() {
-    connectClient();
+    connectClient(builder -> builder.eventLoopThreadCount(1));
     cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
     for (int index = 0; index < replicas.size(); index++) {
       replicas.get(index).directReply = ":" + Vote.createVote(1, 1, 1 << index) + "\r\n";

@@ -32,6 +32,17 @@ class SendWindowTest {
   }
 
   @Test
+  void lagsFromTheOldestUnreadRequestUntilAnyLaterReply() {
+    for (long sendNanos : List.of(10L, 20L)) {
+      inFlight.add(operation, sendNanos);
+      window.recordSend(operation);
+    }
+    assertThat(window.getLagNanos(100)).isEqualTo(90);
+    window.recordReply(1, operation, true);
+    assertThat(window.getLagNanos(100)).isZero();
+  }
+
+  @Test
   void staysClosedAfterRefusalsUntilTheIntervalEnds() {
     exchangeRequest(true);
     assertThat(window.isOpen() || window.needsReply()).isFalse();

@@ -81,11 +81,11 @@ class DirectRequestTest {
   }
 
   @Test
-  void stalledDiskAnswersWithinAThirdOfTheTimeout() {
+  void stalledDiskAnswersWithinTwoThirdsOfTheTimeout() {
     first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
 
     Response<Long> vote = writeWithTimeErrors(0, 0, 0, 0);
-    cluster.runFor(Duration.ofMillis(510));
+    cluster.runFor(Duration.ofMillis(1_010));
 
     assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(writeWithTimeErrors(0, 0, 0, 0).getErrorMessage()).contains("disk is slow");

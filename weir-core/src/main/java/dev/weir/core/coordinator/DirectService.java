@@ -53,8 +53,8 @@ public final class DirectService {
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
     writeAdmission = new Admission("direct writes", maxCount, maxBytes);
     readAdmission = new Admission("direct reads", maxCount, Long.MAX_VALUE);
-    // Leaves most of the client's time to a coordinator.
-    timeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)) / 3;
+    // Outlasts a pause under load, and leaves half of the client's time to a coordinator.
+    timeoutNanos = MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)) * 2 / 3;
   }
 
   /** A client sends direct requests only to the nodes that have recently given it a sample. */

@@ -16,8 +16,8 @@ public final class NodeClock {
   /** Below the 2.5 s for which every node accepts a horizon that any node has reported. */
   public static final long MAX_SAMPLE_AGE_NANOS = MILLISECONDS.toNanos(1_500);
 
-  /** Bounds the error of an estimate. */
-  public static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(200);
+  /** Keeps the error of an estimate below the 500 ms that a node accepts. */
+  public static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(400);
 
   /** Covers a drift of 0.1% between the monotonic clocks. */
   private static final long MAX_DRIFT_MS = 2;
