@@ -2,7 +2,6 @@ package dev.weir.server.resp;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,33 @@ final class KeySequencer {
     @Nullable ArrayDeque<Operation> waiters;
   }
 
-  /** The unfinished writes between two range reads, and the read that follows them. */
+  /** The unfinished writes between two reads, and the read that follows them. */
   private static final class WriteGroup {
     int writeCount;
     @Nullable Operation nextRead;
+  }
+
+  /** Holds back each read until the writes before it have finished. No write waits. */
+  private static final class WriteOrder {
+    private final ArrayDeque<WriteGroup> groups = new ArrayDeque<>(1);
+
+    WriteGroup getOpenGroup() {
+      if (groups.isEmpty() || groups.getLast().nextRead != null) {
+        groups.add(new WriteGroup());
+      }
+      return groups.getLast();
+    }
+
+    /** Returns whether no write is unfinished. */
+    boolean releaseReads(ReadWindow window) {
+      while (!groups.isEmpty() && groups.element().writeCount == 0) {
+        Operation read = groups.remove().nextRead;
+        if (read != null) {
+          window.readyReads.add(read);
+        }
+      }
+      return groups.isEmpty();
+    }
   }
 
   /** The reads of one kind that may start, and the number of those that run. */
@@ -81,8 +103,11 @@ final class KeySequencer {
   private final ArrayDeque<Operation> readyWrites = new ArrayDeque<>();
   private final ReadWindow keyWindow = new ReadWindow();
   private final ReadWindow rangeWindow = new ReadWindow();
-  private final ArrayDeque<WriteGroup> closedGroups = new ArrayDeque<>();
-  private WriteGroup openGroup = new WriteGroup();
+  private final WriteOrder rangeOrder = new WriteOrder();
+
+  /** Replaces {@link #locks} once writes pass reads. */
+  private final Long2ObjectOpenHashMap<WriteOrder> keyOrders = new Long2ObjectOpenHashMap<>();
+
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
   private int stalledReadCount;
   private int operationCount;
@@ -123,17 +148,9 @@ final class KeySequencer {
   void submitAfterWrites(Operation read) {
     operationCount++;
     read.isRangeRead = true;
-    openGroup.nextRead = read;
-    closedGroups.add(openGroup);
-    openGroup = new WriteGroup();
-    releaseFinishedGroups();
+    rangeOrder.getOpenGroup().nextRead = read;
+    rangeOrder.releaseReads(rangeWindow);
     startReadyOperations();
-  }
-
-  private void releaseFinishedGroups() {
-    while (!closedGroups.isEmpty() && closedGroups.element().writeCount == 0) {
-      rangeWindow.readyReads.add(Objects.requireNonNull(closedGroups.remove().nextRead));
-    }
   }
 
   /** Returns whether a write to this key would start at once. */
@@ -144,10 +161,12 @@ final class KeySequencer {
 
   void submitOperation(Operation operation) {
     operationCount++;
-    // On a shared connection, the earlier writes are those of other callers.
-    if (operation.isWrite && doReadsHoldLocks) {
-      operation.writeGroup = openGroup;
-      openGroup.writeCount++;
+    if (!doReadsHoldLocks) {
+      submitUnordered(operation);
+      return;
+    }
+    if (operation.isWrite) {
+      joinGroup(rangeOrder, operation);
     }
     KeyLock lock = locks.get(operation.keyHash);
     if (lock == null) {
@@ -166,6 +185,25 @@ final class KeySequencer {
     }
   }
 
+  /** Range reads do not wait here: on a shared connection, earlier writes are other callers'. */
+  private void submitUnordered(Operation operation) {
+    if (operation.isWrite) {
+      joinGroup(
+          keyOrders.computeIfAbsent(operation.keyHash, unused -> new WriteOrder()), operation);
+      readyWrites.add(operation);
+    } else if (keyOrders.containsKey(operation.keyHash)) {
+      keyOrders.get(operation.keyHash).getOpenGroup().nextRead = operation;
+    } else {
+      keyWindow.readyReads.add(operation);
+    }
+    startReadyOperations();
+  }
+
+  private static void joinGroup(WriteOrder order, Operation write) {
+    write.writeGroup = order.getOpenGroup();
+    write.writeGroup.writeCount++;
+  }
+
   /** Call for each successful read. A failure says nothing about the size, and widens no window. */
   void recordResult(long resultBytes) {
     expectedResultBytes = Math.max(resultBytes, expectedResultBytes - expectedResultBytes / 8);
@@ -180,7 +218,11 @@ final class KeySequencer {
     }
     if (operation.writeGroup != null) {
       operation.writeGroup.writeCount--;
-      releaseFinishedGroups();
+      if (operation.holdsLock) {
+        rangeOrder.releaseReads(rangeWindow);
+      } else if (keyOrders.get(operation.keyHash).releaseReads(keyWindow)) {
+        keyOrders.remove(operation.keyHash);
+      }
     }
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);
@@ -262,11 +304,9 @@ final class KeySequencer {
   }
 
   private void grantLock(KeyLock lock, Operation operation) {
-    operation.holdsLock = operation.isWrite || doReadsHoldLocks;
-    if (operation.holdsLock) {
-      lock.isWrite = operation.isWrite;
-      lock.holderCount++;
-    }
+    operation.holdsLock = true;
+    lock.isWrite = operation.isWrite;
+    lock.holderCount++;
     (operation.isWrite ? readyWrites : keyWindow.readyReads).add(operation);
   }
 }

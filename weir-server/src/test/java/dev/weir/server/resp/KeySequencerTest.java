@@ -91,7 +91,7 @@ class KeySequencerTest {
   }
 
   @Test
-  void writePassesRunningReadButReadWaitsForWriteInUnorderedMode() {
+  void writePassesEveryReadButReadWaitsForEarlierWriteInUnorderedMode() {
     mayWritesPassReads = true;
     sequencer.allowWritesToPassReads();
     List<TestOperation> operations = new ArrayList<>();
@@ -100,7 +100,7 @@ class KeySequencerTest {
       operations.add(operation);
       sequencer.submitOperation(operation);
     }
-    assertThat(running).isEqualTo(operations.subList(0, 2));
+    assertThat(running).containsExactly(operations.get(0), operations.get(1), operations.get(3));
 
     finishOperation(1, 0);
     assertThat(running)
