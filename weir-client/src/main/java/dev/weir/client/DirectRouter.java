@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether an operation is sent to its replicas directly, and to which. Event loop only. */
 final class DirectRouter {
@@ -38,18 +37,13 @@ final class DirectRouter {
    * @return false if the caller must send the operation itself
    */
   <T> boolean tryStartAttempt(Operation<T> operation, Node selected, long nowNanos) {
-    List<Connection> recipients = listAvailable(operation, nowNanos);
-    boolean areAllAvailable = recipients.size() == REPLICA_COUNT;
-    long maxLagNanos = areAllAvailable ? MAX_LAG_NANOS : MAX_REQUIRED_LAG_NANOS;
-    Node lagging = removeLagging(recipients, maxLagNanos, nowNanos);
-    if (recipients.size() >= 2) {
-      startAttempt(operation, recipients, selected, nowNanos);
-    } else if (areAllAvailable && lagging != null) {
-      // A coordinator would wait for the same nodes, and cost more CPU time.
-      dispatcher.moveUnsent(operation, selected, lagging, nowNanos);
-    } else {
+    List<Connection> recipients = listAvailable(operation, selected, nowNanos);
+    long maxLagNanos = recipients.size() == REPLICA_COUNT ? MAX_LAG_NANOS : MAX_REQUIRED_LAG_NANOS;
+    removeLagging(recipients, maxLagNanos, nowNanos);
+    if (recipients.size() < 2) {
       return false;
     }
+    startAttempt(operation, recipients, selected, nowNanos);
     return true;
   }
 
@@ -58,7 +52,7 @@ final class DirectRouter {
    * have room. The copies of other operations could keep that window closed indefinitely.
    */
   <T> boolean tryBypassQueue(Operation<T> operation, Node selected, long nowNanos) {
-    List<Connection> recipients = listAvailable(operation, nowNanos);
+    List<Connection> recipients = listAvailable(operation, selected, nowNanos);
     removeLagging(recipients, MAX_LAG_NANOS, nowNanos);
     int openCount = 0;
     for (int index = 0; index < recipients.size(); index++) {
@@ -78,12 +72,16 @@ final class DirectRouter {
     new DirectAttempt<>(dispatcher, operation, command, recipients, nowNanos).sendCopies(nowNanos);
   }
 
-  /** Includes a cooling node, since a late third reply delays nothing. */
-  private List<Connection> listAvailable(Operation<?> operation, long nowNanos) {
+  /**
+   * Includes a cooling node, since a late third reply delays nothing. Returns none in a sustained
+   * overload, where copies that pass the windows would turn certain refusals into timeouts.
+   */
+  private List<Connection> listAvailable(Operation<?> operation, Node selected, long nowNanos) {
     List<Connection> available = new ArrayList<>(REPLICA_COUNT);
     if (!dispatcher.config.directRequests()
         || operation.sentAttemptCount > 0
         || operation.hasDirectAttempt
+        || selected.isOverloaded(nowNanos)
         || !(operation.command instanceof DirectCommand<?> command && command.allowsDirect())
         || suspensionEndNanos.containsKey(router.getReplicas(operation.slot))) {
       return available;
@@ -102,17 +100,8 @@ final class DirectRouter {
     return available;
   }
 
-  /** Returns one of the removed nodes, if possible one whose queue is not full. */
-  private static @Nullable Node removeLagging(
-      List<Connection> recipients, long maxLagNanos, long nowNanos) {
-    Node lagging = null;
-    for (int index = recipients.size() - 1; index >= 0; index--) {
-      if (recipients.get(index).getLagNanos(nowNanos) >= maxLagNanos) {
-        Node node = recipients.remove(index).node;
-        lagging = lagging == null || lagging.isFull(nowNanos) ? node : lagging;
-      }
-    }
-    return lagging;
+  private static void removeLagging(List<Connection> recipients, long maxLagNanos, long nowNanos) {
+    recipients.removeIf(connection -> connection.getLagNanos(nowNanos) >= maxLagNanos);
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */

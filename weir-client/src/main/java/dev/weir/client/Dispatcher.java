@@ -227,17 +227,6 @@ final class Dispatcher {
     }
   }
 
-  /** Moves an attempt that was not sent to the queue of {@code target}, or refuses it. */
-  void moveUnsent(Operation<?> operation, Node source, Node target, long nowNanos) {
-    if (target.isFull(nowNanos)) {
-      refuseUnsent(operation, target.overloadRefusal);
-    } else {
-      operation.cancelAttempt(source);
-      operation.awaitsReplica = true;
-      startAttempt(operation, target, nowNanos);
-    }
-  }
-
   /** Ends an attempt that has waited too long to be sent. */
   void refuseUnsent(Operation<?> operation, RefusedException refusal) {
     if (!operation.done && --operation.activeAttemptCount == 0) {
@@ -343,9 +332,7 @@ final class Dispatcher {
     connection.failoverCursor = inFlight.getNextIndex();
     for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
       Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
-      boolean mustStay =
-          operation.awaitsReplica && node.health.getState() != NodeHealth.State.UNRESPONSIVE;
-      if (!mustStay && tryMoveOperation(operation, node, nowNanos)) {
+      if (tryMoveOperation(operation, node, nowNanos)) {
         operation.cancelAttempt(node);
       } else if (!operation.done) {
         connection.unsentOperations.add(operation, nowNanos);

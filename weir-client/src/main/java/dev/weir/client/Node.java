@@ -47,6 +47,10 @@ final class Node {
     return connection != null && connection.isFull(nowNanos);
   }
 
+  boolean isOverloaded(long nowNanos) {
+    return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
+  }
+
   boolean isBacklogged() {
     return connection != null && connection.isBacklogged();
   }

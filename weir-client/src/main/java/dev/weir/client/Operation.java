@@ -40,9 +40,6 @@ final class Operation<T> implements OutboundRequest {
 
   boolean hasDirectAttempt;
 
-  /** Whether it is queued for a congested replica, which any other node would wait for too. */
-  boolean awaitsReplica;
-
   /** Sent attempts that no {@link RefusedException} has answered. */
   int possiblyStoredCount;
 

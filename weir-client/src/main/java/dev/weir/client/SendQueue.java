@@ -27,9 +27,12 @@ final class SendQueue {
     overflowNanos = nowNanos - RECOVERY_NANOS;
   }
 
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overflowNanos < RECOVERY_NANOS;
+  }
+
   boolean isFull(long nowNanos) {
-    boolean isOverloaded = nowNanos - overflowNanos < RECOVERY_NANOS;
-    return queuedBytes >= (isOverloaded ? window.getLimitBytes() : MAX_BURST_BYTES);
+    return queuedBytes >= (isOverloaded(nowNanos) ? window.getLimitBytes() : MAX_BURST_BYTES);
   }
 
   boolean isEmpty() {

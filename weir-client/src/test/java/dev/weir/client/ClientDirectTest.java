@@ -6,6 +6,8 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.Vote;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,30 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(client.multiGet(keys))
         .extracting(read -> read.join().siblings().get(0).value())
         .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void sendsCopiesBeyondTheWindowsThatOtherCopiesHaveClosed() throws Exception {
+    byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
+    int writeCount = (int) (2 * SendWindow.MIN_LIMIT_BYTES / value.length);
+    replicas.forEach(node -> node.setFrozen(true));
+    long initialBytes = client.getStats().sentBytes();
+
+    // In one task, so that no tick finds the replicas silent between the calls.
+    var writes =
+        client
+            .eventLoops
+            .submit(
+                () ->
+                    Stream.generate(() -> client.put(key, value, WRITER))
+                        .limit(writeCount)
+                        .toList())
+            .get();
+
+    waitUntil(() -> client.getStats().sentBytes() - initialBytes >= 3L * writeCount * value.length);
+    replicas.forEach(node -> node.setFrozen(false));
+    writes.forEach(CompletableFuture::join);
+    waitUntil(() -> replicas.stream().allMatch(node -> countDirectWrites(node) > writeCount));
   }
 
   @Test
