@@ -330,6 +330,58 @@ The machine's speed drifted: the 50 × 32 rate rose with every row. Even relativ
 Keeping the 1 ms budget while 128 or more connections wait was tried and dropped. With four one-core clusters on one disk and no ahead-of-time cache, 2,000 × 512 accepted 10,500 and 13,400 writes/s with that rule,
 against 12,700 and 17,500 without it. The first bursts' slowest replies took 1.52 and **2.05 s**, against 1.69 and 1.92 s. So the loss above was not confirmed, and promise 5 has no margin in that flood with either budget.
 
+## The sixth check: markers, ranges, clones and the direct path
+
+This check again started from the documents, and Weir's source was not read. The machines were 13 virtual machines of 2 cores and two clients of 4,
+linked by tunnels that use their cores. Their hosts withheld 3 to 20% of the CPU time, so every time below is noisy. All runs have `tombstone.grace_ms=20000`.
+
+### Changes to the checker
+
+| Before | Now |
+|---|---|
+| The workload labelled restarted writers, and an `OK` that the next read missed was only counted. | The rules derive each write's retention from the data model. A lower sequence that gets `OK` after it must stay. |
+| A rollback waited 7 s, because the guarantees excluded shorter ones. | The snapshot is 0.5 or 4 s old, and is taken while another node is paused. |
+| A request whose connection was refused had an unknown outcome. | It must never be stored. |
+| A delete that a concurrent context covered was a false `SUPERSEDED`. | A context write that began during the delete explains it. |
+| Only RESP clients | Half of the traffic calls the Java client through a loopback RESP server, so one recorder and one set of rules serve both. |
+| 12 closed-loop clients recorded 368 writes while one node was erased and another paused, because reads without a quorum blocked them. | 48 slower clients recorded about twice as many. |
+| Promise 3 was timed with reads of whole values, which measured the checker. | It is timed with `KV.LOCALSEQ`. A second pass, after the load stops, compares the bytes of every copy. |
+
+`--doctor` made 19 edits to a local record with a backup, and the expected check reported each.
+
+### Runs before the last fixes
+
+| Build | Where | Faults | Open-loop writes acknowledged | Last copy read after | Result |
+|---|---|---|---|---|---|
+| 3a5ba05 | 5 local nodes | All 10, seed 1 | 69,361 | 9 s | **4 false `SUPERSEDED`** |
+| 3a5ba05 | 12 machines, 40,000 writes/s | 3 power losses on all | 9.0 million | 52 s | Nothing lost; **2,069 copies unread in the second pass** |
+| 795735b | 12 machines, 8,000 writes/s | The mixed schedule | 5.6 million | 55 s | Nothing lost; **48 reads missed a value; 1 false `SUPERSEDED`** |
+| 4bb068e | 5 local nodes | All 10, seed 1 | 67,849 | 10 s | Pass |
+| 4bb068e | 12 machines, 40,000 writes/s | Triple | | | **Inconclusive: the warm-up repair did not end in 300 s** |
+
+The mixed schedule starts on the previous release, with that release's Java client on one client machine, and upgrades all nodes under load. Then come
+kills and pauses of two nodes, clock steps of 2 days and 2 hours on 2, 9 and all nodes, a rollback between two pauses, a clone, two full disks, three unsafe
+removals, the replacement of a destroyed node, and partitions with a client on each side, with clients that reach both sides, and in one direction.
+
+**A displaced node refused writes from its stale copy.** A writer restarted below a forgotten delete and got `OK`. Its next sequences got `SUPERSEDED`, but only
+through a node whose name a clone had taken. That node still had the delete and an old horizon. Fixed in 7a61951.
+
+**Wrong clocks hid values from before a restart of all nodes.** While every clock was 2 days fast, 48 quorum reads missed values that had most of their one-hour TTL left.
+All were written before the upgrade, and all were on every replica at the end. No later value was hidden. The guarantees name this exception; the checker still reports it.
+
+**Recovery from a power loss missed its 10 s.** The p99 fell under 150 ms 31 to 49 s after the processes started. Ports opened after 4 s, and 95% of the answers were
+`HINTED` until 20 s. The evidence in `/dev/shm` was deleted by hand, since the simulated power loss keeps it.
+
+**One node answered `KV.LOCAL` with errors for 18 s** of the second pass, with no other load, and the pass's 60 s ran out. The first pass had confirmed those copies, and the
+quorum reads were right. The checker did not keep the error text, so the cause is unknown; a stalled virtual disk would fit. It now prints the errors.
+
+**A full repair stalled the watermark.** One machine lost about 19% of its CPU time, and its background limit fell to 0.2 MB/s. Its copies were only 2 s behind, but the operator's repair
+was 87% done after 5 minutes, and 9 nodes reported `WATERMARK_STALLED`. The scenario now starts its warm-up repair early in the ramp, as the scale test does, so later runs do not retest this.
+
+**Status did not name a disk that refused repair for lack of space.** It showed only `HANDOFF_FAILING` and `NODE_SLOW`.
+
+The mixed run also reported 450 failed range reads. That was the checker's error: the previous release's client has no range reads.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.

@@ -100,7 +100,6 @@ def record_run(cluster, java_bridge, record, options, directory):
     record.ranges = workload.ranges
     record.writes, record.reads, record.rings = workload.writes, workload.reads, workload.rings
     try:
-        time.sleep(options.ramp_seconds)
         SCENARIOS[options.scenario](cluster, record, options)
         record.replicas = read_replicas(cluster, generators, workload, record.conditions)
     finally:

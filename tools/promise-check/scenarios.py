@@ -19,6 +19,7 @@ BACKUP_SLOTS = f"0-{BACKUP_SLOT_COUNT - 1}"
 
 
 def run_local_faults(cluster, record, options):
+    time.sleep(options.ramp_seconds)
     faults, members = Faults(cluster, record, random.Random(options.seed)), cluster.members
     schedule = faults.list_faults() * options.rounds
     faults.random.shuffle(schedule)
@@ -37,6 +38,7 @@ def run_local_faults(cluster, record, options):
 
 
 def wait_for_external_faults(_cluster, _record, options):
+    time.sleep(options.ramp_seconds)
     healed = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: healed.set())
     print(f"inject faults now; heal them within {options.fault_seconds} s, or heal them and send SIGUSR1", flush=True)
@@ -51,8 +53,10 @@ def run_triple_fault(cluster, record, options):
         states = {node["name"]: node["state"] for node in cluster.fetch_json(first, "/v1/status")["nodes"]}
         return repair["trees_rebuilt"], repair["keys_repaired"], len(cluster.list_hung_transfers(first)), states[sick]
 
-    # One repair before the baseline, as in `weir demo`, so that its code is compiled.
+    # One repair during the ramp, as in `weir demo`, so that its code is compiled.
+    time.sleep(options.ramp_seconds / 5)
     cluster.run_operator_command(first, "repair", "start", "--full")
+    time.sleep(options.ramp_seconds * 4 / 5)
     wait_until(lambda: not cluster.fetch_json(first, "/v1/repair/status")["running"], 300, "end of the first repair")
     baseline_start = time.monotonic()
     time.sleep(BASELINE_SECONDS)

@@ -56,6 +56,11 @@ class HistoryTest(unittest.TestCase):
         writes = [create_write("a", 0, "SUPERSEDED", writer="w", sequence=1)]
         self.assertEqual(list_violations(writes, []), ["false SUPERSEDED"])
 
+    def test_reports_value_that_got_superseded(self):
+        refused = create_write("a", 30, "SUPERSEDED", writer="w", sequence=1)
+        writes = [create_write(None, 0, writer="w", sequence=9), refused]
+        self.assertEqual(list_violations(writes, ["a"], start=40), ["superseded value"])
+
     def test_allows_only_late_expiry_under_wrong_clocks(self):
         writes = [create_write("a", 0, ttl_seconds=20)]
         self.assertEqual(list_violations(writes, [], wrong_clock_windows=[(0, 99)]), ["lost write"])
