@@ -1,5 +1,7 @@
 # Deterministic simulation
 
+`combined-faults.md` describes the later faults and checks, and why these seeds missed a dozen bugs.
+
 ## Problem
 
 The dangerous bugs need several faults in one order, within milliseconds. A test on real processes covers a few orders a minute

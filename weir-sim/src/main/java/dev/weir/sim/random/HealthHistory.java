@@ -121,8 +121,8 @@ final class HealthHistory {
       NodeId id = host.getId();
       if ((host == coordinator || placement.isReplica(id) || placement.fallbacks().contains(id))
           && hasRecovered(diskHealthySinceNanos[hosts.indexOf(host)])
-          && isMember(host, host.getView())
-          && cluster.getView().getMemberList().hasState(id, MemberState.ACTIVE)) {
+          && isActiveMember(host, host.getView())
+          && isActiveMember(host, cluster.getView())) {
         targets.add(host);
       }
     }
@@ -133,6 +133,13 @@ final class HealthHistory {
     Member member =
         view == null || view.isBanned(host.getId()) ? null : view.getMember(host.getId());
     return member != null && member.descriptor().equals(host.getDescriptor());
+  }
+
+  /** A node that is leaving, by its own view, takes no hints. */
+  private static boolean isActiveMember(SimulatedHost host, @Nullable ClusterView view) {
+    return view != null
+        && isMember(host, view)
+        && view.getMemberList().hasState(host.getId(), MemberState.ACTIVE);
   }
 
   /** Peers may be connected to a running clone instead of its original. */
