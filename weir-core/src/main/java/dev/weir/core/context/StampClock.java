@@ -49,6 +49,7 @@ public final class StampClock {
   private long horizonFloorMs;
   private long wallOffsetMs;
   private long continuousSinceMs;
+  private long discontinuityOffsetMs;
 
   /** Whether the clock resumed from disk, and has not been compared with all members since. */
   private boolean mayHaveStopped;
@@ -68,6 +69,7 @@ public final class StampClock {
     horizonFloorMs = saved.horizonFloorMs();
     wallOffsetMs = saved.wallOffsetMs();
     continuousSinceMs = saved.continuousSinceMs();
+    discontinuityOffsetMs = saved.discontinuityOffsetMs();
     mayHaveStopped = isStarted();
   }
 
@@ -104,17 +106,32 @@ public final class StampClock {
     detectOutage();
     long wallMs = wallClock.getExpiryCutoffMillis();
     return hasHeardFromPeer()
-        ? new ReadTime(wallMs, getMillis(), continuousSinceMs)
+        ? new ReadTime(wallMs, getMillis(), continuousSinceMs, getMillis() - discontinuityOffsetMs)
         : ReadTime.ofWallTime(wallMs);
   }
 
   /** Records that a version stamped below {@code stampMs} may be older than its stamp says. */
   public void recordDiscontinuity(long stampMs) {
-    continuousSinceMs = Math.max(continuousSinceMs, stampMs);
+    recordDiscontinuity(Math.max(stampMs, continuousSinceMs), getMillis() - wallClock.getMillis());
+  }
+
+  /** Of two records of one discontinuity, that with the later wall time counts. */
+  private void recordDiscontinuity(long stampMs, long offsetMs) {
+    if (stampMs > continuousSinceMs
+        || (stampMs == continuousSinceMs && offsetMs < discontinuityOffsetMs)) {
+      continuousSinceMs = stampMs;
+      discontinuityOffsetMs = offsetMs;
+    }
   }
 
   public StampState getState() {
-    return new StampState(getMillis(), horizonMs, horizonFloorMs, wallOffsetMs, continuousSinceMs);
+    return new StampState(
+        getMillis(),
+        horizonMs,
+        horizonFloorMs,
+        wallOffsetMs,
+        continuousSinceMs,
+        discontinuityOffsetMs);
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
@@ -141,7 +158,7 @@ public final class StampClock {
     }
     raiseClock(state.stampMs());
     firstContactMs = Math.min(firstContactMs, getMillis());
-    recordDiscontinuity(state.continuousSinceMs());
+    recordDiscontinuity(state.continuousSinceMs(), state.discontinuityOffsetMs());
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
     if (isFirstContact) {

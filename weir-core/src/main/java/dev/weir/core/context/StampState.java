@@ -9,9 +9,15 @@ import dev.weir.core.codec.Codec;
  * @param horizonFloorMs the least horizon of a write that the node accepts
  * @param wallOffsetMs stamp minus wall time, when the clock was last known to be the cluster's
  * @param continuousSinceMs see {@link dev.weir.core.version.ReadTime}
+ * @param discontinuityOffsetMs stamp minus wall time, when that discontinuity was recorded
  */
 public record StampState(
-    long stampMs, long horizonMs, long horizonFloorMs, long wallOffsetMs, long continuousSinceMs) {
-  public static final StampState NOT_STARTED = new StampState(0, 0, 0, 0, 0);
+    long stampMs,
+    long horizonMs,
+    long horizonFloorMs,
+    long wallOffsetMs,
+    long continuousSinceMs,
+    long discontinuityOffsetMs) {
+  public static final StampState NOT_STARTED = new StampState(0, 0, 0, 0, 0, 0);
   public static final Codec<StampState> CODEC = Codec.json(StampState.class);
 }

@@ -219,7 +219,9 @@ public final class ClockSampler {
     long horizonMs = watermarkMs == 0 ? 0 : stampMs - graceMs;
     context
         .stamps()
-        .adoptState(new StampState(stampMs, horizonMs, horizonMs, stampMs - wallMs, stampMs));
+        .adoptState(
+            new StampState(
+                stampMs, horizonMs, horizonMs, stampMs - wallMs, stampMs, stampMs - wallMs));
   }
 
   private boolean isReplica(NodeId node) {

@@ -26,13 +26,15 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
                   .writeInt(limit.byteCount)
                   .writeLong(limit.time.wallMs())
                   .writeLong(limit.time.stampMs())
-                  .writeLong(limit.time.continuousSinceMs()),
+                  .writeLong(limit.time.continuousSinceMs())
+                  .writeLong(limit.time.projectedWallMs()),
           input ->
               new PageLimit(
                   input.readInt(),
                   input.readInt(),
                   input.readInt(),
-                  new ReadTime(input.readLong(), input.readLong(), input.readLong())));
+                  new ReadTime(
+                      input.readLong(), input.readLong(), input.readLong(), input.readLong())));
 
   private static final int METADATA_BYTES_PER_ACTOR = 64;
   private static final int MAX_METADATA_PAGE_BYTES = 2 << 20;

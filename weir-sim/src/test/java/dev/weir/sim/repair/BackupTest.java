@@ -54,7 +54,7 @@ class BackupTest {
         .setFrameFilter((from, to, id) -> id != SingleKeyScenario.GET_TIME_MESSAGE_ID);
     long nowMs = target.getNowMs();
     for (SimulatedHost host : List.of(target.second, target.third)) {
-      host.getNode().getContext().stamps().adoptState(new StampState(nowMs, nowMs, nowMs, 0, 0));
+      host.getNode().getContext().stamps().adoptState(new StampState(nowMs, nowMs, nowMs, 0, 0, 0));
     }
     var entries = List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1)));
     int partitionIndex = target.getPartitionIndex("key");

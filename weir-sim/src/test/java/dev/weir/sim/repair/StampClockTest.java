@@ -106,6 +106,23 @@ class StampClockTest extends SingleKeyScenario {
   }
 
   @Test
+  void valueFromBeforeAnOutageOfAllHostsOutlastsFastClocksAndExpiresOnTime() {
+    putSequence(first, 1, 200).getResult();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(100);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(30);
+
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    fixture.runSeconds(10);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(61);
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
   void clockResumesAboveTheHorizonAfterPowerLossOnAllHosts() {
     long horizonMs = getStamps(first).getWriteTime().horizonMs();
     long stampMs = getStamps(first).getMillis();

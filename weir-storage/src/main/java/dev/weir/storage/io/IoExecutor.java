@@ -39,6 +39,7 @@ public final class IoExecutor implements AutoCloseable {
    * @param priority a {@link Thread} priority, which the launcher maps to a nice value
    * @param bugHandler receives unchecked exceptions of tasks, on the mailbox's owner
    */
+  @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
   public IoExecutor(
       String name, int threadCount, int priority, Mailbox mailbox, Consumer<Throwable> bugHandler) {
     this.mailbox = mailbox;
