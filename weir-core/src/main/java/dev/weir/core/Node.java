@@ -84,7 +84,7 @@ public final class Node {
                 repair
                     .getPartitionSync()
                     .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
-            repair.getPartitionSync()::isRecovering);
+            repair.getPartitionSync()::isRecoveringWithoutFailures);
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);

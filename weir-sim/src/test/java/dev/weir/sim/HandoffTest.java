@@ -127,6 +127,20 @@ class HandoffTest {
   }
 
   @Test
+  void deliversHintsWhileTheOwnersPullsFail() {
+    cluster.runFor(Duration.ofSeconds(60));
+    crashReplicas(2);
+    writeKeys(0, 1_000);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != DESCRIBE_ID);
+
+    replicas.get(2).start();
+    cluster.runFor(Duration.ofSeconds(45));
+
+    assertThat(getStatus().removedCount()).isEqualTo(1_000);
+  }
+
+  @Test
   void offersSpareCopiesOncePerSecond() {
     crashReplicas(2);
     writeKeys(0, 1);

@@ -37,9 +37,12 @@ final class PartitionRepair {
   private final RepairContext context;
   private final int partitionIndex;
   private final long creationNanos;
+  private final Runnable interruptionListener;
   private final List<Pull> pulls = new ArrayList<>();
 
-  PartitionRepair(RepairContext context, int partitionIndex) {
+  /** {@code interruptionListener} runs when a pull fails whose source was usable at its start. */
+  PartitionRepair(RepairContext context, int partitionIndex, Runnable interruptionListener) {
+    this.interruptionListener = interruptionListener;
     this.context = context;
     this.partitionIndex = partitionIndex;
     this.creationNanos = context.loop().getNanos();
@@ -191,6 +194,7 @@ final class PartitionRepair {
       var started = new SyncSession(context, source, partitionIndex, goal.options());
       session = started;
       List<Pull> earlierPulls = List.copyOf(pulls);
+      boolean wasSourceUsable = isSourceUsable();
       Futures.handleOutcome(
           context.loop(),
           Futures.startAction(() -> goal.pull().apply(started)),
@@ -201,6 +205,9 @@ final class PartitionRepair {
           },
           failure -> {
             if (started.equals(session)) {
+              if (wasSourceUsable) {
+                interruptionListener.run();
+              }
               failPull(this, failure);
             }
           });

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,6 +32,9 @@ import java.util.function.BiConsumer;
 public final class PartitionSync {
   private static final long TICK_MS = 500;
   private static final int PARALLEL_VERIFY_COUNT = 4;
+
+  /** Longer than the delay before a failed pull is repeated and can fail again. */
+  private static final long INTERRUPTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record SlotKey(NodeId source, int priority) {}
 
@@ -55,11 +59,13 @@ public final class PartitionSync {
   private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
   private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
       new EnumMap<>(WorkClass.class);
+  private long interruptionExpiryNanos;
 
   public PartitionSync(RepairContext context) {
     this.context = context;
     this.recoveryPuller = new Puller();
     this.routinePuller = new Puller();
+    this.interruptionExpiryNanos = context.loop().getNanos();
   }
 
   public void start() {
@@ -130,6 +136,15 @@ public final class PartitionSync {
     return repair != null && repair.isRecovering();
   }
 
+  /** As {@link #isRecovering}, but false if a pull of any partition was interrupted recently. */
+  public boolean isRecoveringWithoutFailures(int partitionIndex) {
+    return isRecovering(partitionIndex) && context.loop().getNanos() - interruptionExpiryNanos >= 0;
+  }
+
+  private void recordInterruption() {
+    interruptionExpiryNanos = context.loop().getNanos() + INTERRUPTION_EXPIRY_NANOS;
+  }
+
   /**
    * Returns a check for each partition. It fails unless this node holds, or has replaced, every
    * write that the replica {@code source} held when the comparison began. It repairs nothing.
@@ -168,7 +183,7 @@ public final class PartitionSync {
 
   private CompletableFuture<SyncResult> addGoal(int partitionIndex, SyncGoal goal) {
     return repairs
-        .computeIfAbsent(partitionIndex, index -> new PartitionRepair(context, index))
+        .computeIfAbsent(partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
         .addGoal(
             goal,
             getPuller(goal.options().workClass()).getSource(goal.source()),
