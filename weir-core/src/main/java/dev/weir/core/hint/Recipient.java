@@ -25,6 +25,10 @@ final class Recipient {
   private boolean needsProbe;
   private boolean isProbing;
   private boolean hasLastProbeFailed;
+
+  /** Hides the series unless it continues, as it does on a link that fails again and again. */
+  private boolean hasOutageEnded;
+
   private long seriesStartNanos;
   private @Nullable String lastError;
 
@@ -40,12 +44,13 @@ final class Recipient {
     backoffNanos = Math.max(MIN_BACKOFF_NANOS, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));
     failedAtNanos = nowNanos;
     needsProbe = true;
+    hasOutageEnded = false;
   }
 
   Optional<HandoffStatus.Failure> findFailure(NodeId node, long nowNanos) {
     long ageMs = TimeUnit.NANOSECONDS.toMillis(failedAtNanos - seriesStartNanos);
     long expiryNanos = hasFailed() ? SERIES_GAP_NANOS : MAX_BACKOFF_NANOS;
-    return lastError == null || nowNanos - failedAtNanos >= expiryNanos
+    return lastError == null || hasOutageEnded || nowNanos - failedAtNanos >= expiryNanos
         ? Optional.empty()
         : Optional.of(new HandoffStatus.Failure(node, ageMs, lastError));
   }
@@ -71,7 +76,7 @@ final class Recipient {
     if (failure != null) {
       recordFailure(nowNanos, failure);
     } else if (hasLastProbeFailed) {
-      lastError = null; // The series was an outage, which has ended.
+      hasOutageEnded = true;
     }
     hasLastProbeFailed = failure != null;
   }

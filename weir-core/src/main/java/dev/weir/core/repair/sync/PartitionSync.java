@@ -183,7 +183,8 @@ public final class PartitionSync {
 
   private CompletableFuture<SyncResult> addGoal(int partitionIndex, SyncGoal goal) {
     return repairs
-        .computeIfAbsent(partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
+        .computeIfAbsent(
+            partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
         .addGoal(
             goal,
             getPuller(goal.options().workClass()).getSource(goal.source()),

@@ -1,0 +1,27 @@
+package dev.weir.core.hint;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.OperationException;
+import org.junit.jupiter.api.Test;
+
+class RecipientTest {
+  private static final NodeId NODE = new NodeId("n1");
+  private static final String ERROR = "connection closed";
+
+  @Test
+  void reportsFailuresThatContinueAfterAnOutage() {
+    var recipient = new Recipient();
+    recipient.recordFailure(0, new OperationException(ERROR));
+    recipient.finishProbe(new OperationException(ERROR), SECONDS.toNanos(1));
+    recipient.finishProbe(null, SECONDS.toNanos(2));
+    assertThat(recipient.findFailure(NODE, SECONDS.toNanos(2))).isEmpty();
+
+    recipient.recordFailure(SECONDS.toNanos(3), new OperationException(ERROR));
+
+    assertThat(recipient.findFailure(NODE, SECONDS.toNanos(3)))
+        .contains(new HandoffStatus.Failure(NODE, 3_000, ERROR));
+  }
+}
