@@ -128,21 +128,41 @@ class CausalityIT extends Scenario {
     settings.put("tombstone.grace_ms", "5000");
     settings.put("storage.checkpoint_interval_ms", "1000");
     startClusterWithLoad();
-    String key = keys.findKey("deleted", replicas -> replicas.contains("n1"));
-    keys.writeAll(List.of(key), Keys.FIRST_REPORT);
-    waitForAssertion(() -> keys.assertReplicasHold(key, getValue(key)));
+    // A key remembers a value without a TTL for ever, so only the second is collected.
+    String permanentKey = keys.findKey("deleted", replicas -> replicas.contains("n1"));
+    String expiringKey = keys.findKey("expiring", replicas -> replicas.contains("n1"));
+    List<String> deletedKeys = List.of(permanentKey, expiringKey);
+    keys.writeAll(List.of(permanentKey), Keys.FIRST_REPORT);
+    keys.writeAll(List.of(expiringKey), Keys.FIRST_REPORT.withTtl(Duration.ofSeconds(90)));
+    for (String key : deletedKeys) {
+      waitForAssertion(() -> keys.assertReplicasHold(key, getValue(key)));
+    }
     nodes.backUp("n1");
 
     load.beginCheckedPhase("missed-delete");
     nodes.stop("n1");
     Keys.callAll(
-        List.of(key), k -> keys.client.delete(encode(k), WriteOptions.ofWriter("vehicle", 2)));
+        deletedKeys, k -> keys.client.delete(encode(k), WriteOptions.ofWriter("vehicle", 2)));
     Polling.sleep(Duration.ofSeconds(20));
     startAndRepair("n1");
-    keys.assertReplicasHold(key);
+    deletedKeys.forEach(keys::assertReplicasHold);
 
     load.beginCheckedPhase("old-disk");
-    // The context of a key with no state at all shows that its tombstone has been collected.
+    waitForCollection(expiringKey);
+    nodes.rollBack("n1");
+    nodes.start("n1");
+    deletedKeys.forEach(key -> assertThat(keys.read(key).siblings()).as(key).isEmpty());
+    repairAll();
+    deletedKeys.forEach(keys::assertReplicasHold);
+
+    keys.writeAll(deletedKeys, WriteOptions.ofWriter("vehicle", 3));
+    repairAll();
+    deletedKeys.forEach(key -> keys.assertReplicasHold(key, getValue(key)));
+    verifyRecovery();
+  }
+
+  /** The context of a key with no state at all shows that its tombstone has been collected. */
+  private void waitForCollection(String key) {
     String emptyContext =
         keys.readLocal(nodes.listNonReplicas(key).get(0), List.of(key)).get(0).context();
     for (String name : nodes.listReplicas(key)) {
@@ -152,16 +172,6 @@ class CausalityIT extends Scenario {
               assertThat(keys.readLocal(name, List.of(key)).get(0).context())
                   .isEqualTo(emptyContext));
     }
-    nodes.rollBack("n1");
-    nodes.start("n1");
-    assertThat(keys.read(key).siblings()).isEmpty();
-    repairAll();
-    keys.assertReplicasHold(key);
-
-    keys.writeAll(List.of(key), WriteOptions.ofWriter("vehicle", 3));
-    repairAll();
-    keys.assertReplicasHold(key, getValue(key));
-    verifyRecovery();
   }
 
   private void startAndRepair(String name) {

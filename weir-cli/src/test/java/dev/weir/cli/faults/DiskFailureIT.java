@@ -92,14 +92,13 @@ class DiskFailureIT extends Scenario {
     nodes.waitUntilHealthy();
 
     load.beginPhase("all-but-one-full");
-    for (String name : nodes.listNames("n0")) {
-      disks.fillDisk(name);
-    }
-    // A full node can still use its prewritten segments.
+    // A full node can still use its prewritten segment, and frees space by reclaiming garbage.
     waitForAssertion(
-        () ->
-            assertThat(keys.putAllThrough("n0", createKeys("full:" + System.nanoTime(), 200)))
-                .noneMatch(Outcome::isAcknowledged));
+        () -> {
+          nodes.listNames("n0").forEach(disks::fillDisk);
+          assertThat(keys.putAllThrough("n0", createKeys("full:" + System.nanoTime(), 200)))
+              .noneMatch(Outcome::isAcknowledged);
+        });
     load.runForSeconds(30);
     for (String name : nodes.listNames("n0")) {
       disks.freeDisk(name);

@@ -2,6 +2,8 @@ package dev.weir.cli.faults;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -106,9 +108,9 @@ final class Disks {
   }
 
   /** Fills the tmpfs of a node that has one. */
-  void fillDisk(String name) throws IOException {
+  void fillDisk(String name) {
     byte[] block = new byte[4096];
-    try (OutputStream output = Files.newOutputStream(getFillerFile(name))) {
+    try (OutputStream output = Files.newOutputStream(getFillerFile(name), CREATE, APPEND)) {
       assertThatIOException()
           .isThrownBy(
               () -> {
@@ -116,6 +118,8 @@ final class Disks {
                   output.write(block);
                 }
               });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
