@@ -10,6 +10,8 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Requests that reach a process before it has its ring or a confirmed clock. */
@@ -56,6 +58,21 @@ class StartupTest {
     Response<ReadResult> read = cluster.submitRead(host, "other", false);
     assertThat(cluster.writeValue(host, KEY, "b")).isEqualTo(WriteOutcome.OK);
     assertThat(cluster.waitForResponse(read).getResult().siblings()).hasSize(1);
+  }
+
+  @Test
+  void waitingRequestsStartInBatches() {
+    delayRequests(PULL_RING_MESSAGE_ID);
+    restartWithEmptyDirectory();
+    List<Response<WriteOutcome>> writes =
+        IntStream.range(0, 2_000).mapToObj(i -> cluster.submitWrite(host, KEY + i, "a")).toList();
+
+    cluster.waitForResponse(writes.get(0));
+    cluster.runFor(Duration.ofMillis(20));
+    SimulatedHost other = cluster.getReplicas(KEY).get(1);
+    assertThat(cluster.readValues(other, KEY + 1_999)).isEmpty();
+
+    assertThat(cluster.waitForResponse(writes.get(1_999)).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   /** One after the other, the two round trips would exceed the deadline. */

@@ -2,6 +2,8 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,6 +14,11 @@ import java.util.function.BooleanSupplier;
  */
 final class StartupQueue {
   private static final long POLL_INTERVAL_MS = 5;
+
+  /**
+   * A cold process takes up to a second to start a full queue, and would send no reply meanwhile.
+   */
+  private static final int MAX_RELEASE_COUNT = 64;
 
   private record Entry(long deadlineNanos, int sizeBytes, Runnable request) {}
 
@@ -48,14 +55,17 @@ final class StartupQueue {
   private void releaseRequests() {
     boolean isStillStarting = isStarting.getAsBoolean();
     long nowNanos = loop.getNanos();
+    List<Entry> releasedEntries = new ArrayList<>();
     for (int remaining = entries.size(); remaining > 0; remaining--) {
       Entry entry = entries.removeFirst();
-      if (isStillStarting && nowNanos - entry.deadlineNanos() < 0) {
-        entries.addLast(entry);
-      } else {
-        admission.release(entry.sizeBytes());
-        entry.request().run();
-      }
+      boolean isReleased =
+          nowNanos - entry.deadlineNanos() >= 0
+              || (!isStillStarting && releasedEntries.size() < MAX_RELEASE_COUNT);
+      (isReleased ? releasedEntries : entries).add(entry);
+    }
+    for (Entry entry : releasedEntries) {
+      admission.release(entry.sizeBytes());
+      entry.request().run();
     }
     isTimerScheduled = false;
     scheduleTimer();

@@ -338,6 +338,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       closeConnection();
     } else {
       evictSlowRequest(nowNanos);
+      session.sequencer.startExpiredReads(nowNanos);
       resumeIfWaiting();
       requestSheddingIfExpired(nowNanos);
     }

@@ -245,6 +245,12 @@ final class DataCommands {
       }
     }
 
+    @Override
+    boolean isExpired(long nowNanos) {
+      return command != Command.KV_LOCAL
+          && nowNanos - getDeadlineStartNanos() >= session.deadlines.timeoutNanos();
+    }
+
     long getDeadlineStartNanos() {
       return session.getDeadlineStartNanos(call);
     }

@@ -158,6 +158,11 @@ record DirectCommands(DataCommands data, DataService service) {
     }
 
     @Override
+    boolean isExpired(long nowNanos) {
+      return nowNanos - call.receipt.receivedNanos() >= session.deadlines.timeoutNanos();
+    }
+
+    @Override
     public void onSuccess(DirectReply<ReadResult> reply) {
       boolean hasMemory = true;
       if (reply.result() != null) {

@@ -38,6 +38,11 @@ final class KeySequencer {
     boolean canStart() {
       return true;
     }
+
+    /** Returns whether {@link #start} would fail at once, because the deadline has passed. */
+    boolean isExpired(long nowNanos) {
+      return false;
+    }
   }
 
   /** The operations on one key hash. A collision only adds an unnecessary wait. */
@@ -269,6 +274,25 @@ final class KeySequencer {
       }
     } finally {
       isStarting = false;
+    }
+  }
+
+  /**
+   * Fails the reads whose deadline has passed while they wait for the window. A read that waited
+   * for a write is queued behind younger ones, which can fill the window until their own deadlines.
+   */
+  void startExpiredReads(long nowNanos) {
+    if (doReadsHoldLocks || keyWindow.readyReads.isEmpty()) {
+      return;
+    }
+    var expiredReads = new ArrayDeque<Operation>();
+    for (int count = keyWindow.readyReads.size(); count > 0; count--) {
+      Operation read = keyWindow.readyReads.remove();
+      (read.isExpired(nowNanos) ? expiredReads : keyWindow.readyReads).add(read);
+    }
+    for (Operation read : expiredReads) {
+      keyWindow.runningCount++;
+      read.start();
     }
   }
 

@@ -127,6 +127,34 @@ class KeySequencerTest {
   }
 
   @Test
+  void startsAnExpiredReadThatIsQueuedBehindYoungerReads() {
+    sequencer.allowWritesToPassReads();
+    sequencer.submitOperation(new TestOperation(0, true));
+    sequencer.submitOperation(
+        new KeySequencer.Operation(0, false) {
+          @Override
+          boolean isExpired(long nowNanos) {
+            return nowNanos >= 10;
+          }
+
+          @Override
+          void start() {
+            sequencer.finishOperation(this);
+          }
+        });
+    for (int keyHash = 1; keyHash <= 20; keyHash++) {
+      sequencer.submitOperation(new TestOperation(keyHash, false));
+    }
+    sequencer.finishOperation(running.remove(0));
+
+    sequencer.startExpiredReads(9);
+    assertThat(sequencer.getOperationCount()).isEqualTo(21);
+    sequencer.startExpiredReads(10);
+    assertThat(sequencer.getOperationCount()).isEqualTo(20);
+    assertThat(running).hasSize(16);
+  }
+
+  @Test
   void spreadsReadsThatFinishAtOnceOverSeveralTurns() {
     for (int index = 0; index < 16; index++) {
       sequencer.submitOperation(new TestOperation(index, false));
