@@ -16,7 +16,9 @@ public enum WorkClass {
   /** Garbage collection and compaction. Its guaranteed rate rises with its backlog. */
   MAINTENANCE(Priority.MAINTENANCE),
   READ_REPAIR(Priority.ROUTINE),
-  /** Hash tree comparison with no deadline: for the watermark, operator repair and verify. */
+  /** The short syncs that advance the watermark. */
+  WATERMARK(Priority.ROUTINE),
+  /** Hash tree comparison with no deadline: for operator repair and verify. */
   COMPARISON(Priority.ROUTINE),
   /** Hash tree rebuild from the stored data. */
   REBUILD(Priority.ROUTINE),

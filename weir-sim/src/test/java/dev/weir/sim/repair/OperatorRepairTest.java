@@ -5,10 +5,12 @@ import static dev.weir.sim.repair.RepairFixture.getStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.repair.VerifyResult;
+import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,27 @@ class OperatorRepairTest {
     first.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     fixture.cluster.runUntil(() -> !getStatus(third).running(), Duration.ofSeconds(30));
     assertThat(getStatus(third).keysRepaired()).isEqualTo(15);
+  }
+
+  @Test
+  void throttledRepairDoesNotDelayTheWatermark() {
+    var throttled =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes()
+                .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS))
+                .setting("scheduler.max_bytes_per_second", "524288"));
+    throttled.storeKeys("key", 10, throttled.first, throttled.second, throttled.third);
+
+    for (int i = 0; i < 2_000; i++) {
+      var unused =
+          throttled
+              .third
+              .getNode()
+              .getScheduler()
+              .submit(WorkClass.COMPARISON, 32 << 10, () -> CompletableFuture.completedFuture(true));
+    }
+
+    throttled.waitUntilWatermarkPasses("key0", throttled.getNowMs());
   }
 
   private VerifyResult verifyHost(SimulatedHost host) {

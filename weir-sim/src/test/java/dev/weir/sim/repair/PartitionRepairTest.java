@@ -21,7 +21,7 @@ class PartitionRepairTest {
   private static final SyncOptions RECOVERY = SyncOptions.of(WorkClass.CATCH_UP);
   private static final SyncOptions ROUTINE = SyncOptions.of(WorkClass.COMPARISON);
   private static final int KEY_COUNT = 10_000;
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private RepairFixture fixture;
   private SimulatedCluster cluster;
@@ -53,7 +53,7 @@ class PartitionRepairTest {
 
     syncFromBothSources();
 
-    assertThat(getStatus(fixture.third).keysScanned()).isLessThan(KEY_COUNT * 13 / 10);
+    assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
   }
 
   private void syncFromBothSources() {

@@ -34,9 +34,15 @@ final class PartitionRepair {
 
   private static final int SLOW_LATENCY_FACTOR = 2;
 
+  /** After a local sync this slow, latencies say nothing about the sources for a while. */
+  private static final long SLOW_LOCAL_SYNC_MS = 250;
+
+  private static final long SLOW_LOCAL_DISK_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final RepairContext context;
   private final int partitionIndex;
   private final long creationNanos;
+  private long slowDiskUntilNanos;
   private final Runnable interruptionListener;
   private final List<Pull> pulls = new ArrayList<>();
 
@@ -46,6 +52,7 @@ final class PartitionRepair {
     this.context = context;
     this.partitionIndex = partitionIndex;
     this.creationNanos = context.loop().getNanos();
+    this.slowDiskUntilNanos = creationNanos;
   }
 
   /** The result completes when {@code goal} is satisfied, and fails if its own pull does. */
@@ -67,7 +74,10 @@ final class PartitionRepair {
   }
 
   /** Applies what changes without an event: latencies, the sources' health and cancellations. */
-  void runTick() {
+  void runTick(long oldestPendingSyncMs) {
+    if (oldestPendingSyncMs > SLOW_LOCAL_SYNC_MS) {
+      slowDiskUntilNanos = context.loop().getNanos() + SLOW_LOCAL_DISK_NANOS;
+    }
     for (Pull pull : List.copyOf(pulls)) {
       if (pull.goal.options().isCancelled().getAsBoolean()) {
         failPull(
@@ -178,7 +188,9 @@ final class PartitionRepair {
     }
 
     private long getSessionLatencyNanos() {
-      return session == null ? 0 : session.getLatencyNanos();
+      return session == null || context.loop().getNanos() - slowDiskUntilNanos < 0
+          ? 0
+          : session.getLatencyNanos();
     }
 
     void run() {

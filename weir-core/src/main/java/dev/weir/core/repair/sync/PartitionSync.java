@@ -55,6 +55,7 @@ public final class PartitionSync {
   private final RepairContext context;
   private final Puller recoveryPuller;
   private final Puller routinePuller;
+  private final Puller watermarkPuller;
   private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
   private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
   private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
@@ -66,6 +67,7 @@ public final class PartitionSync {
     this.recoveryPuller = new Puller();
     this.routinePuller = new Puller();
     this.interruptionExpiryNanos = context.loop().getNanos();
+    this.watermarkPuller = new Puller();
   }
 
   public void start() {
@@ -74,7 +76,8 @@ public final class PartitionSync {
 
   private void runTick() {
     repairs.values().removeIf(PartitionRepair::isIdle);
-    List.copyOf(repairs.values()).forEach(PartitionRepair::runTick);
+    long oldestPendingSyncMs = context.store().getStatus().oldestPendingSyncMs();
+    List.copyOf(repairs.values()).forEach(repair -> repair.runTick(oldestPendingSyncMs));
   }
 
   /**
@@ -215,6 +218,9 @@ public final class PartitionSync {
   }
 
   private Puller getPuller(WorkClass workClass) {
+    if (workClass == WorkClass.WATERMARK) {
+      return watermarkPuller;
+    }
     return workClass.isRecovery() ? recoveryPuller : routinePuller;
   }
 }

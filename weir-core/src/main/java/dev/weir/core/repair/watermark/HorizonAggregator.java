@@ -113,7 +113,7 @@ final class HorizonAggregator {
                 saved ->
                     context
                         .scheduler()
-                        .submit(WorkClass.COMPARISON, 0, store::sync)
+                        .submit(WorkClass.WATERMARK, 0, store::sync)
                         .thenApply(synced -> saved))
             .thenAccept(
                 saved -> {

@@ -167,7 +167,7 @@ public final class Watermarks {
   private CompletableFuture<Void> syncFromReplicas(Ownership ownership) {
     int partitionIndex = ownership.placement().partitionIndex();
     SyncOptions options =
-        SyncOptions.of(WorkClass.COMPARISON).withCancellation(() -> !isCurrent(ownership));
+        SyncOptions.of(WorkClass.WATERMARK).withCancellation(() -> !isCurrent(ownership));
     return Futures.forEachItem(
         context.loop(),
         context.getOtherReplicas(partitionIndex),
