@@ -115,7 +115,7 @@ behind up to 4 MiB of repair data. That case is only reasoned about.
 ## Recovery on a node that is short of CPU time
 
 After a restart of all nodes and a forced removal, the new replicas [took 91 s](promise-check.md#why-the-forced-removal-is-slow) for 42 MB
-a node. The scenario in [repair-runs.md](repair-runs.md#after-a-forced-removal) reproduced it with SIGKILL and a dropped page cache in place of
+a node. The scenario in [runs/repair.md](runs/repair.md#after-a-forced-removal) reproduced it with SIGKILL and a dropped page cache in place of
 the power loss. The time runs from the command until the node has left `weir status`. Rows are cumulative, and the builds alternated for the first four runs.
 
 | Build | Time | Most transfers open | Most stalled | Writes refused |

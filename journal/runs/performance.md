@@ -27,7 +27,7 @@ figures of `5bf2344` and later use its [cache](#the-ahead-of-time-cache), which 
 | [Peak with p99 ≤ 50 ms](#against-cassandra), overwrites and new keys | 10x | 7.4 and 7.9x; 6.8 and 8.9x, at `6bf54a5` and `4c50056` | - | 1x | | **Missed** |
 | [`KV.MGET`](workloads.md#java-client), 3,333 keys/s per node | p99 20 ms | 17.5 and 18.1 ms on 3 nodes | - | - | | Met |
 | [10x overload](workloads.md#overload) | 90% of the peak | 93% or more through the Java client; RESP floods 70 to 131% with 1 B values, and 24 to 62% with 1 KB | - | - | | Met for the Java client; **missed** for most RESP floods |
-| [Convergence](../repair-runs.md#speed) after 2 minutes | 20 s | 11 s for overwrites; 31 and 48 s for new keys, and 36 to 40 s on 12 machines | - | - | | **Missed** for new keys |
+| [Convergence](repair.md#speed) after 2 minutes | 20 s | 11 s for overwrites; 31 and 48 s for new keys, and 36 to 40 s on 12 machines | - | - | | **Missed** for new keys |
 | The same after 10 minutes | 60 s | 16 s for overwrites; beyond the repair rate for new keys | - | - | | **Missed** for new keys |
 | [Cool-down](protections.md#all-protections-on) | 500 ms | 244 to 434 ms in 41 of 45 faults | - | - | | **Missed** in 4 of 45 |
 | [Unacknowledged repair bytes](protections.md#unacknowledged-repair-bytes) per sender | 8 MiB | 0.6 to 1.0 MiB with a slow disk; 1.2 to 2.6 MiB with a stalled one, on 4 nodes | - | - | | Met |

@@ -47,7 +47,7 @@ The fault lasts 60 s in the mixed runs and 120 s in the others. Convergence lies
 - History 2 missed promise 4: 110 unrelated machines were removed from the network 48 s into the fault. That stalled it for
   up to 330 ms, and the p99 of a second, at most 49 ms until then, exceeded 50 ms repeatedly for 40 s.
 - Two of the three 12-server history runs **missed promise 4**, on hosts that stole up to 10% of the CPU; so did `1a09a98` there, at 57 to 60 ms, and [three later runs](../scale.md#the-fourth-series). Their sick node
-  [caught up](../repair-runs.md#speed) on 1.1 million keys in 36 to 40 s by its key count. The p99 after healing was **86 to 143 ms**, and highest while the check read its sample.
+  [caught up](repair.md#speed) on 1.1 million keys in 36 to 40 s by its key count. The p99 after healing was **86 to 143 ms**, and highest while the check read its sample.
 - In the mixed runs promise 4 holds by 3 to 5 ms. The run that missed it changed the priority of the background threads every 5 s, and was slow at both priorities.
 - After the faults end, the p99 is 41 ms for overwrites and **102 ms** for new keys on 120 servers (56 to 70 ms with the slower catch-up and check of history 1 to 4), and **69 to 135 ms** in the mixed runs on 12. Catch-up,
   the spare's transfers and the check all run then.

@@ -1,6 +1,6 @@
 # Recovery runs of the first release
 
-These runs predate the [repair state machine](partition-repair.md).
+These runs predate the [repair state machine](../partition-repair.md).
 
 ## After a forced removal
 
@@ -20,7 +20,7 @@ A node under load repairs 45,000 to 60,000 keys of 1 KB a second, and the larges
 2.06 million keys. After a 2-minute outage, overwrites meet the 20 s target and new keys miss it. A 10-minute outage of new keys
 leaves 6 million, which **cannot converge in 60 s** at this rate; it was not run.
 
-On [12 separate 2-core machines](runs/scale.md) under full load, a node that missed 1.1 million new keys gains about 35,000 a second
+On [12 separate 2-core machines](scale.md) under full load, a node that missed 1.1 million new keys gains about 35,000 a second
 and catches up in 36 to 40 s (`021d53f`). It is short of CPU time, 40% of which goes to that network's tunnels.
 
 Each row is one run of commit `14e5d00`, whose launcher had no inlining option, on JDK 25. Nodes have 2 AMD EPYC cores and take 3,333 writes/s and 333 reads/s each.
