@@ -40,7 +40,7 @@ Unless noted, four nodes and the generator share one 8-core virtual machine and 
   sixth of the writes. The separate machines had a p99 of 26 ms when healthy and 46 ms during the fault.
 - Six nodes on one 8-core machine, split in half for 40 s at 2,000 writes/s, converged in 8 to 9 s. All six JVMs then compile at once.
   After a 15 s split, the write p99 of the next 10 s was **28 to 51 ms** in six runs, and **120 ms** in one run with a check of 20,000 reads/s.
-- The [check](../weir-bench/README.md#convergence) reads one vehicle in 16. Except for overwrites it outlasted the run, so the time is when
+- The [check](../../weir-bench/README.md#convergence) reads one vehicle in 16. Except for overwrites it outlasted the run, so the time is when
   it last saw a copy behind; the repair counters stopped within a second of that.
 
 A node is killed when the phase `outage` begins, and started when `healed` begins:
