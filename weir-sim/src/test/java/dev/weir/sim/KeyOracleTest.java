@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60));
+  private long lastLossNanos = -1;
+  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60), () -> lastLossNanos);
   private long nowNanos = 10 * SECOND_NANOS;
 
   @Test
@@ -102,6 +103,27 @@ class KeyOracleTest {
     nowNanos += 65 * SECOND_NANOS;
     sendPut("a", "first", 1, Set.of(), 0).recordSuperseded();
     assertThat(checkRead("a")).get().asString().contains("superseded value is visible");
+  }
+
+  @Test
+  void acceptsContextOfLowerSequenceUnlessItGotSuperseded() {
+    acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", "second", 1, Set.of("a"), 0), WriteOutcome.OK);
+    WriteAttempt lower = sendPut("c", "first", 1, Set.of("b"), 0);
+    assertThat(checkRead()).isEmpty();
+    lower.recordSuperseded();
+    assertThat(checkRead()).get().asString().contains("missing: put b");
+  }
+
+  @Test
+  void acceptsUnacknowledgedWriteAfterItsDeleteOnlyFromLateRestore() {
+    sendPut("a", "first", 1, Set.of(), 0);
+    acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
+    lastLossNanos = nowNanos + 50 * SECOND_NANOS;
+    nowNanos += 100 * SECOND_NANOS;
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
+    lastLossNanos = nowNanos;
+    assertThat(checkRead("a")).isEmpty();
   }
 
   @Test

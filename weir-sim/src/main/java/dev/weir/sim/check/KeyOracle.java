@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -36,13 +37,16 @@ public final class KeyOracle {
   private static final long WATERMARK_LAG_NANOS = SECONDS.toNanos(12);
 
   private final long graceNanos;
+  private final LongSupplier lastLossNanos;
   private final List<WriteAttempt> attempts = new ArrayList<>();
   private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
 
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-  public KeyOracle(Duration gracePeriod) {
+  /** {@code lastLossNanos} gives the time at which any disk was last lost or restored, or -1. */
+  public KeyOracle(Duration gracePeriod, LongSupplier lastLossNanos) {
+    this.lastLossNanos = lastLossNanos;
     this.graceNanos = gracePeriod.toNanos();
   }
 
@@ -217,6 +221,7 @@ public final class KeyOracle {
   private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
     WriteRecord write = attempt.write;
     if (replacer.write.followsInSequence(write)
+        && !mayAppearLate(attempt, replacer)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
       return true;
@@ -294,6 +299,22 @@ public final class KeyOracle {
             || read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS);
   }
 
+  /** Such an attempt's context can replace the very write that replaced {@code replacer}. */
+  private static boolean isSupersededOnArrival(WriteAttempt attempt, WriteAttempt replacer) {
+    return attempt.outcome == null
+        && !attempt.isSuperseded
+        && replacer.isOkBefore(attempt.interval.startNanos)
+        && replacer.write.followsInSequence(attempt.write);
+  }
+
+  /** A restored disk may hold the only copy of a write, whose replacer has been forgotten since. */
+  private boolean mayAppearLate(WriteAttempt attempt, WriteAttempt replacer) {
+    return attempt.outcome == null
+        && !replacer.write.isPermanent()
+        && lastLossNanos.getAsLong() - replacer.interval.startNanos
+            > getRetentionNanos(replacer.write);
+  }
+
   private static boolean isSameWrite(WriteAttempt left, WriteAttempt right) {
     return left.write.name().equals(right.write.name());
   }
@@ -337,7 +358,9 @@ public final class KeyOracle {
       }
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
-          if (mayReplace(attempts.get(i), attempt) && isAccountedFor(attempts.get(i), visited)) {
+          if (mayReplace(attempts.get(i), attempt)
+              && (isSupersededOnArrival(attempt, attempts.get(i))
+                  || isAccountedFor(attempts.get(i), visited))) {
             accountedAttempts.add(attempt);
             return true;
           }

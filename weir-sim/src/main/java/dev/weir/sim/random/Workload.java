@@ -164,7 +164,7 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod));
+            new KeyOracle(gracePeriod, dataLosses::getLastLossNanos));
     keys.add(tracked);
     return tracked;
   }

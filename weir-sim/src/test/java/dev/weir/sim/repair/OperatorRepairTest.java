@@ -118,7 +118,8 @@ class OperatorRepairTest {
               .third
               .getNode()
               .getScheduler()
-              .submit(WorkClass.COMPARISON, 32 << 10, () -> CompletableFuture.completedFuture(true));
+              .submit(
+                  WorkClass.COMPARISON, 32 << 10, () -> CompletableFuture.completedFuture(true));
     }
 
     throttled.waitUntilWatermarkPasses("key0", throttled.getNowMs());
