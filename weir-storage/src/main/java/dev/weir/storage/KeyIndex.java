@@ -207,6 +207,9 @@ final class KeyIndex {
               }
 
               for (int i = 0; i < states.size(); i++) {
+                if (i % StateCache.PREFETCH_COUNT == 0) {
+                  cache.prefetchEntries(keys, i);
+                }
                 states.set(i, getCurrentState(keys.get(i), states.get(i)));
               }
               return CompletableFuture.completedFuture(states);

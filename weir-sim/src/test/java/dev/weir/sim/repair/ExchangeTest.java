@@ -165,6 +165,14 @@ class ExchangeTest {
     third.replaceDisk(new DiskImage());
     third.start();
     fixture.runSeconds(5);
+    for (int i = 0; i < 1_000; i++) {
+      fixture.storeState(
+          "live" + i,
+          createWrite("writer", 1, fixture.getNowMs() + 500L * i),
+          first,
+          second,
+          third);
+    }
     fixture.storeState("shared", write, third);
     fixture.storeState("shared", createWrite("writer", 2, fixture.getNowMs()), first, second);
     long startBytes = cluster.getNetwork().getSentBytes(TrafficClass.BACKGROUND);

@@ -1,7 +1,6 @@
 package dev.weir.core.repair.exchange;
 
 import dev.weir.core.repair.exchange.ExchangeProtocol.Cursor;
-import dev.weir.core.repair.exchange.ExchangeProtocol.Summary;
 import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import java.util.ArrayList;
@@ -130,11 +129,8 @@ final class BucketTracker {
     return !confirmedBuckets.isEmpty();
   }
 
-  void recordRound(Summary summary, List<BucketDifference> differences, long localWatermarkMs) {
-    Cursor position = summary.position();
-    // The extra versions of a copy that is being refilled are outdated ones.
-    boolean isPeerRefilling = summary.isBehind() && summary.completeTimeMs() < localWatermarkMs;
-    int deferredRoundCount = summary.isBehind() ? PEER_BEHIND_ROUND_COUNT : DEFERRED_ROUND_COUNT;
+  void recordRound(Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
+    int deferredRoundCount = isPeerBehind ? PEER_BEHIND_ROUND_COUNT : DEFERRED_ROUND_COUNT;
     if (position.treeId() != cursor.treeId()) {
       pulledSequences.clear();
     }
@@ -154,9 +150,7 @@ final class BucketTracker {
           mismatches.getOrDefault(bucket.startMs(), NO_MISMATCH).addRound(difference);
       nextMismatches.put(bucket.startMs(), mismatch);
       if (mismatch.hasLasted(
-          isPeerRefilling || difference.missingVersionCount() < 0
-              ? deferredRoundCount
-              : CONFIRMATION_ROUND_COUNT)) {
+          difference.missingVersionCount() < 0 ? deferredRoundCount : CONFIRMATION_ROUND_COUNT)) {
         confirmed.add(bucket);
       }
     }

@@ -172,6 +172,12 @@ public final class Exchange {
           partitionIndex, peer, summary.placementEpoch(), summary.completeTimeMs());
       long keyDeficit = summary.keyCount() - context.store().getKeyCount(partitionIndex);
       long deficitRise = tracker.updateKeyDeficit(keyDeficit);
+      if (summary.isBehind()
+          && summary.completeTimeMs() < context.store().getWatermarkMs(partitionIndex)) {
+        // The peer is refilling its copy, so all buckets differ until it has finished.
+        tracker.skipRound(summary.position(), 0);
+        continue;
+      }
       if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
         if (tracker.hasBacklog()) {
           tracker.skipRound(summary.position(), tracker.getMissingVersionCount() + deficitRise);
@@ -207,14 +213,14 @@ public final class Exchange {
 
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
-    int partitionIndex = summary.position().partitionIndex();
-    tracker.recordRound(summary, differences, context.store().getWatermarkMs(partitionIndex));
+    tracker.recordRound(summary.position(), differences, summary.isBehind());
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
     }
     List<BucketDigest> buckets = tracker.getConfirmedBuckets();
     if (!buckets.isEmpty()) {
+      int partitionIndex = summary.position().partitionIndex();
       startPull(
           tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
     }

@@ -15,10 +15,7 @@ class BucketTrackerTest {
     for (int round = 1; round < 50; round++) {
       var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 1);
       var difference = new BucketDifference(bucket, false, missingVersionCount);
-      tracker.recordRound(
-          new ExchangeProtocol.Summary(new Cursor(0, 1, 1), 0, 0, 0, 0, false, List.of()),
-          List.of(difference),
-          0);
+      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false);
       if (!tracker.getConfirmedBuckets().isEmpty()) {
         return round;
       }
