@@ -62,3 +62,26 @@ fixed time of each transfer probably sets their rate. Large partitions were not 
 
 On a healthy cluster under this load, repair listed and fetched no key in 60 s of new keys. Only the summaries are sent, which take
 under 1 KB/s per node in the simulator's test with 2 partitions.
+
+## Later runs, with the state machine
+
+Each row is one run on seven noisy 2-core virtual machines, linked by tunnels, with the ahead-of-time cache and about 3,333 writes/s per node.
+
+| Fault | Converged after | Promise 3 |
+|---|---|---|
+| All nodes killed and restarted, except one that is removed with `--force --accept-data-loss` | 52 s | Kept |
+| One node killed for 2 minutes, so that it lacks 1.2 million new keys | 68 s | **Missed** |
+
+A restarted node shares its cores with the JVM's compiler for about 25 s, and repairs little meanwhile. It then repaired 28,000 keys of 1 KB
+a second, at a write p99 of 31 ms. On these machines the largest backlog that converges within 60 s of a restart is therefore about 1 million
+keys, and the targets of 20 s after a 2-minute outage and 60 s after a 5-minute outage are missed. After a restart of all nodes under
+load, the last copy counted for reads after 64 s.
+
+To measure an outage, kill a node when the phase `outage` begins, and start it when `healed` begins:
+
+```sh
+weir bench --host HOST:7400 --workload history --rate 23333 --read-rate 2333 --vehicles 233330 --shard-by-slot \
+  --batch-delay-ms 2 --phase warmup:25,outage:120,healed:60 --convergence-share 0.01
+```
+
+On a healthy cluster only the summaries are sent. The [journal](../partition-repair.md) has all runs.

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The reply of {@code CLUSTER SLOTTABLE}: the ranges of {@code CLUSTER SLOTS}, with each address
- * written once. docs/protocol.md has the layout.
+ * written once. weir-client/README.md has the layout.
  */
 public record SlotTable(List<Range> ranges) {
   /** The first replica is the node to try first. Decoded addresses are unresolved. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Buffers one client's input, and parses it in the turns that {@link InputScheduler} grants.
  *
  * <p>An ordered connection that sends too much gets backpressure, as a bulk loader expects, unless
- * it is stalled or the node is contended: see docs/protocol.md. An unordered one multiplexes
+ * it is stalled or the node is contended: see weir-server/README.md. An unordered one multiplexes
  * independent callers with deadlines, so its input is read ahead and shed once it has waited too
  * long.
  *
