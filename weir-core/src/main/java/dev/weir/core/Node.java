@@ -100,7 +100,7 @@ public final class Node {
   public void start() {
     topology.start();
     operations.start();
-    scheduler.start();
+    scheduler.start(() -> repair.getCatchUp().countPartitionsNotCaughtUp() > 0);
     health.start();
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();

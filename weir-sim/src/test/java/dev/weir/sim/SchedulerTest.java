@@ -44,6 +44,7 @@ class SchedulerTest {
   private long syncLatencyNanos = 1_000_000;
   private long pendingSyncMs;
   private double maintenanceBacklog;
+  private boolean isCatchingUp;
   private Scheduler scheduler;
 
   @Test
@@ -201,6 +202,20 @@ class SchedulerTest {
   }
 
   @Test
+  void keepsRecoveryRateWhileLoopOfCatchingUpNodeLags() {
+    isCatchingUp = true;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startLoopLag();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(3));
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 50 * MIB);
+  }
+
+  @Test
   void smallHandoffStepsDoNotStarveCatchUpWhileLoopLags() {
     startScheduler(Map.of());
     startForegroundWrites();
@@ -315,7 +330,7 @@ class SchedulerTest {
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false)));
-    scheduler.start();
+    scheduler.start(() -> isCatchingUp);
   }
 
   /** Returns a store with the only two methods that the scheduler calls. */

@@ -1,6 +1,7 @@
 package dev.weir.core.scheduler;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sets the rates of background work by three rules (journal/background-slices.md).
@@ -9,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
  *   <li>Recovery has a guaranteed rate, which falls only while the delay exceeds the latency limit.
- *       A slow disk ends it.
+ *       It does not fall on a node that is catching up, for which no quorum waits. A slow disk ends
+ *       it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -77,7 +79,7 @@ final class RateController {
   }
 
   /** A delay counts only if two intervals in a row have it, so a short pause changes no rate. */
-  void closeInterval(Interval interval) {
+  void closeInterval(Interval interval, BooleanSupplier isCatchingUp) {
     meanUsedBytesPerSecond += MEAN_WEIGHT * (interval.usedBytesPerSecond - meanUsedBytesPerSecond);
     meanClientBytesPerSecond +=
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
@@ -87,7 +89,7 @@ final class RateController {
     guaranteedBytesPerSecond =
         Math.max(
             MIN_RECOVERY_FLOOR_FACTOR * floorBytesPerSecond,
-            delayNanos > limitNanos
+            delayNanos > limitNanos && !isCatchingUp.getAsBoolean()
                 ? Math.min(guaranteedBytesPerSecond, meanUsedBytesPerSecond) / 2
                 : Math.min(
                     guaranteedBytesPerSecond + INCREASE_BYTES_PER_SECOND,

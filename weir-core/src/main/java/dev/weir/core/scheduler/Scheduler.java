@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public final class Scheduler {
   public static final List<Setting<?>> SETTINGS = List.of(MAX_RATE, FLOOR_RATE, LATENCY_LIMIT);
 
   /** Bounds the cost of the running steps. The event loop bounds their share of its own time. */
-  private static final long MAX_RUNNING_BYTES = 4 << 20;
+  private static final long MAX_RUNNING_BYTES = 16 << 20;
 
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
@@ -91,6 +92,7 @@ public final class Scheduler {
   private final Map<Priority, TokenBucket> buckets = new EnumMap<>(Priority.class);
   private final List<ClassQueue> queues;
 
+  private BooleanSupplier isCatchingUp = () -> false;
   private long runningBytes;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
@@ -116,7 +118,9 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  public void start() {
+  /** {@code isCatchingUp} tells whether this node has copies that count for no quorum yet. */
+  public void start(BooleanSupplier isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
     startInterval();
     loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
   }
@@ -329,7 +333,8 @@ public final class Scheduler {
             intervalBytes / elapsedSeconds,
             intervalClientBytes / elapsedSeconds,
             Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
-            lagNanos.getAverage()));
+            lagNanos.getAverage()),
+        isCatchingUp);
     startInterval();
   }
 

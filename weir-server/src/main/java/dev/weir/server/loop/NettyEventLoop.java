@@ -43,7 +43,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /**
-   * Background tasks get this long in each pass, or half of the foreground's time if that is more.
+   * Background tasks get this long in each pass, or twice the foreground's time if that is more.
    */
   private static final long BACKGROUND_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -127,7 +127,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     runQueuedTasks();
     if (!backgroundTasks.isEmpty()) {
       runBackgroundTasks(
-          Math.max(BACKGROUND_SLICE_NANOS, (System.nanoTime() - busySinceNanos) / 2));
+          Math.max(BACKGROUND_SLICE_NANOS, 2 * (System.nanoTime() - busySinceNanos)));
     }
     passCount++;
     return startNanos;
