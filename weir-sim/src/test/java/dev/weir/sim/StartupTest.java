@@ -75,6 +75,18 @@ class StartupTest {
     assertThat(cluster.waitForResponse(writes.get(1_999)).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
+  @Test
+  void slowEventLoopRefusesEarlier() {
+    cluster.isolateHost(host);
+    Response<WriteOutcome> write = cluster.submitWrite(host, KEY, "a");
+    cluster.runFor(Duration.ofMillis(500));
+    host.getLoop().pause();
+    cluster.runFor(Duration.ofMillis(400));
+    host.getLoop().resume();
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(write.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
   /** One after the other, the two round trips would exceed the deadline. */
   @Test
   void clockIsSampledWhileRingIsFetched() {

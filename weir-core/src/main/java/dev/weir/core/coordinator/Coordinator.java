@@ -89,8 +89,8 @@ public final class Coordinator {
     readAdmission = new Admission("reads", maxRequestCount, Long.MAX_VALUE);
     var stalledReads = new Admission("stalled reads", MAX_STALLED_READ_COUNT, Long.MAX_VALUE);
     readResources = new ReadResources(readAdmission, stalledReads, readBudget, readRepair);
-    waitingWrites = new StartupQueue(context.loop(), writeAdmission, this::isAwaitingViewOrClock);
-    waitingReads = new StartupQueue(context.loop(), readAdmission, this::isAwaitingView);
+    waitingWrites = new StartupQueue(dispatcher, writeAdmission, this::isAwaitingViewOrClock);
+    waitingReads = new StartupQueue(dispatcher, readAdmission, this::isAwaitingView);
     writeMetrics = new RequestMetrics(context.loop());
     readMetrics = new RequestMetrics(context.loop());
     startNanos = context.loop().getNanos();
@@ -217,6 +217,11 @@ public final class Coordinator {
     sequenceReader.readSequences(view, keys, timeoutNanos, callback);
   }
 
+  /** Returns whether a request would be refused because it has waited too long. */
+  public boolean isExpired(long deadlineStartNanos, long nowNanos) {
+    return dispatcher.margin.isExpired(deadlineStartNanos + timeoutNanos, nowNanos);
+  }
+
   /** Returns how many writes, or reads, can be in flight now without one being refused. */
   public int getAdmissionLimit() {
     return Math.min(writeAdmission.getCountLimit(), readAdmission.getCountLimit());
@@ -283,14 +288,15 @@ public final class Coordinator {
       ResultCallback<T> callback) {
     admission.checkCapacity();
     long nowNanos = context.loop().getNanos();
-    if (nowNanos - deadlineStartNanos >= timeoutNanos) {
+    if (isExpired(deadlineStartNanos, nowNanos)) {
       throw new RefusedException(
           ErrorCode.OVERLOADED,
           "the request waited "
               + NANOSECONDS.toMillis(nowNanos - deadlineStartNanos)
               + " ms to start");
     }
-    return new Operation.Start<>(key, view, nowNanos, deadlineStartNanos + timeoutNanos, callback);
+    return new Operation.Start<>(
+        key, view, nowNanos, deadlineStartNanos + timeoutNanos, /* needsMargin= */ true, callback);
   }
 
   ClusterView getServingView(Key key) {

@@ -142,7 +142,8 @@ public final class DirectService {
     if (nowNanos - receivedNanos >= timeoutNanos) {
       throw createRefusal("it waited too long to start");
     }
-    return new Operation.Start<>(key, view, nowNanos, nowNanos + timeoutNanos, callback);
+    return new Operation.Start<>(
+        key, view, nowNanos, nowNanos + timeoutNanos, /* needsMargin= */ false, callback);
   }
 
   /** An old disk that has heard from no peer would both give and accept a stamp that is too low. */

@@ -33,6 +33,7 @@ final class Dispatcher {
   final Topology topology;
   final PeerHealth health;
   final FallbackSelector fallbacks;
+  final DeadlineMargin margin;
   private final Long2ObjectOpenHashMap<Attempt> pendingAttempts = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
 
@@ -48,6 +49,9 @@ final class Dispatcher {
     this.topology = topology;
     this.health = health;
     this.fallbacks = new FallbackSelector(context, health);
+    this.margin =
+        new DeadlineMargin(
+            context.loop(), MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)));
     this.nextRequestId = context.loop().getRandom().nextLong();
   }
 
@@ -139,7 +143,7 @@ final class Dispatcher {
   private void scheduleTick() {
     if (!isTimerScheduled && !operations.isEmpty()) {
       isTimerScheduled = true;
-      context.loop().schedule(TICK_NANOS, this::runTick);
+      margin.scheduleTimer(TICK_NANOS, this::runTick);
     }
   }
 

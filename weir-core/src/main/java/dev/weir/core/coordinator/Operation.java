@@ -22,9 +22,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: a node has at most one attempt, so none counts twice. The callback runs once.
  */
 abstract sealed class Operation<T> permits WriteOperation, ReadOperation, DirectWrite, DirectRead {
-  /** What all operations have in common at their start. */
+  /**
+   * What all operations have in common at their start.
+   *
+   * @param needsMargin whether {@code deadlineNanos} is close to the client's own deadline
+   */
   record Start<T>(
-      Key key, ClusterView view, long nowNanos, long deadlineNanos, ResultCallback<T> callback) {}
+      Key key,
+      ClusterView view,
+      long nowNanos,
+      long deadlineNanos,
+      boolean needsMargin,
+      ResultCallback<T> callback) {}
 
   final Dispatcher dispatcher;
   final Key key;
@@ -33,6 +42,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
   ClusterView view;
   Placement placement;
   private final long deadlineNanos;
+  private final boolean needsMargin;
   private @Nullable ResultCallback<T> callback;
 
   Operation(Dispatcher dispatcher, Start<T> start) {
@@ -42,6 +52,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
     placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
     startNanos = start.nowNanos();
     deadlineNanos = start.deadlineNanos();
+    needsMargin = start.needsMargin();
     callback = start.callback();
   }
 
@@ -68,7 +79,9 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
   }
 
   final boolean isOverdue(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0;
+    return needsMargin
+        ? dispatcher.margin.isExpired(deadlineNanos, nowNanos)
+        : nowNanos - deadlineNanos >= 0;
   }
 
   final void advanceIfActive(long nowNanos) {

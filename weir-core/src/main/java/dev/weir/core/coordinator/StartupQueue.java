@@ -4,6 +4,7 @@ import dev.weir.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * <p>Thread ownership: the event loop.
  */
 final class StartupQueue {
-  private static final long POLL_INTERVAL_MS = 5;
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /**
    * A cold process takes up to a second to start a full queue, and would send no reply meanwhile.
@@ -23,19 +24,23 @@ final class StartupQueue {
   private record Entry(long deadlineNanos, int sizeBytes, Runnable request) {}
 
   private final EventLoop loop;
+  private final DeadlineMargin margin;
   private final Admission admission;
   private final BooleanSupplier isStarting;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private boolean isTimerScheduled;
 
-  StartupQueue(EventLoop loop, Admission admission, BooleanSupplier isStarting) {
-    this.loop = loop;
+  StartupQueue(Dispatcher dispatcher, Admission admission, BooleanSupplier isStarting) {
+    this.loop = dispatcher.context.loop();
+    this.margin = dispatcher.margin;
     this.admission = admission;
     this.isStarting = isStarting;
   }
 
   boolean mustWait(long deadlineNanos) {
-    return isStarting.getAsBoolean() && loop.getNanos() - deadlineNanos < 0 && !admission.isFull();
+    return isStarting.getAsBoolean()
+        && !margin.isExpired(deadlineNanos, loop.getNanos())
+        && !admission.isFull();
   }
 
   /** Runs {@code request} when the start has finished, or at {@code deadlineNanos}. */
@@ -48,7 +53,7 @@ final class StartupQueue {
   private void scheduleTimer() {
     if (!isTimerScheduled && !entries.isEmpty()) {
       isTimerScheduled = true;
-      loop.scheduleMillis(POLL_INTERVAL_MS, this::releaseRequests);
+      margin.scheduleTimer(POLL_INTERVAL_NANOS, this::releaseRequests);
     }
   }
 
@@ -59,7 +64,7 @@ final class StartupQueue {
     for (int remaining = entries.size(); remaining > 0; remaining--) {
       Entry entry = entries.removeFirst();
       boolean isReleased =
-          nowNanos - entry.deadlineNanos() >= 0
+          margin.isExpired(entry.deadlineNanos(), nowNanos)
               || (!isStillStarting && releasedEntries.size() < MAX_RELEASE_COUNT);
       (isReleased ? releasedEntries : entries).add(entry);
     }

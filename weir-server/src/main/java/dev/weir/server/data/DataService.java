@@ -65,6 +65,10 @@ public final class DataService {
     coordinator.write(request, receivedNanos, deadlineStartNanos, callback);
   }
 
+  public boolean isExpired(long deadlineStartNanos, long nowNanos) {
+    return coordinator.isExpired(deadlineStartNanos, nowNanos);
+  }
+
   public void read(
       Key key,
       boolean allowsStale,

@@ -247,8 +247,7 @@ final class DataCommands {
 
     @Override
     boolean isExpired(long nowNanos) {
-      return command != Command.KV_LOCAL
-          && nowNanos - getDeadlineStartNanos() >= session.deadlines.timeoutNanos();
+      return command != Command.KV_LOCAL && service.isExpired(getDeadlineStartNanos(), nowNanos);
     }
 
     long getDeadlineStartNanos() {

@@ -159,7 +159,7 @@ record DirectCommands(DataCommands data, DataService service) {
 
     @Override
     boolean isExpired(long nowNanos) {
-      return nowNanos - call.receipt.receivedNanos() >= session.deadlines.timeoutNanos();
+      return service.isExpired(call.receipt.receivedNanos(), nowNanos);
     }
 
     @Override
