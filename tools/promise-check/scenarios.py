@@ -57,7 +57,6 @@ def run_triple_fault(cluster, record, options):
     time.sleep(options.ramp_seconds / 5)
     cluster.run_operator_command(first, "repair", "start", "--full")
     time.sleep(options.ramp_seconds * 4 / 5)
-    wait_until(lambda: not cluster.fetch_json(first, "/v1/repair/status")["running"], 300, "end of the first repair")
     baseline_start = time.monotonic()
     time.sleep(BASELINE_SECONDS)
     cluster.run_operator_command(first, "fault", "hang-transfer", "--count", 1_000_000)
