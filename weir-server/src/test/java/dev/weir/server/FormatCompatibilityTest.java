@@ -127,7 +127,7 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-1-tagged.zip"})
+  @ValueSource(strings = {"format-1.zip", "format-1-tagged.zip", "format-2.zip"})
   void readsArchivedDataDirectories(String archiveName, @TempDir Path directory) throws Exception {
     hasTags = !archiveName.equals("format-1.zip");
     extractArchive(archiveName, directory);
@@ -203,7 +203,7 @@ class FormatCompatibilityTest {
     try (var output = new ZipOutputStream(Files.newOutputStream(archive, CREATE_NEW));
         Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-        if (!file.getFileName().toString().startsWith("LOG")) {
+        if (!file.getFileName().toString().startsWith("LOG") && !file.endsWith("reserve")) {
           output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
           Files.copy(file, output);
         }
