@@ -69,12 +69,14 @@ The watermark's own lag is about as long as the shortened grace periods, which h
 
 ## What it found in the new code
 
-Each failed one seed in 1,000 to 10,000.
+Each failed one seed in 1,000 to 100,000.
 
 | Bug | Fix | Test |
 |---|---|---|
 | A forced removal banned the last copy. An overwrite raised the change sequence of an unresolved bucket, so the sync lag looked small. | The lag follows the first round in which each bucket differed. | `SyncLagTest` |
 | A node that had lost data saw no risk in removing a member that its stale view lacked. | Any unconfirmed name is a risk, and a newer view keeps the loss open. | `StaleViewRemovalTest` |
+| A forced removal banned the last copy of a hint, whose age omitted its holder's suspension. | A holder compares with the time at which it first heard of the loss. | `DataLossCheckTest` |
+| A former replica counted as confirmed before its data had become a hint. | All members answer in one view, and a change of ownership restarts the confirmation. | `DataLossCheckTest` |
 | A value written under fast clocks returned after it was replaced. | A value ends at its bound; see `markers-and-bounds.md`. | `ClockSkewTest` |
 | A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `StampClockTest` |
 | A forward step of most clocks freed a live value whose coordinator had a lagging stamp clock. | Freeing follows a step at 5%. A process that starts under fast clocks can still free such a value early, by at most the lag. | `ClockSkewTest` |
@@ -101,5 +103,11 @@ writer could be expired at once. The test had no writer, and no fault stopped bo
   before its handoff, no check can refuse. The simulation counts that as two lost disks.
 - A restarted sequence can get `OK` through one coordinator while the next gets `SUPERSEDED` through another, until all know the horizon.
   The oracle requires only that a value which a quorum read has shown stays.
+- A restored disk can hold the only copy of a write that was never acknowledged. If a higher sequence was a delete or had a TTL, and has
+  been forgotten, that write then shows. One seed in about 100,000 did this, and the oracle now accepts exactly that case.
+- A write that got `UNAVAILABLE` can apply its context although its own value is superseded, which can leave a key without any value.
+- Open, one seed in about 100,000: a superseded write with a context is acknowledged before its lookup on two replicas, and misses the third.
+  It leaves no version, so the exchange does not notice that it replaced a value below the watermark. Quorum reads agree, but the third
+  replica keeps that value, presumably until a read or a full repair.
 - Two nodes that both started empty, and have reached no other, refuse writes: neither has the stamp clock.
 - While all replicas refuse writes, fallbacks reach the sibling limit for a key whose writers cannot read it. The error now names that cause.

@@ -18,6 +18,7 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private static final long POLL_INTERVAL_MS_PER_MEMBER = 40;
 
   private static final long MIN_POLL_INTERVAL_MS = 250;
+  private static final int MAX_REMEMBERED_LOSS_COUNT = 10_000;
 
   /** {@code confirmedLineageId} is null while a member is unconfirmed. */
   record Saved(@Nullable Long confirmedLineageId) {}
@@ -58,7 +60,7 @@ public final class LastCopyTracker implements DataLossCheck {
   /** The reasons why the node in the request may hold a last copy. */
   private record Risks(int notCaughtUpPartitionCount, boolean unconfirmed) {}
 
-  /** Lists the nodes that may hold data, older than the argument in ms, that an owner lacks. */
+  /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
   private static final Command<Long, Holders> LIST_HOLDERS =
       Command.ofJson("list-holders", Long.class, Holders.class);
 
@@ -66,10 +68,12 @@ public final class LastCopyTracker implements DataLossCheck {
       Command.ofJson("get-risks", NodeId.class, Risks.class);
 
   private static final class Loss {
+    final long id;
     final long nanos;
     final Set<NodeId> confirmedNodes = new HashSet<>();
 
-    Loss(long nanos) {
+    Loss(long id, long nanos) {
+      this.id = id;
       this.nanos = nanos;
     }
   }
@@ -81,6 +85,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private final HintAge hintAge;
   private final SyncAge syncAge;
   private final BlobWriter<Saved> blob;
+  private final Map<Long, Long> firstQueryNanosByLossId = new HashMap<>();
   private @Nullable Loss loss;
   private @Nullable ClusterView lastView;
 
@@ -108,7 +113,7 @@ public final class LastCopyTracker implements DataLossCheck {
   public void start() {
     hintAge.start();
     syncAge.start();
-    fanOut.registerCommand(LIST_HOLDERS, ageMs -> completedFuture(listHolders(ageMs)));
+    fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
     fanOut.registerCommand(GET_RISKS, node -> completedFuture(getRisks(node)));
     context.store().addDataLossListener(partitionIndex -> recordLoss());
     membership.addListener(this::followView);
@@ -195,19 +200,27 @@ public final class LastCopyTracker implements DataLossCheck {
     return new Risks((int) notCaughtUpCount, loss != null && !loss.confirmedNodes.contains(node));
   }
 
-  private Holders listHolders(long ageMs) {
+  /** Counts from the first query: an age from another node's clock would ignore a suspension. */
+  private Holders listHolders(long lossId) {
+    long nowNanos = context.loop().getNanos();
+    if (firstQueryNanosByLossId.size() > MAX_REMEMBERED_LOSS_COUNT) {
+      firstQueryNanosByLossId.clear(); // This only delays the confirmations.
+    }
+    long ageMs =
+        TimeUnit.NANOSECONDS.toMillis(
+            nowNanos - firstQueryNanosByLossId.computeIfAbsent(lossId, id -> nowNanos));
     List<NodeId> nodes = new ArrayList<>();
     repair
         .getSyncLagsMs()
         .forEach(
             (peer, lagMs) -> {
-              if (lagMs > ageMs) {
+              if (lagMs >= ageMs) {
                 nodes.add(peer);
               }
             });
     // A transfer target acknowledges writes, but neither hands them off nor is compared with a
     // replica.
-    if (hintAge.getAgeMs() > ageMs
+    if (hintAge.getAgeMs() >= ageMs
         || requireView().getTransferringPlacements().stream()
             .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
       nodes.add(context.selfId());
@@ -231,6 +244,12 @@ public final class LastCopyTracker implements DataLossCheck {
       return;
     }
     if (previous != null) {
+      if (!previous
+          .getOwnedPartitions(context.selfId())
+          .equals(view.getOwnedPartitions(context.selfId()))) {
+        // The earlier deliveries and syncs covered other partitions.
+        firstQueryNanosByLossId.clear();
+      }
       boolean hasMoved =
           previous.hasAddressConflict(context.self()) && !view.hasAddressConflict(context.self());
       boolean isVoter =
@@ -250,7 +269,7 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private void recordLoss() {
-    loss = new Loss(context.loop().getNanos());
+    loss = new Loss(context.loop().getRandom().nextLong(), context.loop().getNanos());
     blob.requestWrite();
   }
 
@@ -276,11 +295,15 @@ public final class LastCopyTracker implements DataLossCheck {
     return ageMs < 0
         ? completedFuture(null)
         : fanOut
-            .callMembers(view, LIST_HOLDERS, ageMs, QUERY_TIMEOUT_MS)
+            .callMembers(view, LIST_HOLDERS, tracked.id, QUERY_TIMEOUT_MS)
             .thenAccept(result -> recordHolders(view, tracked, result.responses()));
   }
 
   private void recordHolders(ClusterView view, Loss tracked, Map<NodeId, Holders> responses) {
+    // With different views, a member or one of its partitions may be in no response.
+    if (responses.values().stream().anyMatch(it -> it.viewEpoch() != view.getEpoch())) {
+      return;
+    }
     Set<NodeId> confirmed = new HashSet<>(responses.keySet());
     responses.values().forEach(holders -> holders.nodes().forEach(confirmed::remove));
     for (Placement placement : view.getPlacements()) {
@@ -290,9 +313,7 @@ public final class LastCopyTracker implements DataLossCheck {
       }
     }
     tracked.confirmedNodes.addAll(confirmed);
-    // A newer view may have a member that this one lacks.
-    if (listUnconfirmedNodes().isEmpty()
-        && responses.values().stream().allMatch(it -> it.viewEpoch() <= view.getEpoch())) {
+    if (listUnconfirmedNodes().isEmpty()) {
       loss = null;
       blob.requestWrite();
     }

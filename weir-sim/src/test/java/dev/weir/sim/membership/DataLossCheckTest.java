@@ -1,7 +1,9 @@
 package dev.weir.sim.membership;
 
 import static dev.weir.core.metadata.ClusterOperationException.Code.REFUSED;
+import static dev.weir.sim.membership.StaleViewRemovalTest.VIEW_MESSAGE_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.sim.SimulatedCluster;
@@ -16,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A write is on two nodes. One loses its disk, and an operator tries to give up the other. */
 class DataLossCheckTest {
   private static final String KEY = "key0";
+  private static final int HINT_OFFER_MESSAGE_ID = 80;
 
   private final ClusterDriver driver =
       new ClusterDriver(SimulatedCluster.builder().nodeCount(7).partitionCount(1));
@@ -57,6 +60,53 @@ class DataLossCheckTest {
       assertThat(driver.expectFailure(REFUSED, it -> it.replaceNode(holder.getId(), spare, dryRun)))
           .contains(expectedReason, "--accept-data-loss");
     }
+  }
+
+  @Test
+  void suspensionOfTheHolderDoesNotMakeItsHintLookNewerThanTheLoss() {
+    SimulatedHost holder = getHost(3);
+    SimulatedHost erased = getHost(4);
+    writeToPair(holder, erased);
+    holder.getLoop().suspend();
+    erased.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != HINT_OFFER_MESSAGE_ID);
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(30));
+    holder.getLoop().resume();
+
+    assertForcedRemovalStaysRefused(holder);
+  }
+
+  @Test
+  void formerReplicaWithStaleViewIsNotConfirmed() {
+    SimulatedHost holder = getHost(0);
+    NodeId holderId = holder.getId();
+    cluster.callNode(holder, node -> node.getOperations().hangTransfers(null, 1));
+    cluster.callNode(holder, node -> node.getOperations().removeNode(holderId, false, false));
+    SimulatedHost erased = getHost(3);
+    writeToPair(holder, erased);
+    cluster.callNode(getHost(1), node -> node.getOperations().healTransfers());
+    cluster.runUntil(() -> !cluster.getPlacement(KEY).isOwner(holderId), Duration.ofSeconds(60));
+    erased.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> !receiver.equals(holderId) || !VIEW_MESSAGE_IDS.contains(id));
+    erased.start();
+
+    assertForcedRemovalStaysRefused(holder);
+  }
+
+  private void assertForcedRemovalStaysRefused(SimulatedHost holder) {
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThatThrownBy(
+            () ->
+                cluster.callNode(
+                    getHost(1),
+                    node -> node.getOperations().removeNode(holder.getId(), true, false)))
+        .hasMessageContaining("possible loss");
   }
 
   @ParameterizedTest

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StaleViewRemovalTest {
   /** Ring announcements, ring pulls and Raft. */
-  private static final List<Integer> VIEW_MESSAGE_IDS = List.of(20, 21 + 128, 25);
+  static final List<Integer> VIEW_MESSAGE_IDS = List.of(20, 21 + 128, 25);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
