@@ -77,6 +77,7 @@ Each failed one seed in 1,000 to 100,000.
 | A node that had lost data saw no risk in removing a member that its stale view lacked. | Any unconfirmed name is a risk, and a newer view keeps the loss open. | `StaleViewRemovalTest` |
 | A forced removal banned the last copy of a hint, whose age omitted its holder's suspension. | A holder compares with the time at which it first heard of the loss. | `DataLossCheckTest` |
 | A former replica counted as confirmed before its data had become a hint. | All members answer in one view, and a change of ownership restarts the confirmation. | `DataLossCheckTest` |
+| An erased member took itself for a new one, on the word of one peer with a stale view. | It needs a majority of the voters. | `DataLossCheckTest` |
 | A value written under fast clocks returned after it was replaced. | A value ends at its bound; see `markers-and-bounds.md`. | `ClockSkewTest` |
 | A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `StampClockTest` |
 | A forward step of most clocks freed a live value whose coordinator had a lagging stamp clock. | Freeing follows a step at 5%. A process that starts under fast clocks can still free such a value early, by at most the lag. | `ClockSkewTest` |

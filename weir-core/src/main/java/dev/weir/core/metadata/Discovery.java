@@ -8,10 +8,12 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +65,7 @@ final class Discovery {
   private final ViewGossip gossip;
   private final Map<NodeId, Announcement> unjoined = new TreeMap<>();
   private final Map<NodeId, NodeDescriptor> contacts = new LinkedHashMap<>();
+  private final Set<NodeId> unawareResponders = new HashSet<>();
   private List<NodeId> clusterVoters = List.of();
   private @Nullable String problem;
 
@@ -188,7 +191,11 @@ final class Discovery {
                   + context.selfId());
       case UNKNOWN -> {
         problem = null;
-        views.isNewMember = true;
+        // A single responder may have a view from before this node was added.
+        unawareResponders.add(responder);
+        views.isNewMember |=
+            2 * clusterVoters.stream().filter(unawareResponders::contains).count()
+                > clusterVoters.size();
       }
     }
   }

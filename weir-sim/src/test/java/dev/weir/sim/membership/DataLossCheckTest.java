@@ -99,6 +99,33 @@ class DataLossCheckTest {
     assertForcedRemovalStaysRefused(holder);
   }
 
+  @Test
+  void peerWithStaleViewDoesNotMakeErasedMemberLookNew() {
+    SimulatedHost holder =
+        cluster.getHosts().stream()
+            .filter(
+                host ->
+                    cluster.getView().getControl().voters().stream()
+                        .noneMatch(voter -> voter.node().equals(host.getId())))
+            .findFirst()
+            .orElseThrow();
+    cluster.isolateHost(holder);
+    SimulatedHost erased = cluster.addHost();
+    cluster.isolateHost(holder);
+    cluster.callNode(
+        getHost(1), node -> node.getOperations().addNodes(List.of(erased.getId()), false));
+    erased.replaceDisk(new DiskImage());
+    cluster.isolateHost(erased);
+    cluster.getNetwork().unblockLink(holder.getId(), erased.getId());
+    cluster.getNetwork().unblockLink(erased.getId(), holder.getId());
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    holder.crash();
+    cluster.getNetwork().heal();
+
+    assertForcedRemovalStaysRefused(holder);
+  }
+
   private void assertForcedRemovalStaysRefused(SimulatedHost holder) {
     cluster.runFor(Duration.ofSeconds(15));
     assertThatThrownBy(
