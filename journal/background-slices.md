@@ -10,7 +10,7 @@ resources were the event loop's time and the two cores. Catch-up held the loop f
 - `EventLoop.executeBackground` is a second queue. Scheduler steps, frames of background connections and completions of background
   readers go through it. A pass runs it for 1 ms, or for twice the foreground's time, and a foreground completion overtakes it between two tasks.
 - A finished sync is answered at once. Before, it waited for the next 2 ms tick.
-- Scan and repair threads run at nice 10 and the compilers at nice 7, through the JVM's own priority mapping.
+- Scan and repair threads run at nice 10, through the JVM's own priority mapping.
 - One AIMD limit follows the foreground's delay. Recovery has a guaranteed rate. Routine work gets a share of the limit that falls
   with the clients' rate. The modes, the far-behind state and the queue states are gone.
 
@@ -33,7 +33,7 @@ The healing phases of the first three rows include the convergence check's reads
 - **Slices and immediate completions lowered the median by 1 to 3 ms, and not the p99.** That run lacked the cache, so it does not isolate them.
 - **Removing the tick was a wrong guess.** Every extra packet costs tunnel CPU time, and every extra wake-up waits for the host.
 - **The loop waited for a core.** `schedstat` showed it running 40 to 60% of the time and runnable for another 35 to 55%, although the machine had idle time.
-  That is why priorities helped where slices did not. Nice 7 has a weight of 215 against 1,024; `SCHED_IDLE`, which delayed safepoints by seconds, has 3.
+  That is why priorities helped where slices did not. Nice 10 has a weight of 110 against 1,024; `SCHED_IDLE`, which delayed safepoints by seconds, has 3.
 - **The first 20 s of a fault set its p99.** Later seconds have 16 to 22 ms. Compiler threads take 10 to 22% of a core during the fault. Compiling without
   uncommon traps (`PerMethodTrapLimit=0`) did not help: its seconds ranged from 20 to 137 ms. With one replica out, every pause of either other one reaches the client.
 
@@ -45,3 +45,4 @@ The healing phases of the first three rows include the convergence check's reads
   No quorum waits for a node that is catching up, so the guarantee does not fall there.
 - A slice of half the foreground's time made a forced removal take 56 s; twice that time, with 16 MiB of running steps, took 37 s.
 - Maintenance first shared the routine rate, which falls as its work grows. Rows of expired keys accumulated. It now has the whole limit.
+- Compilers at nice 7 slowed a cold start. After a restart of all nodes, four pairs of runs had 15 to 17 bad seconds with it and 9 to 13 without. They keep the normal priority.
