@@ -7,6 +7,7 @@ import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.AdminClient;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
+import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.cli.fault.ContinuousRepair;
 import dev.weir.cli.fault.HostFault;
 import dev.weir.cli.local.ClusterOptions;
@@ -96,8 +97,8 @@ final class TrainingRun {
       loads.forEach(each -> each.setWriteRate(config.writeRate));
 
       injectFaults(recorded, admin);
-      admin.post("/v1/nodes/" + spare.name() + "/add");
-      admin.post("/v1/nodes/n2/remove");
+      postUntilAccepted(admin, "/v1/nodes/" + spare.name() + "/add");
+      postUntilAccepted(admin, "/v1/nodes/n2/remove");
       runWithMonitoring(admin, 2);
       // Only the check's local reads matter here, so its verdict is not awaited.
       var unused = load.checkConvergence(config.writeRate * 2);
@@ -138,6 +139,22 @@ final class TrainingRun {
     Polling.sleep(STEP_DURATION);
     faults.forEach(HostFault::heal);
     Polling.sleep(STEP_DURATION);
+  }
+
+  /** On a slow host, a node may be unreachable for a moment, and the ring change is refused. */
+  private static void postUntilAccepted(AdminClient admin, String path) {
+    long deadlineNanos = System.nanoTime() + NODE_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        admin.post(path);
+        return;
+      } catch (RequestRefusedException e) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+        Polling.sleep(STEP_DURATION);
+      }
+    }
   }
 
   private static void runWithMonitoring(AdminClient admin, int stepCount) {
