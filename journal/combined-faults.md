@@ -89,6 +89,15 @@ Each failed one seed in 1,000 to 100,000.
 Keeping the dot failed an existing test, which exposed one more bug: the copy with the refused times won the merge, so an `OK` write with a
 writer could be expired at once. The test had no writer, and no fault stopped both clocks together. Both now do.
 
+## Runs
+
+A seed took 0.21 CPU-seconds on a busy host. Successive builds failed 4 of 10,000 seeds, 2 of 15,000, 1 of 15,000 and 6 of 45,000.
+The last build failed 1 of 6,000. These kinds of failure are open, besides the divergence under the limits below:
+
+- A quorum read shows a value more than 5 s after its expiry. In one trace, all nodes had lost power and the coordinator had started empty.
+- A coordinator that had just resumed from a suspension, and reached only a peer with a wrong clock, gave a value an expiry time that
+  was at least 8 s early. It is not known whether a read would have hidden the value.
+
 ## Wrong guesses
 
 - **That overlapping faults last as long as each was drawn.** The first to end healed the shared links and disks, so long outages were rare.
