@@ -92,7 +92,8 @@ writer could be expired at once. The test had no writer, and no fault stopped bo
 ## Runs
 
 A seed took 0.21 CPU-seconds on a busy host. Successive builds failed 4 of 10,000 seeds, 2 of 15,000, 1 of 15,000 and 6 of 45,000.
-The last build failed 1 of 6,000. These kinds of failure are open, besides the divergence under the limits below:
+The last build failed 1 of 6,000. The divergence under the limits below remained, and so did two failures whose fixes are in
+`stamp-clock.md`:
 
 - A quorum read shows a value more than 5 s after its expiry. In one trace, all nodes had lost power and the coordinator had started empty.
 - A coordinator that had just resumed from a suspension, and reached only a peer with a wrong clock, gave a value an expiry time that

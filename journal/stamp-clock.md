@@ -54,6 +54,15 @@ idle traffic was 1.09 KB/s per node, above the tested limit of 1 KB/s. Reports n
   crashed within 10 s of the formation and lost their stamp clocks.
 - *A copy that has not advanced since its start and finds a peer ahead may be an old disk.* So is any restarted replica whose peers finish a
   step first, and it offered its whole partition. A peer that was once seen not to be ahead is now exempt.
+- *One peer's new sample tells a suspension from a forward step.* A node that resumed after 9 s reached only a peer whose clock had been set
+  back. That sample had not advanced, so the node kept its samples from before the suspension. They overruled its correct clock, and a write
+  got an expiry time that was 9 s early. Testing for a change in either direction would still fail if the peer's clock is slow by the length
+  of the suspension. Now no sample outlives a possible suspension.
+- *Only a process that resumed its stamp clock from disk has to look for an outage.* After an outage of all nodes, a node with an empty disk
+  adopted a peer's lagging clock. The peers record the outage only at their first read or horizon, so until then that node showed expired
+  values. Recording it whenever a peer sends its state would leave a gap of one sampling interval. Suspecting an outage in every new process
+  would let a forward step just after the formation hide live values. A clock sample now says that the clock may have stopped, and the
+  receiver assumes the same of its own until all members have confirmed a later horizon.
 - The model's first `SYNC_BEFORE_REPORTS` mutant survived, because it removed only one of the two places that wait for the reports.
 
 ## Accepted costs
@@ -61,3 +70,4 @@ idle traffic was 1.09 KB/s per node, above the tested limit of 1 KB/s. Reports n
 - A delete or TTL write under fast clocks on most hosts takes its bound from wall time until the horizon next rises.
 - After an outage of all nodes, expired values are freed later by its length. A restored value is freed one full TTL after the restore.
 - A replica that restarts in the seconds between its peers' step and its own offers its keys needlessly.
+- After a forward step of its clock, a node that reaches only one peer refuses quorum reads of expiring values, as it does after a restart.

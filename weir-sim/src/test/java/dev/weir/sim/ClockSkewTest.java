@@ -2,6 +2,7 @@ package dev.weir.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
@@ -11,6 +12,8 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockSkewTest {
   private static final String KEY = "vehicle";
@@ -176,6 +179,39 @@ class ClockSkewTest {
     assertThat(
             cluster.waitForResponse(cluster.submitRead(replica, KEY, true)).getResult().siblings())
         .isEmpty();
+  }
+
+  @Test
+  void emptyCoordinatorHidesValueThatExpiredDuringOutage() {
+    SimulatedCluster cluster = SimulatedCluster.builder().partitionCount(1).build();
+    SimulatedHost coordinator = cluster.getFallbacks(KEY).get(0);
+    writeExpiringValue(cluster, coordinator).getResult();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    coordinator.replaceDisk(new DiskImage());
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
+  /** With a skew of minus the suspension, the peer's new sample equals its previous one. */
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MS, -30_000})
+  void samplesFromBeforeSuspensionShortenNoTtl(long peerSkewMs) {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(4).build();
+    SimulatedHost coordinator = cluster.getHost(0);
+    cluster.runFor(Duration.ofSeconds(5));
+    coordinator.getLoop().suspend();
+    cluster.runFor(Duration.ofSeconds(30));
+    cluster.getHosts().subList(2, 4).forEach(cluster::isolateHost);
+    cluster.getHost(1).setClockSkewMs(peerSkewMs);
+    coordinator.getLoop().resume();
+    cluster.runFor(Duration.ofMillis(400));
+
+    assertThat(coordinator.getNode().getContext().stamps().getWriteTime().wallMs())
+        .isCloseTo(cluster.getSimulator().getWallClockMillis(), within(100L));
   }
 
   private static SimulatedCluster startClusterWithFastClocks() {

@@ -15,8 +15,8 @@ import java.util.function.BiPredicate;
  * hosts when the host's clock is far from that median.
  *
  * <p>Samples are relative to the monotonic clock, which stops while the host is suspended. A
- * suspension looks like a forward step of the wall clock, so after either no sample counts until a
- * new one tells them apart.
+ * suspension looks like a forward step of the wall clock, so either discards all samples. One peer
+ * cannot tell them apart, because its own clock may be wrong.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -36,10 +36,9 @@ public final class ClusterClock {
 
   private Map<NodeId, String> hostsByPeer = Map.of();
 
-  /** The newest sample of each host; empty while {@link #mayHaveBeenSuspended}. */
+  /** The newest sample of each host. */
   private long[] sortedOffsetsMs = new long[0];
 
-  private boolean mayHaveBeenSuspended;
   private long localOffsetMs;
   private long firstSampleMonotonicMs;
 
@@ -102,11 +101,7 @@ public final class ClusterClock {
     }
     readHostClock();
     long offsetMs = peerWallClockMs - getMonotonicMillis();
-    Long previousMs = peerOffsetsMs.remove(peer);
-    if (mayHaveBeenSuspended && (previousMs == null || offsetMs - previousMs >= MIN_STEP_MS)) {
-      peerOffsetsMs.clear();
-    }
-    mayHaveBeenSuspended = false;
+    peerOffsetsMs.remove(peer);
     if (sortedOffsetsMs.length == 0) {
       firstSampleMonotonicMs = getMonotonicMillis();
     }
@@ -130,7 +125,8 @@ public final class ClusterClock {
   }
 
   void suspectSuspension() {
-    mayHaveBeenSuspended = true;
+    peerOffsetsMs.clear();
+    stalePeers.clear();
     sortOffsets();
   }
 
@@ -167,7 +163,7 @@ public final class ClusterClock {
     Map<String, Long> offsetsByHost = new HashMap<>();
     peerOffsetsMs.forEach(
         (peer, offsetMs) -> {
-          if (!mayHaveBeenSuspended && filter.test(peer, offsetMs)) {
+          if (filter.test(peer, offsetMs)) {
             offsetsByHost.put(hostsByPeer.get(peer), offsetMs);
           }
         });

@@ -51,7 +51,10 @@ public final class StampClock {
   private long continuousSinceMs;
   private long discontinuityOffsetMs;
 
-  /** Whether the clock resumed from disk, and has not been compared with all members since. */
+  /**
+   * Whether the clock resumed from disk, here or on a peer, and has not been compared with all
+   * members since.
+   */
   private boolean mayHaveStopped;
 
   /** The clock after this process first heard from a peer. Only all members together pass it. */
@@ -80,6 +83,18 @@ public final class StampClock {
   /** Returns whether this process has adopted a peer's state, which replaces an old disk's. */
   public boolean hasHeardFromPeer() {
     return firstContactMs != Long.MAX_VALUE;
+  }
+
+  public boolean mayHaveStopped() {
+    return mayHaveStopped;
+  }
+
+  /**
+   * Records that a peer's clock {@link #mayHaveStopped()}. A process that started with an empty
+   * disk adopts that clock's lag, so it must detect the outage too.
+   */
+  public void suspectOutage() {
+    mayHaveStopped |= horizonMs <= firstContactMs;
   }
 
   /** Returns 0 until the clock has started. */

@@ -35,7 +35,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  record Sample(long wallClockMs, StampState stamps, long format1WatermarkMs) {}
+  record Sample(
+      long wallClockMs, StampState stamps, boolean mayHaveStopped, long format1WatermarkMs) {}
 
   /** The request's value is unused. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
@@ -100,6 +101,7 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getState() : StampState.NOT_STARTED,
+        context.stamps().mayHaveStopped(),
         format1Guard.getClusterWatermarkMs());
   }
 
@@ -195,6 +197,9 @@ public final class ClockSampler {
 
   private void recordSample(NodeId source, Sample sample, long sentNanos, long sentWallClockMs) {
     context.stamps().adoptState(sample.stamps());
+    if (sample.mayHaveStopped()) {
+      context.stamps().suspectOutage();
+    }
     // After a pause, a response can run before its overdue timeout. Only wall time shows a
     // suspension.
     long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
