@@ -79,6 +79,7 @@ Each failed one seed in 1,000 to 100,000.
 | A former replica counted as confirmed before its data had become a hint. | All members answer in one view, and a change of ownership restarts the confirmation. | `DataLossCheckTest` |
 | An erased member took itself for a new one, on the word of one peer with a stale view. | It needs a majority of the voters. | `DataLossCheckTest` |
 | A value written under fast clocks returned after it was replaced. | A value ends at its bound; see `markers-and-bounds.md`. | `ClockSkewTest` |
+| A replica kept a value that the context of a superseded write had replaced. | That write leaves a tombstone; see `markers-and-bounds.md`. | `OldWriteTest` |
 | A restamped write without a writer escaped the context that had seen it. | It keeps its dot. | `StampClockTest` |
 | A forward step of most clocks freed a live value whose coordinator had a lagging stamp clock. | Freeing follows a step at 5%. A process that starts under fast clocks can still free such a value early, by at most the lag. | `ClockSkewTest` |
 | Samples of unreachable peers overruled a corrected clock. | A stale sample overrules nothing. | `ClockSkewTest` |
@@ -92,8 +93,7 @@ writer could be expired at once. The test had no writer, and no fault stopped bo
 ## Runs
 
 A seed took 0.21 CPU-seconds on a busy host. Successive builds failed 4 of 10,000 seeds, 2 of 15,000, 1 of 15,000 and 6 of 45,000.
-The last build failed 1 of 6,000. The divergence under the limits below remained, and so did two failures whose fixes are in
-`stamp-clock.md`:
+The last build failed 1 of 6,000. Two failures remained, whose fixes are in `stamp-clock.md`:
 
 - A quorum read shows a value more than 5 s after its expiry. In one trace, all nodes had lost power and the coordinator had started empty.
 - A coordinator that had just resumed from a suspension, and reached only a peer with a wrong clock, gave a value an expiry time that
@@ -117,8 +117,5 @@ The last build failed 1 of 6,000. The divergence under the limits below remained
 - A restored disk can hold the only copy of a write that was never acknowledged. If a higher sequence was a delete or had a TTL, and has
   been forgotten, that write then shows. One seed in about 100,000 did this, and the oracle now accepts exactly that case.
 - A write that got `UNAVAILABLE` can apply its context although its own value is superseded, which can leave a key without any value.
-- Open, one seed in about 100,000: a superseded write with a context is acknowledged before its lookup on two replicas, and misses the third.
-  It leaves no version, so the exchange does not notice that it replaced a value below the watermark. Quorum reads agree, but the third
-  replica keeps that value, presumably until a read or a full repair.
 - Two nodes that both started empty, and have reached no other, refuse writes: neither has the stamp clock.
 - While all replicas refuse writes, fallbacks reach the sibling limit for a key whose writers cannot read it. The error now names that cause.

@@ -84,3 +84,20 @@ The model never has 256 writers, so it makes no writer floor. A retry with a lon
 original's marker, but its own later timestamp. A floor between the two dropped the marker and kept the version, and the node
 stopped on a state that it could not encode. Giving the marker the later timestamp would make every retry change the state, so
 the merge drops a version together with its actor. A property test now merges retries and arbitrary contexts, and encodes each result.
+
+## A context without a version
+
+One seed in about 100,000 did not converge. Two replicas acknowledged a superseded write before its lookup, and the third missed it. The merge
+dropped the write's version but kept its context, which replaced a sibling. All remaining versions were below the watermark, so no compared
+time bucket changed, and the third replica kept the sibling. A hint can deliver such a write too, because a fallback does not know the higher sequence.
+
+The invariant is that a write which replaces a value leaves a version at its timestamp or later. Where a merge would break it, the store adds a
+tombstone with the superseded write's times. Its dot is derived from that write, so all replicas and every replay add the same one.
+Its bound is its timestamp, so it is collected once the watermark shows that all replicas have it. No format changes.
+
+| Rejected option | Reason |
+|---|---|
+| Drop the context of a superseded write at its late merge | The write got `OK`, and a replica that lacks the higher sequence applies the context anyway. |
+| Keep a list of such keys in memory, and send it to the peers | A restart loses the list. |
+| Compare the buckets below the watermark | They differ whenever replicas collect at different moments, and have no write-time rows. |
+| Add the tombstone in `KeyState.merge` | The join would no longer be associative. In `WriteRule` it is one more write. |

@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -278,7 +279,7 @@ final class KeyIndex {
   /** Merges a logged delta into {@code current}. */
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.
   void mergeDelta(PartitionKey key, KeyState current, KeyState locatedDelta) {
-    KeyState merged = current.merge(locatedDelta);
+    KeyState merged = WriteRule.mergeUnchecked(current, locatedDelta);
     if (merged != current) {
       replaceState(key, current, merged);
     }

@@ -78,6 +78,30 @@ class ReplayTest extends StoreTestBase {
   }
 
   @Test
+  void uncheckedSupersededWriteLeavesTombstoneAtItsTimestamp() throws IOException {
+    fixture.settings.put("storage.lookup_timeout_ms", "1");
+    KeyState replaced = Writes.createPut("other", 1);
+    long timestampMs = nowMs + ROUND_MS;
+    KeyState superseded =
+        Writes.createDelete(Writes.createDot("writer", 1), timestampMs, replaced.vector());
+    fixture.apply(KEY, replaced);
+    fixture.apply(KEY, Writes.createPut("writer", 2));
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    assertThat(fixture.apply(KEY, superseded)).isEqualTo(ApplyResult.DURABLE);
+    release.complete(null);
+
+    KeyState state = fixture.read(0, KEY);
+    assertThat(state.countLiveVersions(nowMs)).isOne();
+    assertThat(state.versions())
+        .filteredOn(version -> version.kind() == Version.Kind.TOMBSTONE)
+        .extracting(Version::timestampMs)
+        .containsExactly(timestampMs);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY)).isEqualTo(state);
+  }
+
+  @Test
   void doesNotMergeCheckpointedDeltaAgain() throws IOException {
     KeyState delete =
         Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);

@@ -1,8 +1,10 @@
 package dev.weir.core.store;
 
 import dev.weir.core.version.Dot;
+import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,65 @@ public final class WriteRule {
   public static Decision decideWrite(
       KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     return origin == Origin.REPAIR
-        ? mergeDelta(current, delta)
+        ? acceptDelta(current, delta, mergeUnchecked(current, delta))
         : decideClientWrite(current, delta, origin, watermarkMs);
+  }
+
+  /**
+   * Merges a delta that cannot be refused: a repair, or a write that was acknowledged unchecked.
+   *
+   * <p>Invariant: a write that replaces a value leaves a version at its timestamp or later, because
+   * repair finds a change only through a version above the watermark. A superseded write keeps its
+   * context but not its version, so it leaves a tombstone until the watermark passes it. Every node
+   * and every replay derives the same one.
+   *
+   * @return {@code current} if {@code delta} adds nothing
+   */
+  public static KeyState mergeUnchecked(KeyState current, KeyState delta) {
+    KeyState merged = current.merge(delta);
+    Version superseded = findSupersededWrite(delta, current, merged);
+    if (superseded == null) {
+      superseded = findSupersededWrite(current, delta, merged);
+    }
+    if (superseded == null) {
+      return merged;
+    }
+    Version tombstone =
+        Version.ofTombstone(DotGenerator.deriveDot(superseded), superseded.writtenAtMs())
+            .withStamp(superseded.timestampMs(), superseded.horizonMs());
+    return merged.merge(KeyState.ofWrite(tombstone, tombstone.timestampMs(), VersionVector.EMPTY));
+  }
+
+  /**
+   * Returns the latest version of {@code source}, if it is later than all of {@code merged} and
+   * {@code source} replaced a value of {@code target}.
+   */
+  private static @Nullable Version findSupersededWrite(
+      KeyState source, KeyState target, KeyState merged) {
+    Version latest = findLatestVersion(source);
+    if (latest == null || merged.findVersion(latest.dot()) != null) {
+      return null;
+    }
+    Version latestMerged = findLatestVersion(merged);
+    if (latestMerged != null && latestMerged.timestampMs() >= latest.timestampMs()) {
+      return null;
+    }
+    boolean hasReplacedValue =
+        target.versions().stream()
+            .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
+            .anyMatch(version -> merged.findVersion(version.dot()) == null);
+    return hasReplacedValue ? latest : null;
+  }
+
+  private static @Nullable Version findLatestVersion(KeyState state) {
+    Version latest = null;
+    for (int i = 0; i < state.versions().size(); i++) {
+      Version version = state.versions().get(i);
+      if (latest == null || version.timestampMs() > latest.timestampMs()) {
+        latest = version;
+      }
+    }
+    return latest;
   }
 
   /** A store refuses such a client write, because it may have collected a marker that covers it. */
@@ -37,7 +96,7 @@ public final class WriteRule {
     if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
-    Decision decision = mergeDelta(current, write);
+    Decision decision = acceptDelta(current, write, current.merge(write));
     KeyState merged = decision.state();
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
@@ -89,8 +148,7 @@ public final class WriteRule {
   }
 
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.
-  private static Decision mergeDelta(KeyState current, KeyState delta) {
-    KeyState merged = current.merge(delta);
+  private static Decision acceptDelta(KeyState current, KeyState delta, KeyState merged) {
     return new Decision(ApplyResult.DURABLE, merged, merged == current ? null : delta);
   }
 }

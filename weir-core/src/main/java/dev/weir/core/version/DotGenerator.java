@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -68,6 +69,17 @@ public final class DotGenerator {
     long contextHash = context == null ? EMPTY_CONTEXT_HASH : Key.HASHER.hashBytesToLong(context);
     long digest = Key.HASHER.hashLongLongToLong(valueHash, contextHash);
     return new Dot(new Actor(true, writer), epoch, sequence, digest);
+  }
+
+  /** Returns the only dot of an actor that every node derives from {@code version} alike. */
+  public static Dot deriveDot(Version version) {
+    Dot dot = version.dot();
+    long timeHash =
+        Key.HASHER.hashLongLongLongToLong(
+            version.timestampMs(), version.horizonMs(), version.writtenAtMs());
+    long hash = Key.HASHER.hashLongLongLongToLong(dot.actor().getHash(), dot.getHash(), timeHash);
+    return new Dot(
+        new Actor(false, ByteBuffer.allocate(ACTOR_ID_BYTES).putLong(hash).array()), 0, 0);
   }
 
   /**

@@ -125,7 +125,7 @@ public final class MemoryStore implements Store {
       partition.setState(key, decision.state());
       log.append(
           () -> {
-            image.getPartition(partitionIndex).merge(key, loggedDelta, KeyState::merge);
+            image.getPartition(partitionIndex).merge(key, loggedDelta, WriteRule::mergeUnchecked);
             image.position =
                 new LogPosition(image.position.incarnation(), image.position.offset() + 1);
           });
@@ -141,7 +141,8 @@ public final class MemoryStore implements Store {
         WriteRule.decideWrite(
             skipsLookup ? KeyState.EMPTY : current, delta, origin, partition.watermarkMs);
     return skipsLookup && decision.loggedDelta() != null
-        ? new WriteRule.Decision(ApplyResult.DURABLE, current.merge(delta), delta)
+        ? new WriteRule.Decision(
+            ApplyResult.DURABLE, WriteRule.mergeUnchecked(current, delta), delta)
         : decision;
   }
 

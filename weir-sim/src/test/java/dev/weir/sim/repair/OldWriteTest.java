@@ -7,6 +7,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,31 @@ class OldWriteTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 7, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
     assertReplicasHold();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contextOfSupersededWriteReachesTheReplicaThatMissedIt(boolean losesPower) {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(first);
+    putSequence(first, 2, 0).getResult();
+    fixture.runSeconds(5);
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(third);
+    first.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
+    second.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
+    assertThat(writeKey(first, "writer", 1, "writer:1", context, 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
+    if (losesPower) {
+      replicas.forEach(SimulatedHost::cutPower);
+      replicas.forEach(SimulatedHost::start);
+    }
+    fixture.runSeconds(5);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:2");
+    fixture.waitUntil(
+        () -> replicas.stream().allMatch(host -> getState(host).versions().size() == 1), TIMEOUT);
   }
 
   @Test
