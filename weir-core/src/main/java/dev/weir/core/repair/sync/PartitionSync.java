@@ -33,6 +33,14 @@ public final class PartitionSync {
   private static final long TICK_MS = 500;
   private static final int PARALLEL_VERIFY_COUNT = 4;
 
+  /** The limit of unacknowledged bytes per source, which its three windows divide. */
+  private static final long MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
+
+  private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
+  private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
+  private static final long ROUTINE_WINDOW_BYTES =
+      MAX_UNACKNOWLEDGED_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
+
   /** Longer than the delay before a failed pull is repeated and can fail again. */
   private static final long INTERRUPTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -45,10 +53,20 @@ public final class PartitionSync {
   private final class Puller {
     final EntryFetcher fetcher = new EntryFetcher(context);
     private final Map<NodeId, SourceClient> sources = new HashMap<>();
+    private final long windowBytes;
+
+    Puller(long windowBytes) {
+      this.windowBytes = windowBytes;
+    }
 
     SourceClient getSource(NodeId source) {
       return sources.computeIfAbsent(
-          source, id -> new SourceClient(context, id, fetcher::isStoreBehind));
+          source,
+          id ->
+              new SourceClient(
+                  context,
+                  id,
+                  new SourceWindow(context.loop(), windowBytes, fetcher::isStoreBehind)));
     }
   }
 
@@ -64,10 +82,10 @@ public final class PartitionSync {
 
   public PartitionSync(RepairContext context) {
     this.context = context;
-    this.recoveryPuller = new Puller();
-    this.routinePuller = new Puller();
+    this.recoveryPuller = new Puller(RECOVERY_WINDOW_BYTES);
+    this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
     this.interruptionExpiryNanos = context.loop().getNanos();
-    this.watermarkPuller = new Puller();
+    this.watermarkPuller = new Puller(WATERMARK_WINDOW_BYTES);
   }
 
   public void start() {

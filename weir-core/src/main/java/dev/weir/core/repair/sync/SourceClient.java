@@ -14,7 +14,6 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** This node's requests to one source, within that source's window. */
@@ -24,11 +23,11 @@ final class SourceClient {
   private final SourceWindow window;
   private final UnacknowledgedBytes unacknowledgedBytes;
 
-  SourceClient(RepairContext context, NodeId sourceId, BooleanSupplier isStoreBehind) {
+  SourceClient(RepairContext context, NodeId sourceId, SourceWindow window) {
     this.node = context.node();
     this.unacknowledgedBytes = context.counters().unacknowledgedBytes;
     this.sourceId = sourceId;
-    this.window = new SourceWindow(node.loop(), isStoreBehind);
+    this.window = window;
   }
 
   NodeId getSourceId() {

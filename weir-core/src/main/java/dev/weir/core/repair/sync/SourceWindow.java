@@ -20,7 +20,6 @@ import java.util.function.Supplier;
  * <p>Thread ownership: the event loop.
  */
 final class SourceWindow {
-  static final long MAX_LIMIT_BYTES = 4 << 20;
   private static final long MIN_LIMIT_BYTES = 64 << 10;
   private static final long MAX_BATCH_BYTES = 320 << 10;
   private static final long SLOW_REQUEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -31,13 +30,15 @@ final class SourceWindow {
   private record Waiter(long costBytes, CompletableFuture<Void> admission) {}
 
   private final EventLoop loop;
+  private final long maxLimitBytes;
   private final BooleanSupplier isStoreBehind;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long limitBytes = MAX_BATCH_BYTES;
   private long inFlightBytes;
 
   /** {@code isStoreBehind} tells whether received data waits for the local store. */
-  SourceWindow(EventLoop loop, BooleanSupplier isStoreBehind) {
+  SourceWindow(EventLoop loop, long maxLimitBytes, BooleanSupplier isStoreBehind) {
+    this.maxLimitBytes = maxLimitBytes;
     this.isStoreBehind = isStoreBehind;
     this.loop = loop;
   }
@@ -74,7 +75,7 @@ final class SourceWindow {
     } else if (isStoreBehind.getAsBoolean()) {
       limitBytes = Math.max(getBatchBytes(), limitBytes - costBytes / 2);
     } else {
-      limitBytes = Math.min(MAX_LIMIT_BYTES, limitBytes + costBytes / 2);
+      limitBytes = Math.min(maxLimitBytes, limitBytes + costBytes / 2);
     }
     loop.execute(this::admitWaiters);
   }

@@ -15,7 +15,7 @@ class SourceWindowTest {
   private final Simulator simulator = new Simulator(1);
   private final SimulatedLoop loop = new SimulatedLoop(simulator, "receiver");
   private boolean isStoreBehind;
-  private final SourceWindow window = new SourceWindow(loop, () -> isStoreBehind);
+  private final SourceWindow window = new SourceWindow(loop, 4 << 20, () -> isStoreBehind);
   private long requestDurationMs = 10;
   private long inFlightBytes;
 
@@ -25,7 +25,6 @@ class SourceWindowTest {
       window.runRequest(REQUEST_BYTES, this::startRequest);
     }
     simulator.runFor(Duration.ofMillis(205));
-    // A node has two windows for each sender, which together must stay within 8 MiB.
     assertThat(inFlightBytes).isBetween(1L << 20, 4L << 20);
 
     requestDurationMs = 2_000;
@@ -33,6 +32,16 @@ class SourceWindowTest {
     assertThat(inFlightBytes).isBetween(1L << 20, 4L << 20);
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(inFlightBytes).isBetween(REQUEST_BYTES, 64L << 10);
+  }
+
+  @Test
+  void growsOnlyToItsOwnMaximum() {
+    var smallWindow = new SourceWindow(loop, 1 << 20, () -> false);
+    for (int i = 0; i < 20_000; i++) {
+      smallWindow.runRequest(REQUEST_BYTES, this::startRequest);
+    }
+    simulator.runFor(Duration.ofMillis(505));
+    assertThat(inFlightBytes).isEqualTo(1 << 20);
   }
 
   @Test
