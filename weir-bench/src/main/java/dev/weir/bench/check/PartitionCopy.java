@@ -5,7 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * The writes that one replica of one partition has yet to confirm. Each is read once, and then only
- * the unconfirmed ones again, so the work that remains after a repair follows its backlog.
+ * the unconfirmed ones again, so the work that remains after a repair follows its backlog. After a
+ * batch that confirms nothing, the unread writes wait for repair, which reading them would slow.
  *
  * <p>Invariant: a write is either unread, in a batch in flight, unconfirmed, or confirmed for good.
  */
@@ -34,6 +35,7 @@ final class PartitionCopy {
   private int readCount;
   private int inFlightKeyCount;
   private boolean isBehind;
+  private boolean hasWholeBatchFailed;
   private double nextReadSeconds;
 
   PartitionCopy(int partition, String nodeName, LongList writeIndexes) {
@@ -52,17 +54,22 @@ final class PartitionCopy {
 
   boolean isDue(double nowSeconds) {
     return nowSeconds >= nextReadSeconds
-        && (hasUnreadWrites() || (!unconfirmed.isEmpty() && !(isBehind && inFlightKeyCount > 0)));
+        && (shouldReadNewWrites()
+            || (!unconfirmed.isEmpty() && !(isBehind && inFlightKeyCount > 0)));
   }
 
   boolean hasUnreadWrites() {
     return readCount < writeIndexes.size();
   }
 
+  private boolean shouldReadNewWrites() {
+    return hasUnreadWrites() && !hasWholeBatchFailed;
+  }
+
   /** Requires {@link #isDue}. */
   Batch takeBatch() {
     Batch batch;
-    if (hasUnreadWrites()) {
+    if (shouldReadNewWrites()) {
       int end = Math.min(writeIndexes.size(), readCount + BATCH_KEY_COUNT);
       batch = new Batch(writeIndexes.subList(readCount, end).toLongArray(), false);
       readCount = end;
@@ -81,6 +88,9 @@ final class PartitionCopy {
     unconfirmedCount += failedIndexes.size() - (batch.isRetry ? batch.writeIndexes.length : 0);
     unconfirmed.addAll(failedIndexes);
     isBehind = !failedIndexes.isEmpty();
+    hasWholeBatchFailed =
+        failedIndexes.size() == batch.writeIndexes.length
+            && (hasWholeBatchFailed || !batch.isRetry);
   }
 
   void delayReadsUntil(double seconds) {
