@@ -84,7 +84,10 @@ public final class Node {
                 repair
                     .getPartitionSync()
                     .fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
-            repair.getPartitionSync()::isRecoveringWithoutFailures);
+            repair.getPartitionSync()::isRecoveringWithoutFailures,
+            () ->
+                !repair.getPartitionSync().hasRecentInterruption()
+                    && repair.getCatchUp().isCatchingUp());
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
@@ -100,7 +103,7 @@ public final class Node {
   public void start() {
     topology.start();
     operations.start();
-    scheduler.start(() -> repair.getCatchUp().countPartitionsNotCaughtUp() > 0);
+    scheduler.start(repair.getCatchUp()::isCatchingUp);
     health.start();
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class HandoffTest {
   private static final String KEY = "{vehicle}";
   private static final int DESCRIBE_ID = 50;
+  private static final int DESCRIBE_RESPONSE_ID = DESCRIBE_ID + 128;
   private static final int OFFER_ID = 80;
   private static final int OFFER_RESPONSE_ID = OFFER_ID + 128;
   private static final Duration ONE_SECOND = Duration.ofSeconds(1);
@@ -111,6 +112,35 @@ class HandoffTest {
     cluster.runUntil(() -> getStatus().removedCount() == 1_000, Duration.ofSeconds(60));
 
     assertThat(fallback.getNode().getRepair().getStatus().bytesSent()).isZero();
+  }
+
+  @Test
+  void defersRedundantHintsUntilTheOwnerHasPulledAllPartitions() {
+    crashReplicas(2);
+    writeKeys(0, 10);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().delayFrames(fallback.getId(), DESCRIBE_RESPONSE_ID, 9_000);
+
+    replicas.get(2).start();
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(replicas.get(2).getStore().getStatus().keyCount()).isEqualTo(10);
+    assertThat(getStatus().removedCount()).isZero();
+    cluster.runUntil(() -> getStatus().removedCount() == 10, Duration.ofSeconds(60));
+  }
+
+  @Test
+  void deliversOnlyCopiesWhileTheOwnersPullOtherPartitions() {
+    crashReplicas(0, 1, 2);
+    writeKeys(0, 10);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().delayFrames(fallback.getId(), DESCRIBE_RESPONSE_ID, 9_000);
+
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(7));
+
+    assertThat(replicas).allMatch(host -> host.getNode().getRepair().getCatchUp().isCatchingUp());
+    assertThat(getStatus().removedCount()).isEqualTo(10);
   }
 
   @Test

@@ -160,7 +160,7 @@ public final class Handoff {
           .call(
               owner,
               HintOffer.METHOD,
-              new HintOffer(partition.index, List.of(), false),
+              new HintOffer(partition.index, List.of(), HintOffer.Deferral.NEVER),
               PROBE_TIMEOUT_MS)
           .whenComplete((epoch, failure) -> recipient.finishProbe(failure, loop.getNanos()));
     }
@@ -180,7 +180,8 @@ public final class Handoff {
                                     .call(
                                         owner,
                                         HintOffer.METHOD,
-                                        partition.createScanOffer(List.of(), loop.getNanos()),
+                                        partition.createScanOffer(
+                                            List.of(), loop.getNanos(), this::isResponsive),
                                         PROBE_TIMEOUT_MS))
                         .thenApply(epoch -> epoch != HintOffer.DEFERRED))
             .whenComplete((result, failure) -> partition.pullingOwners.remove(owner)));
@@ -225,7 +226,10 @@ public final class Handoff {
                     .toList())
         .thenCompose(
             entries ->
-                deliverOffer(partition, new HintOffer(partition.index, entries, false), targets))
+                deliverOffer(
+                    partition,
+                    new HintOffer(partition.index, entries, HintOffer.Deferral.NEVER),
+                    targets))
         .exceptionally(this::confirmNoOwner)
         .thenAccept(
             confirmedOwners -> {
@@ -280,7 +284,9 @@ public final class Handoff {
             page -> {
               partition.scanCursor = page.nextCursor();
               return deliverOffer(
-                  partition, partition.createScanOffer(page.entries(), loop.getNanos()), targets);
+                  partition,
+                  partition.createScanOffer(page.entries(), loop.getNanos(), this::isResponsive),
+                  targets);
             })
         .exceptionally(this::confirmNoOwner)
         .thenAccept(

@@ -10,9 +10,18 @@ import java.util.List;
 /**
  * The metadata of some keys that the sender holds and that an owner may lack.
  *
- * @param isDeferrable whether the owner may answer {@link #DEFERRED}
+ * @param deferral when the owner may answer {@link #DEFERRED}
  */
-public record HintOffer(int partitionIndex, List<KeyEntry> entries, boolean isDeferrable) {
+public record HintOffer(int partitionIndex, List<KeyEntry> entries, Deferral deferral) {
+  /** The pulls for which an offer may wait. */
+  public enum Deferral {
+    NEVER,
+    /** While the owner pulls this partition. */
+    DURING_PULL,
+    /** Also while it catches up on other partitions, because another owner has these writes. */
+    DURING_CATCH_UP
+  }
+
   /** The answer of a node that is neither a replica nor the transfer target. */
   static final long NOT_AN_OWNER = -1;
 
@@ -31,10 +40,12 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries, boolean isDe
               (offer, output) -> {
                 Wire.writeVarLong(output, offer.partitionIndex);
                 ENTRIES_CODEC.encode(offer.entries, output);
-                output.writeBoolean(offer.isDeferrable);
+                output.writeByte(offer.deferral.ordinal());
               },
               input ->
                   new HintOffer(
-                      Wire.readVarInt(input), ENTRIES_CODEC.decode(input), input.readBoolean())),
+                      Wire.readVarInt(input),
+                      ENTRIES_CODEC.decode(input),
+                      Wire.readEnum(input, Deferral.values()))),
           Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
 }

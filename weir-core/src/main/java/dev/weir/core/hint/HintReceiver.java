@@ -8,6 +8,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
@@ -27,13 +28,19 @@ public final class HintReceiver {
   private final Topology topology;
   private final Fetcher fetcher;
   private final IntPredicate isPulling;
+  private final BooleanSupplier isCatchingUp;
 
   public HintReceiver(
-      NodeContext context, Topology topology, Fetcher fetcher, IntPredicate isPulling) {
+      NodeContext context,
+      Topology topology,
+      Fetcher fetcher,
+      IntPredicate isPulling,
+      BooleanSupplier isCatchingUp) {
     this.context = context;
     this.topology = topology;
     this.fetcher = fetcher;
     this.isPulling = isPulling;
+    this.isCatchingUp = isCatchingUp;
   }
 
   public void start() {
@@ -45,7 +52,7 @@ public final class HintReceiver {
     if (epoch == HintOffer.NOT_AN_OWNER) {
       return CompletableFuture.completedFuture(epoch);
     }
-    if (offer.isDeferrable() && isPulling.test(offer.partitionIndex())) {
+    if (shouldDefer(offer)) {
       return CompletableFuture.completedFuture(HintOffer.DEFERRED);
     }
     return fetcher
@@ -53,6 +60,14 @@ public final class HintReceiver {
         .thenApply(
             unused ->
                 getOwnedEpoch(offer.partitionIndex()) == epoch ? epoch : HintOffer.NOT_AN_OWNER);
+  }
+
+  private boolean shouldDefer(HintOffer offer) {
+    return switch (offer.deferral()) {
+      case NEVER -> false;
+      case DURING_PULL -> isPulling.test(offer.partitionIndex());
+      case DURING_CATCH_UP -> isPulling.test(offer.partitionIndex()) || isCatchingUp.getAsBoolean();
+    };
   }
 
   private long getOwnedEpoch(int partitionIndex) {

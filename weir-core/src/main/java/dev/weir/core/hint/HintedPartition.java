@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,11 +77,20 @@ final class HintedPartition {
     }
   }
 
-  HintOffer createScanOffer(List<KeyEntry> entries, long nowNanos) {
+  HintOffer createScanOffer(List<KeyEntry> entries, long nowNanos, Predicate<NodeId> isResponsive) {
+    if (deferredSinceNanos != null && nowNanos - deferredSinceNanos >= MAX_DEFERRAL_NANOS) {
+      return new HintOffer(index, entries, HintOffer.Deferral.NEVER);
+    }
+    boolean hasOtherSource = owners.stream().filter(isResponsive).anyMatch(this::hasConfirmedHints);
     return new HintOffer(
         index,
         entries,
-        deferredSinceNanos == null || nowNanos - deferredSinceNanos < MAX_DEFERRAL_NANOS);
+        hasOtherSource ? HintOffer.Deferral.DURING_CATCH_UP : HintOffer.Deferral.DURING_PULL);
+  }
+
+  private boolean hasConfirmedHints(NodeId owner) {
+    return !laggingOwners.contains(owner)
+        && !(scanOwners.contains(owner) && scanLaggingOwners.contains(owner));
   }
 
   void addNewKey(Key key, long dueNanos) {

@@ -66,7 +66,7 @@ public final class Repair {
   /** Must run before any component that deletes the data of a partition that the node has left. */
   public void start() {
     context.partitions().start();
-    new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost).start();
+    new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
     sync.start();
     catchUp.start();
     watermarks.start();

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
  *   <li>Recovery has a guaranteed rate, which falls only while the delay exceeds the latency limit.
- *       It does not fall on a node that is catching up, for which no quorum waits. A slow disk ends
- *       it.
+ *       It does not fall on a node that is catching up, whose cold JVM always exceeds that limit. A
+ *       slow disk ends it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>

@@ -118,7 +118,7 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  /** {@code isCatchingUp} tells whether this node has copies that count for no quorum yet. */
+  /** {@code isCatchingUp} tells whether this node is running the first sync of a copy. */
   public void start(BooleanSupplier isCatchingUp) {
     this.isCatchingUp = isCatchingUp;
     startInterval();

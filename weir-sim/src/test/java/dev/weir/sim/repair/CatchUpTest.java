@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.TransferState;
+import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
@@ -63,6 +65,56 @@ class CatchUpTest {
 
     cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(1));
     assertThat(cluster.readValues(returning, KEY)).containsExactly("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void watermarkSyncsDoNotListUnsyncedCopy(boolean isPowerLoss) {
+    var threeNodes = new RepairFixture(RepairFixture.configureThreeNodes());
+    SimulatedHost source = threeNodes.third;
+    threeNodes.storeKeys("old", 100, threeNodes.first, threeNodes.second, source);
+    if (isPowerLoss) {
+      source.cutPower();
+    } else {
+      source.crash();
+    }
+    threeNodes.storeKeys("new", 100, threeNodes.first, threeNodes.second);
+    threeNodes
+        .cluster
+        .getNetwork()
+        .delayFrames(source.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
+    source.start();
+    threeNodes.runSeconds(2);
+
+    var result =
+        threeNodes
+            .first
+            .getNode()
+            .getRepair()
+            .getPartitionSync()
+            .syncFrom(0, source.getId(), SyncOptions.of(WorkClass.WATERMARK));
+    threeNodes.runSeconds(1);
+
+    assertThat(getStatus(threeNodes.first).keysScanned()).isZero();
+    assertThat(result).isCompletedExceptionally();
+  }
+
+  @Test
+  void intactDiskKeepsRecoveryRateUntilSynced() {
+    storeAcknowledgedWrite();
+    cluster.getNetwork().delayFrames(returning.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 9_000);
+    restartHost(returning);
+
+    for (int i = 0; i < 30; i++) {
+      returning.getLoop().pause();
+      fixture.runSeconds(0.15);
+      returning.getLoop().resume();
+      fixture.runSeconds(0.002);
+    }
+
+    assertThat(getStatus(returning).notCaughtUpPartitionCount()).isZero();
+    assertThat(returning.getNode().getScheduler().getStatus().recoveryLimitBytesPerSecond())
+        .isGreaterThan(64L << 20);
   }
 
   @Test

@@ -150,6 +150,17 @@ public final class CatchUp {
     blob.requestWrite();
   }
 
+  /** Returns whether the copy has synced from all sources. An intact copy counts before that. */
+  public boolean isSynced(int partitionIndex) {
+    return synced.get(partitionIndex);
+  }
+
+  /** Returns whether a copy that is not synced is being pulled from a usable source. */
+  public boolean isCatchingUp() {
+    return context.getOwnedPartitions().stream()
+        .anyMatch(index -> !isSynced(index) && sync.isRecovering(index));
+  }
+
   /** Returns the number of owned partitions that do not count for reads. */
   public int countPartitionsNotCaughtUp() {
     return (int) context.getOwnedPartitions().stream().filter(index -> !isCaughtUp(index)).count();

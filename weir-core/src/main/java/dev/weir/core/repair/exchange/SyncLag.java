@@ -3,6 +3,7 @@ package dev.weir.core.repair.exchange;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how long ago a peer's copy of a partition last held nothing that this node lacks now.
@@ -18,11 +19,15 @@ final class SyncLag {
   private long lastRoundNanos = UNKNOWN;
   private long pullRoundNanos = UNKNOWN;
 
+  /** Cached between changes, because a backlog has hundreds of buckets and is sampled often. */
+  private @Nullable Long syncedNanos;
+
   void recordRound(long requestNanos, Set<Long> unresolvedBucketsMs) {
     syncedNanosByBucket.keySet().retainAll(unresolvedBucketsMs);
     unresolvedBucketsMs.forEach(
         startMs -> syncedNanosByBucket.putIfAbsent(startMs, lastRoundNanos));
     lastRoundNanos = requestNanos;
+    syncedNanos = null;
   }
 
   void recordPullStart() {
@@ -31,11 +36,14 @@ final class SyncLag {
 
   void recordPulledBucket(long startMs) {
     syncedNanosByBucket.replace(startMs, pullRoundNanos);
+    syncedNanos = null;
   }
 
   /** Returns {@link Long#MAX_VALUE} until the first round has been resolved. */
   long getLagMs(long nowNanos) {
-    long syncedNanos = syncedNanosByBucket.values().stream().reduce(lastRoundNanos, Math::min);
+    if (syncedNanos == null) {
+      syncedNanos = syncedNanosByBucket.values().stream().reduce(lastRoundNanos, Math::min);
+    }
     return syncedNanos == UNKNOWN ? Long.MAX_VALUE : (nowNanos - syncedNanos) / 1_000_000;
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.repair.sync.SyncGoal.Scope;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -46,7 +47,10 @@ final class PartitionRepair {
   private final Runnable interruptionListener;
   private final List<Pull> pulls = new ArrayList<>();
 
-  /** {@code interruptionListener} runs when a pull fails whose source was usable at its start. */
+  /**
+   * {@code interruptionListener} runs when a pull fails whose source was usable at its start,
+   * except a watermark sync, which a healthy source may refuse.
+   */
   PartitionRepair(RepairContext context, int partitionIndex, Runnable interruptionListener) {
     this.interruptionListener = interruptionListener;
     this.context = context;
@@ -217,7 +221,7 @@ final class PartitionRepair {
           },
           failure -> {
             if (started.equals(session)) {
-              if (wasSourceUsable) {
+              if (wasSourceUsable && goal.options().workClass() != WorkClass.WATERMARK) {
                 interruptionListener.run();
               }
               failPull(this, failure);

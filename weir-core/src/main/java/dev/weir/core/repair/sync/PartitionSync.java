@@ -159,7 +159,11 @@ public final class PartitionSync {
 
   /** As {@link #isRecovering}, but false if a pull of any partition was interrupted recently. */
   public boolean isRecoveringWithoutFailures(int partitionIndex) {
-    return isRecovering(partitionIndex) && context.loop().getNanos() - interruptionExpiryNanos >= 0;
+    return isRecovering(partitionIndex) && !hasRecentInterruption();
+  }
+
+  public boolean hasRecentInterruption() {
+    return context.loop().getNanos() - interruptionExpiryNanos < 0;
   }
 
   private void recordInterruption() {

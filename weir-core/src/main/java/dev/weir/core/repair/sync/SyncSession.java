@@ -197,7 +197,8 @@ final class SyncSession {
   CompletableFuture<Void> offerEntries(List<KeyEntry> entries) {
     return target
         .source()
-        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, entries, false))
+        .callMethod(
+            HintOffer.METHOD, new HintOffer(partitionIndex, entries, HintOffer.Deferral.NEVER))
         .thenAccept(
             epoch -> {
               if (epoch != context.getPlacement(partitionIndex).epoch()) {

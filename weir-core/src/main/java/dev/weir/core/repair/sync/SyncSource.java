@@ -44,12 +44,18 @@ public final class SyncSource {
   private final Store store;
   private final IntPredicate isCaughtUp;
   private final IntPredicate isCopyLost;
+  private final IntPredicate isSynced;
 
-  public SyncSource(RepairContext context, IntPredicate isCaughtUp, IntPredicate isCopyLost) {
+  public SyncSource(
+      RepairContext context,
+      IntPredicate isCaughtUp,
+      IntPredicate isCopyLost,
+      IntPredicate isSynced) {
     this.context = context;
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
     this.isCopyLost = isCopyLost;
+    this.isSynced = isSynced;
   }
 
   public void start() {
@@ -68,6 +74,12 @@ public final class SyncSource {
       throw new OperationException(
           "node %s has not persisted placementEpoch=%d of partitionIndex=%d"
               .formatted(context.node().selfId(), request.minPlacementEpoch(), partitionIndex));
+    }
+    // The watermark must wait for this copy's catch-up, which listing its buckets would delay.
+    if (request.workClass() == WorkClass.WATERMARK && !isSynced.test(partitionIndex)) {
+      throw new OperationException(
+          "node %s is catching up on partitionIndex=%d"
+              .formatted(context.node().selfId(), partitionIndex));
     }
     return submitStep(
         request.workClass(),
