@@ -89,6 +89,8 @@ class RespCommandsTest extends SharedCluster {
 
     // The first pipeline runs interpreted, and on a busy host it outlasts request.timeout_ms.
     TestSupport.waitUntil("a whole pipeline succeeds", () -> countTimeouts("markers", 32) == 0);
+
+    assertThat(countTimeouts("markers", 32)).as("timeouts after the warm-up").isZero();
   }
 
   private int countTimeouts(String key, int readCount) throws IOException {

@@ -87,6 +87,16 @@ class KeyOracleTest {
     assertThat(checkRead("b")).isEmpty();
   }
 
+  /** The limit is 9/8 of the grace period of 60 s, plus 12 s for the watermark. */
+  @Test
+  void rejectsSupersededOnceTheWatermarkAllowanceHasPassed() {
+    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 79 * SECOND_NANOS;
+    assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
+    nowNanos += SECOND_NANOS;
+    assertThat(oracle.checkSuperseded(sendPut("b", "first", 2, Set.of(), 0))).isPresent();
+  }
+
   @Test
   void requiresLowerSequenceOnceAQuorumReadHasShownIt() {
     acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
@@ -124,6 +134,15 @@ class KeyOracleTest {
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
     lastLossNanos = nowNanos;
     assertThat(checkRead("a")).isEmpty();
+  }
+
+  @Test
+  void rejectsAcknowledgedWriteAfterItsDeleteDespiteLateRestore() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
+    acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
+    nowNanos += 100 * SECOND_NANOS;
+    lastLossNanos = nowNanos;
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
   }
 
   @Test

@@ -85,11 +85,12 @@ class SchedulerTest {
     assertThat(completedBytes.get(WorkClass.CATCH_UP)).isBetween(75 * MIB, 85 * MIB);
   }
 
-  @Test
-  void halvesRateWithin100Milliseconds() {
+  @ParameterizedTest
+  @CsvSource({"TRANSFER", "REBUILD"})
+  void halvesRateWithin100Milliseconds(WorkClass workClass) {
     startScheduler(Map.of());
     startForegroundWrites();
-    startBackgroundWork(WorkClass.TRANSFER);
+    startBackgroundWork(workClass);
     measureFor(Duration.ofSeconds(3));
     long limitBefore = scheduler.getStatus().limitBytesPerSecond();
     syncLatencyNanos = 5_000_000;
@@ -104,7 +105,7 @@ class SchedulerTest {
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 250 * MIB);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 290 * MIB);
     assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(15_000_000);
   }
 
@@ -118,10 +119,12 @@ class SchedulerTest {
     scheduler.recordForegroundWrite(0, Duration.ofSeconds(100).toNanos());
     measureFor(Duration.ofMillis(100));
     assertThat(scheduler.getStatus().limitBytesPerSecond()).isGreaterThan(limitBefore * 95 / 100);
+    measureFor(Duration.ofSeconds(1));
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(190 * MIB);
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 9, 10", "TRANSFER, 1, 30"})
+  @CsvSource({"CATCH_UP, 9, 10", "TRANSFER, 20, 30"})
   void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(
       WorkClass workClass, int minMultiple, int maxMultiple) {
     startScheduler(Map.of());

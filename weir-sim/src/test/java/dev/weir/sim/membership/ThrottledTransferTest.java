@@ -121,7 +121,7 @@ class ThrottledTransferTest {
 
     cluster.runUntil(
         () -> cluster.getView().getPlacement(transfer.partition()).transfer() == null,
-        Duration.ofSeconds(30));
+        Duration.ofSeconds(10));
 
     assertThat(cluster.getView().getPlacement(transfer.partition()).replicas()).isEqualTo(replicas);
   }

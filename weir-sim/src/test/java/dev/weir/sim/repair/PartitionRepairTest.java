@@ -21,7 +21,7 @@ class PartitionRepairTest {
   private static final SyncOptions RECOVERY = SyncOptions.of(WorkClass.CATCH_UP);
   private static final SyncOptions ROUTINE = SyncOptions.of(WorkClass.COMPARISON);
   private static final int KEY_COUNT = 10_000;
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private RepairFixture fixture;
   private SimulatedCluster cluster;
