@@ -71,3 +71,15 @@ idle traffic was 1.09 KB/s per node, above the tested limit of 1 KB/s. Reports n
 - After an outage of all nodes, expired values are freed later by its length. A restored value is freed one full TTL after the restore.
 - A replica that restarts in the seconds between its peers' step and its own offers its keys needlessly.
 - After a forward step of its clock, a node that reaches only one peer refuses quorum reads of expiring values, as it does after a restart.
+
+## Open defects
+
+- **A marker can be kept too long after slow clocks.** One seed in 100,000 did this. All wall clocks were 483 days slow when the horizon last
+  rose, a member then stopped, and the clocks were corrected. The offset between stamp and wall time changes only with the horizon, so until
+  all members were back, a delete or TTL write got a bound that was 483 days late. The value expires on time, but its marker stays and
+  replaces the writer's lower sequences until that bound. To the running nodes, the correction looks like a suspension of all of them, during
+  which the missing member's stamp clock ran on. In that case the high bound is right, and a lower one would let a deleted value return.
+  Preferring an offset of 0 whenever it fits would cover this seed, but shortens bounds when a node's lag equals the clock error.
+- **A TTL can end early when both clocks of two nodes are behind.** Two nodes restart after an outage, reach only each other, and both have
+  slow wall clocks. Neither clock shows the outage, so a value that they acknowledge expires early by about the lesser of the two errors.
+  No time source is available at the write. A fix would have to refuse such writes, or extend their TTL at the first contact with the others.
