@@ -1,0 +1,50 @@
+# Catch-up after a 2-minute outage
+
+## Method
+
+Two sets, A and B, of seven 2-core virtual machines with one 4-core generator each. The machines are noisy: their traffic goes through
+tunnels, and 9 to 24% of a core was stolen from the returning node. The load is 23,333 new keys of 1 KB per second. One node is killed for 120 s and its evidence
+file deleted, so it lacks 1.2 million keys. It restarts with the ahead-of-time cache. Times count from the start of its process, and counters were
+read every 4 s. Each row is one run, in the order of the runs.
+
+The first release's check reads the values of 1 vehicle in 16. The later check confirms all 9.3 million copies.
+
+| Build | Set | Keys at 20 s | Repair finished by | Promise 3 | Write p99 ms |
+|---|---|---|---|---|---|
+| Before these changes; compilers at nice 7 | A | 69,000 | Over 68 s | **Failed** | 31 |
+| Hints deferred; nice 7; profiled | B | 154,000 | 68 s | **Failed** | 36 |
+| First release | A | 326,000 | 52 s | 52.2 s | 87 |
+| Also watermark syncs refused; profiled; **no cache**, by mistake | B | 80,000 | Over 68 s | **Failed** | 47 |
+| All changes except that of the check; compilation log on | A | 203,000 | 60 s | No verdict | |
+| All changes | B | 253,000 | 56 s | No verdict | |
+| All changes | A | 136,000 | 64 s | **Failed** | 30 |
+| First release | B | 252,000 | 64 s | **Failed** | 69 |
+| All changes | A | 177,000 | 64 s | **Failed** | 59 |
+| All changes | B | 234,000 | 56 s | 54.8 s | 24 |
+
+Repair has finished when all partitions are synced, or in the first release when no more keys arrive. The p99 covers 60 s, and 93 s in the last row. The two
+runs without a verdict were stopped before the check had ended. Two earlier runs are left out, because `weir train` was still running on the returning node.
+
+**This backlog is at the limit of promise 3 on these machines, in both releases, and the 20 s target is missed.** The slowest run with all changes had
+1 million keys after 52 s. A 5-minute outage was not run.
+
+## Changes
+
+They were measured together, so no gain is known by itself. The shares come from one profile of the first 30 s.
+
+- **Peers listed the returning node's backlog for the watermark**, at up to 39,000 keys/s, and then discarded the result because that source was not caught up.
+  It took about 15% of the node's CPU time outside the compilers. A copy now refuses those syncs until it has synced.
+- **The convergence check read every missing key before repair had reached it**, which took an eighth of the event loop. After a batch that confirms nothing, it now tests
+  32 keys of that partition until one arrives. It still confirms every write.
+- **Hints that another owner has confirmed wait** until the node has pulled all its partitions. Other hints wait only for their own
+  partition, because after a restart of all nodes they may be the only copies. On the two holders whose counters I read, the hints were gone after 64 to 72 s.
+- **The recovery rate did not hold after a restart with an intact disk**, whose copies count at once. It now holds during the first syncs. Only a simulator test covers this case.
+- **`ThreadPriorityPolicy=1` runs the compilers at nice -4 under root** unless their priority is given. The launcher now sets 0.
+- A source's three windows could hold 12 MiB. They now have 4, 3 and 1 MiB.
+
+## What remains
+
+The returning node is limited by its CPU. It listens after about 5 s. Until 27 s its compilers take 0.5 to 0.7 of a core, its loop gets half a core, and almost nothing is idle.
+It then repairs 26,000 to 43,000 keys/s. The first release is still faster in the first 20 s. The node lists about 1.3 keys for each one that it fetches.
+
+The rate limit and the slow-disk rule were wrong guesses: the limit was at least 100 MB/s in the samples, and the node used about half of that at most.
