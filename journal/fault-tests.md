@@ -235,3 +235,39 @@ while Jackson built its deserializers and the JDK its constructor accessors. The
 
 A node now encodes and decodes its own report once at start-up, on another thread. That phase then had 17.7 ms. The same run failed in two other phases, with 50.2 and 50.9 ms, while the
 host withheld 22 to 25% of the CPU time and a training run used the same disk. It was not repeated, so the scenario has no pass in its present form. Other JSON messages still pay their first use on the loop.
+
+## Five failures before 0.2.0
+
+All 36 scenarios ran on 8-core VMs after the rewrite of repair, collection and the client's request path. Five failed.
+The [later rounds](runs/fault-tests.md#rounds-for-020) are recorded separately.
+
+**The failing handoff was not reported.** The returning node deferred every offer while it pulled, so no offer failed, although each pull was
+cut after 1 MB. A node now defers nothing for 5 s after a pull from a usable source failed. That alone passed 3 of 4 runs. In the fourth, the node had
+all its data after 4 s, and the longest series of failures was 2.98 s. The reports also showed that a failed probe and a successful one erased a series,
+which hides a link that keeps failing. The end of an outage now only hides the series. The cost: one failed offer within 15 s of an outage raises the check briefly.
+
+**Replies came after 2 s when all nodes restarted, one of them empty.** The check of each node's own replies is new. A log of late replies and of the
+loop's stalls showed three causes. The runs in this table had that log and a 15 s warm-up.
+
+| Build | Runs with late replies | Latest reply |
+|---|---|---|
+| Before | 4 of 4 | 2.75 s |
+| Waiting reads expire, and the startup queue releases 64 requests per task | 10 of 10 | 2.44 s |
+| Deadlines also shorten with the loop's lag | 6 of 14 | 2.52 s |
+| The compilers also have normal priority | 1 of 8 | 2.04 s |
+
+1. A read that had waited for a write was queued behind younger reads, which filled the connection's window until their own deadlines. Ordering the queue by age
+   would not have been enough, and letting such reads bypass the window would unbound their memory. The connection's tick now fails them.
+2. The startup queue ran all its requests in one task, which took 0.5 to 0.9 s in a cold JVM. I expected these two fixes to be enough.
+3. Seven cold JVMs on 8 cores have passes of 200 to 500 ms, and a request waits up to three of them beside its 1.5 s. `DeadlineMargin` subtracts that.
+
+Compilers at nice 7 prolonged the cold phase in all 8 alternating pairs: 12 to 18 s with errors or a p99 over 150 ms, against 7 to 16 s. Stack samples of the remaining stalls
+are flat; the largest part, a fifth, is the JSON codec. A single pass of over a second can still make a reply late.
+
+**Two tests had lost their premise.** Each replacement keeps its limits, and was reviewed independently.
+
+- A deleted value without a TTL now leaves a [permanent marker](markers-and-bounds.md), so the wait for its collection could not end. I first suspected that the collector starves sparse
+  partitions; decoding the context showed the bound. A second key with a TTL now covers collection, and both keys go through every other check.
+- Nodes whose disks were filled once reclaimed about 100 MB each and went on accepting writes. The test now takes the freed space again before each attempt.
+
+**The 64-tree restart had a p99 of 57.6 ms** in the first 6 s of the convergence check. Nothing was changed for it.
