@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 public final class AcknowledgedWriteCursor {
   public static final int STRATUM_COUNT = 16;
 
-  /** Returned when a call has used its scan budget without a match. */
+  /** Returned after each {@link #MAX_SCAN_LENGTH} writes, so that the caller yields to the load. */
   public static final long NONE = -1;
 
   private static final int MAX_SCAN_LENGTH = 20_000;
@@ -26,6 +26,9 @@ public final class AcknowledgedWriteCursor {
   private final BitSet visitedSharedKeys = new BitSet();
   private int stratum;
   private long nextIndex;
+
+  /** Spans calls: with rare matches, a few calls would otherwise scan the whole log. */
+  private int scannedCount;
 
   /**
    * Divides the vehicles into {@code stratumCount} strata, and covers those below {@code
@@ -54,7 +57,7 @@ public final class AcknowledgedWriteCursor {
   }
 
   public long findNext() {
-    for (int step = 0; step < MAX_SCAN_LENGTH && !isExhausted(); step++) {
+    while (scannedCount++ < MAX_SCAN_LENGTH && !isExhausted()) {
       if (nextIndex < 0) {
         stratum++;
         nextIndex = endIndex - 1;
@@ -77,6 +80,7 @@ public final class AcknowledgedWriteCursor {
         return index;
       }
     }
+    scannedCount = 0;
     return NONE;
   }
 }
