@@ -51,3 +51,25 @@ The mean meets the target at 4.7 GiB, and the peak during a full compaction miss
 Three real nodes with a TTL of 60 s and a grace period of 10 s also kept their values in the log, and their segments levelled off at 968 MiB.
 Their key count had not levelled off after 225 s: 1.47 million for 0.6 million live keys, and rising by 2,200 a second. The likely cause is that
 the scheduler raises the collector's rate only with its backlog. That was not investigated.
+
+## Three real nodes
+
+Maintenance had only the routine share of the background limit, which falls as the write rate rises. With the whole limit, the key count levels off.
+Three 2-core VMs took 10,000 writes/s and 1,000 reads/s, so each stored every key. One run per column, sampled every 5 s with `du`; a live key counts as 1,053 bytes.
+
+| Measure | TTL 60 s, grace 10 s | TTL 330 s | TTL 900 s |
+|---|---|---|---|
+| Duration, s | 915 | 2,415 | 1,875 |
+| Measured from, s | 150 | 1,200 | 1,650 |
+| Live keys, millions | 0.6 | 3.3 | 9.0 |
+| Stored keys at the peak, millions | 1.05 | 12.1 | 18.1 |
+| Live MiB | 603 | 3,314 | 9,038 |
+| Mean MiB on disk | 1,410 | 5,330 | 12,410 |
+| Mean ratio | 2.34 | 1.61 | 1.37 |
+| Peak ratio | 2.55 | 1.83 | 1.45 |
+| MB/s written | 14 | 17 | 17 |
+| Write p99 in the second half, ms | 10.9 | 17.3 | 10.8 |
+
+Segments take 1.21 to 1.26 times the live bytes with the default grace, and about 400 MiB is fixed. The rest is the index, which keeps each key for about 800 s after it expires: the grace period and the
+watermark's lag. So the mean meets the target from a TTL of about 15 minutes. The last run ended just after its first large collection, so only the other two show that the key count stays level. In the first, the mean rose by 2% as the
+watermark's lag grew from 36 to 43 s. During the first TTL a node writes 27 MB/s, since it prewrites its segments.

@@ -26,3 +26,36 @@ Two fixes followed, and these scenarios ran once more:
 The scenarios in the first row got 16 cores because they had missed the limit on 8, or come close, in [earlier runs](../fault-tests.md#with-the-ahead-of-time-cache).
 
 On 8 cores, nine scenarios missed the latency limit without the ahead-of-time cache.
+
+## Rounds for 0.2.0
+
+Each scenario ran once per round, alone on a noisy 8-core VM, which is half of the intended size, after `weir train`. The [first round](../fault-tests.md#five-failures-before-020) led to several fixes.
+No run reported a lost write, a wrong answer, two owners or late convergence.
+
+| Commit | Scenarios | Passed |
+|---|---|---|
+| `29e4870` | 36 | 31 |
+| `2fa2d7a`, with the compilers at normal priority | 36 | 31 |
+| `efba7ff` with the generator's bounded scan | 12 | 10 |
+| Shortly before `29e4870`, with a log of stalls | The 30-minute soak | Yes, with a worst p99 of 9 ms |
+
+Steal and idle time are for the phases that failed.
+
+| Commit | Scenario | Failure | Steal, % | Observation |
+|---|---|---|---|---|
+| `29e4870` | Loss of all processes and one disk | 3 replies after 2 s | 0 | No idle CPU. |
+| | Suspended replica | p99 52 ms | 14 to 25 | The generator sent up to 57 ms late. |
+| | Slow disk under repair | p99 98 ms | 0 | The generator sent up to 148 ms late. |
+| | No metadata quorum | p99 78 ms | 4 to 11 | 4 to 9% idle in the slow seconds. |
+| | Random faults | p99 54 to 91 ms in 6 phases | 4 to 11 | 7 to 19% idle. |
+| `2fa2d7a` | Loss of all processes and one disk | 120 replies after 2 s | 0 | No idle CPU. |
+| | The 64-tree restart | 83 replies after 2 s | 1 to 4 | No idle CPU during the restart. Its later checks did not run. |
+| | Slow disk under repair | p99 105 ms | 0 | The generator sent up to 148 ms late. |
+| | 1 Mbit/s | p99 61 ms | 0 to 2 | The generator sent up to 108 ms late. |
+| | No metadata quorum | p99 54 ms | 0 to 12 | 7 to 15% idle in the slowest seconds. |
+| `efba7ff` | Slow disk under repair | p99 67 ms | 0 | The generator sent up to 72 ms late. |
+| | 1 Mbit/s | p99 over 50 ms in several phases of the fault | 31 to 52 | |
+| | | p99 50.2 ms after the fault | 0 | The generator sent up to 66 ms late. |
+
+The generator is late when the convergence check starts, because the check runs on its thread. The search for shared keys could scan the whole write log in one poll.
+Bounding that lowered the delay from 148 to 72 ms and from 108 to 66 ms, in one run each, and both scenarios still fail. The rest was not profiled.
