@@ -5,10 +5,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from cluster import SLOT_COUNT, Cluster
+from history import JAVA_CLIENT
 
 
 class JavaBridge(Cluster):
-    client_name = "Java"
+    client_name = JAVA_CLIENT
 
     def fetch_slot_table(self):
         return [list(self.addresses.values())] * SLOT_COUNT
@@ -26,6 +27,6 @@ def run_java_bridge(cluster, jar_directory, class_directory):
     command = ["java", "-Xms1g", "-Xmx1g", "-cp", f"{class_directory}:{jars}", "JavaClientBridge", seeds]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=cluster.environment) as process:
         try:
-            yield JavaBridge(cluster.launcher, {"Java": ("127.0.0.1", int(process.stdout.readline()))}, {})
+            yield JavaBridge(cluster.launcher, {JAVA_CLIENT: ("127.0.0.1", int(process.stdout.readline()))}, {})
         finally:
             process.kill()

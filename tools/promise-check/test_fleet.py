@@ -2,7 +2,17 @@
 
 import unittest
 
-from fleet import ABSENT, FAILED, INVALID, OUTCOMES, FleetLog, check_deadlines, check_liveness, check_observations
+from fleet import (
+    ABSENT,
+    FAILED,
+    INVALID,
+    OUTCOMES,
+    FleetLog,
+    check_deadlines,
+    check_liveness,
+    check_observations,
+    list_degraded_periods,
+)
 
 
 def create_log():
@@ -58,3 +68,8 @@ class FleetTest(unittest.TestCase):
         self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), ["high p99"])
         log.outcomes[100:121] = [OUTCOMES.index("OVERLOADED")] * 21
         self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), ["low throughput", "high p99"])
+
+    def test_merges_consecutive_degraded_seconds(self):
+        log = create_log()
+        log.outcomes[10], log.end_times[11], log.end_times[20] = OUTCOMES.index("UNSENT"), 11.2, 20.2
+        self.assertEqual(list_degraded_periods([log]), [(10, 12), (20, 21)])

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import get_hash_tag
-from history import ACKNOWLEDGED, Read, Write
+from history import ACKNOWLEDGED, JAVA_CLIENT, Read, Write
 from ranges import RangeRead
 from resp import ErrorReply
 
@@ -236,7 +236,7 @@ class Client:
         if isinstance(reply, ErrorReply):
             outcome, write.error_message = reply.code, reply.message
         # The Java client reports its own timeout as UNAVAILABLE.
-        write.has_unanswered_attempt |= outcome == "UNKNOWN" or (outcome, write.node) == ("UNAVAILABLE", "Java")
+        write.has_unanswered_attempt |= outcome == "UNKNOWN" or (outcome, write.node) == ("UNAVAILABLE", JAVA_CLIENT)
         return outcome
 
 
