@@ -1,0 +1,53 @@
+# The triple fault with direct requests
+
+The method is in [performance.md](../../docs/performance.md#method). "New" is 5caf8d0 and "release" is 30fd6d2. The rows are in the order of the runs, and merge all generators.
+The new build's compilers ran at nice 7 on 120 nodes and in the first run on 12, and unintentionally at nice -4 in the later ones. The launcher now uses 0.
+
+## 12 nodes of 16 GB
+
+| Build | Healthy p99 | Fault p50 | Fault p99 | Fault p99.9 | Worst partition | Fault read p99 | Healing p99 | Writes missed in the fault |
+|---|---|---|---|---|---|---|---|---|
+| Release | 60 | 18.6 | 47 | 70 | 68 | 76 | 66 | 0 |
+| New, started late and mostly without the cache | 100 | 9.6 | 47 | 88 | 95 | 153 | 29 | 10 |
+| Release | 61 | 17.9 | 46 | 69 | 64 | 74 | 62 | 0 |
+| New | 17 | 9.1 | 38 | 83 | 90 | 52 | 33 | 11 |
+| Release | 60 | 19.2 | 44 | 62 | 57 | 71 | 75 | 0 |
+| New | 17 | 8.8 | 33 | 67 | 68 | 43 | 26 | 10 |
+
+The late run also failed 5% of its healthy phase's reads, while its nodes caught up. The missed writes, of 2.4 million, got `UNAVAILABLE` well before their deadline.
+The generator keeps no error text. The guess is that they were out-of-order reports whose refusal was not final.
+
+One more pair killed a node 5 s into the fault, started it 10 s later, and tripled the rate for 10 s from 20 s on.
+
+| Build | Restart p99 | Burst accepted | Burst p50 | Burst p99 | Next 30 s p99 |
+|---|---|---|---|---|---|
+| New | 77 | 91.3% | 238 | Missed | 101 |
+| Release | 67 | 100% | 58 | 309 | 62 |
+
+Seven empty clusters then ran that burst with the new build, once on each path and in alternating order. A cell is the mean of the two generators' accepted shares.
+
+| Path | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Direct, % | 62.7 | 86.6 | 83.7 | 82.7 | 83.8 | 91.9 | 85.7 |
+| Coordinated, % | 100 | 99.5 | 100 | 100 | 99.3 | 99.6 | 100 |
+
+**The direct path causes the refusals.** The two generators of a cluster differed by up to 32 points, which suggests that their 2-core machines cannot
+send 210 MB/s through the tunnels. That was not confirmed. The client should return to coordinators while its output is backlogged.
+
+## 120 empty nodes
+
+| Build | Clients | Healthy p99 | Fault p50 | Fault p99 | Fault p99.9 | Fault read p99 | Healing p99 | Client cores | Writes missed in the fault |
+|---|---|---|---|---|---|---|---|---|---|
+| Release | Sharded | 43 | 18.7 | 49 | 75 | 83 | 52 | 11.9 | 0 |
+| New | Sharded | 30 | 8.4 | 26 | 51 | 34 | 25 | 12.3 | 0 |
+| New | Sharded | 21 | 7.7 | 22 | 46 | 29 | 42 | 12.2 | 0 |
+| New | Unsharded | 283 | 37.9 | 212 | 389 | 463 | 216 | 17.0 | 1,118 |
+| Release | Unsharded | 111 | 38.9 | 110 | 220 | 258 | 120 | 15.8 | 0 |
+| New | Unsharded, coordinated | 212 | 32.0 | 100 | 152 | 195 | 109 | 12.4 | 0 |
+
+The third run healed for 62 s beside the convergence check, and read all 40 million keys back. In the second, the generator whose slots include the slow node had a fault p99 of 50 ms.
+The first two rebuilt 115,740 and 38,705 trees. Their server processes used 0.46 and 0.48 cores when healthy, and 0.64 and 0.56 in the fault.
+Over the whole run, with its cold start, the unsharded runs had 959,000, 339,000 and 310,000 errors.
+
+**Direct requests are a regression for unsharded clients of a large cluster on this network.** Such a generator makes 27,000 socket writes/s, against 6,000 when sharded.
+The default was chosen from 12 nodes, before this was measured. The client should choose the path from its own batch sizes, and does not yet.
