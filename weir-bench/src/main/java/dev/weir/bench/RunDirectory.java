@@ -1,6 +1,5 @@
 package dev.weir.bench;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.weir.bench.history.History;
 import dev.weir.bench.history.SharedKeyModel;
@@ -15,7 +14,13 @@ import java.util.Map;
 
 /** The files of an output directory. */
 record RunDirectory(Path path) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int RESULTS_VERSION = 1;
+
+  /**
+   * A history holds no key names, so its version changes with the names that are derived from it.
+   */
+  private static final int HISTORY_VERSION = 2;
+
   private static final String RESULTS_FILE = "results.json";
   private static final String HISTORY_FILE = "history.json";
   private static final String TIMELINE_HEADER =
@@ -32,7 +37,7 @@ record RunDirectory(Path path) {
       BenchConfig config,
       String runId,
       long startEpochMs,
-      @JsonAlias("lanes") List<WorkerHeader> workers) {}
+      List<WorkerHeader> workers) {}
 
   record RecordedRun(BenchConfig config, List<History> histories) {}
 
@@ -46,7 +51,7 @@ record RunDirectory(Path path) {
 
   void saveResults(RunResults results, Report report) throws IOException {
     Json.MAPPER.writeValue(
-        path.resolve(RESULTS_FILE).toFile(), new ResultsFile(FORMAT_VERSION, results));
+        path.resolve(RESULTS_FILE).toFile(), new ResultsFile(RESULTS_VERSION, results));
     Files.writeString(path.resolve("summary.json"), report.toJson() + "\n");
     Files.writeString(
         path.resolve("summary.txt"), report.formatTable() + report.formatVerdicts() + "\n");
@@ -88,7 +93,7 @@ record RunDirectory(Path path) {
 
   RunResults loadResults() throws IOException {
     ResultsFile file = readFile(RESULTS_FILE, ResultsFile.class);
-    requireVersion(RESULTS_FILE, file.formatVersion);
+    requireVersion(RESULTS_FILE, file.formatVersion, RESULTS_VERSION);
     return file.results;
   }
 
@@ -102,12 +107,12 @@ record RunDirectory(Path path) {
     }
     Json.MAPPER.writeValue(
         path.resolve(HISTORY_FILE).toFile(),
-        new HistoryFile(FORMAT_VERSION, config, runId, startEpochMs, workers));
+        new HistoryFile(HISTORY_VERSION, config, runId, startEpochMs, workers));
   }
 
   RecordedRun loadHistories() throws IOException {
     HistoryFile file = readFile(HISTORY_FILE, HistoryFile.class);
-    requireVersion(HISTORY_FILE, file.formatVersion);
+    requireVersion(HISTORY_FILE, file.formatVersion, HISTORY_VERSION);
     List<History> histories = new ArrayList<>();
     for (WorkerHeader worker : file.workers) {
       int workerIndex = histories.size();
@@ -133,11 +138,11 @@ record RunDirectory(Path path) {
     }
   }
 
-  private void requireVersion(String name, int version) throws IOException {
-    if (version != FORMAT_VERSION) {
+  private void requireVersion(String name, int version, int expectedVersion) throws IOException {
+    if (version != expectedVersion) {
       throw new IOException(
           "%s has format version %d, expected %d"
-              .formatted(path.resolve(name), version, FORMAT_VERSION));
+              .formatted(path.resolve(name), version, expectedVersion));
     }
   }
 
