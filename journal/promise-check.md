@@ -394,6 +394,7 @@ The mixed run also reported 450 failed range reads. That was the checker's error
 | 2fa2d7a | 12 machines, 8,000 writes/s | The mixed schedule | 3.2 million | 25 s | Nothing lost or hidden; **7 reads of a superseded value** |
 | efba7ff | 5 local nodes | All 10, seed 2 | 68,627 | 10 s | Pass, with the narrower rule for `SUPERSEDED` |
 | efba7ff | 12 machines, 40,000 writes/s | 3 power losses on all | 6.0 million | 48 s | Nothing lost; **11 reads of a superseded value** |
+| efba7ff | 12 machines, 40,000 writes/s | One node down for 120 s | 7.7 million | 40 s | Nothing lost; **1 read of a superseded value** |
 
 This mixed run was a quarter shorter and had one partition, of 15 s. Four of its nodes were killed during their migration.
 
@@ -406,6 +407,8 @@ was stored and a later one refused. The client was not changed. The guarantees h
 **One slow machine delayed every node after the power losses.** It lost a third of its CPU time, and `weir train` had failed on it. After a reboot a copy counts only once it has synced from both
 others, so 110 s after the last start every node was still catching up or slow, with 740,000 hints. About 1,550 copies were still behind at 120 s, and 17,162 on that machine timed out in the second pass.
 The p99 stayed over 150 ms for 55 to 75 s. That machine was the spare in the later runs, so **they do not show that this is fixed**.
+
+**The final read-back got `UNAVAILABLE` for up to a few thousand quorum reads in a run**, with no fault and no writes. It pipelines 400 reads of cold keys on each connection. Every repeated read succeeded; the cause was not investigated.
 
 **The triple fault's baseline already missed the limit**, with 51 ms (Java) and 92 ms (RESP). The recorder sent 12,000 writes/s, all of which were accepted. `weir bench` sent the other 28,000, with a p99 of 53 ms over the whole run.
 
