@@ -119,3 +119,8 @@ The last build failed 1 of 6,000. Two failures remained, whose fixes are in `sta
 - A write that got `UNAVAILABLE` can apply its context although its own value is superseded, which can leave a key without any value.
 - Two nodes that both started empty, and have reached no other, refuse writes: neither has the stamp clock.
 - While all replicas refuse writes, fallbacks reach the sibling limit for a key whose writers cannot read it. The error now names that cause.
+
+## The last runs
+
+On dd6a286, 4 seeds failed among at least 50,000; about half of the machines were stopped before they printed a count. Three of the four are fixed.
+On efba7ff, 2 of 82,000 failed (714107 and 765856). Both keep a marker whose bound is far ahead, like seed 547572 in [stamp-clock.md](stamp-clock.md).
