@@ -43,6 +43,8 @@ class TlsIT {
       assertThat(Programs.runProgram(Map.of(), plaintextCommand).stderr())
           .contains("if the node uses TLS");
       assertThat(runWeir("absent.pem", "bench").stderr()).contains("cannot read", "absent.pem");
+      assertThat(runWeir("node.pem", "bench --rate 10 --phase healthy:1").stderr())
+          .contains("not in a cluster");
     }
   }
 
