@@ -48,3 +48,9 @@ the fullest segment's live bytes, and segments shrink with the file system, so t
 - A process that keeps taking every freed byte wins in the end, because RocksDB cannot write into preallocated files. Reads and starts continue.
 - A delete leaves its index row. A 64 MiB volume with 285,000 keys of 16-byte values stayed full after half were deleted.
 - An expired value in a segment with later expiry times counts as live until its key is collected.
+
+## An open stall
+
+Seed 1 of `FullDiskModelTest` once refused deletes for the test's whole 60 s, with no free byte left after the foreign file. It then passed 36 repetitions.
+The unconfirmed cause is the release backoff. The store's own writes can exhaust a release, and a call that releases nothing also lengthens the
+backoff, which reaches 200 s after two calls. Only a client's delete shortens it; one from a hint or from repair does not.

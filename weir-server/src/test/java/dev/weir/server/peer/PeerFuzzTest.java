@@ -41,6 +41,8 @@ class PeerFuzzTest {
           TrafficClass.CONTROL,
           Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
 
+  private final PeerCounters counters = new PeerCounters();
+
   /** Fixed nonces make a recorded stream valid for every new instance. */
   private static final class HandshakeSide {
     final CompletableFuture<Handshake.Result> result = new CompletableFuture<>();
@@ -126,6 +128,7 @@ class PeerFuzzTest {
         channel.writeInbound(stream.copy().setInt(0, stream.getInt(0) ^ (1 << bitIndex)));
         assertThat(channel.isOpen()).as("open, bitIndex=%d", bitIndex).isFalse();
       }
+      assertThat(counters.corruptLengthCount).isEqualTo(Integer.SIZE);
     }
   }
 
@@ -179,7 +182,7 @@ class PeerFuzzTest {
     }
   }
 
-  private static EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
+  private EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
     var channel = new EmbeddedChannel();
     var proofs = new SecretProofs(() -> SECRET, true, new byte[0], new byte[0]);
     proofs.createLocalProof();
@@ -192,7 +195,7 @@ class PeerFuzzTest {
             createHello("peer"),
             VersionRange.SUPPORTED.max(),
             proofs);
-    channel.pipeline().addLast(new PeerConnection(loop, messenger, new PeerCounters(), handshake));
+    channel.pipeline().addLast(new PeerConnection(loop, messenger, counters, handshake));
     return channel;
   }
 

@@ -1,0 +1,32 @@
+package dev.weir.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class SlowDiskStatusTest extends SharedCluster {
+  private static final int DELAY_MS = 400;
+
+  @Override
+  String[] getSettings() {
+    return new String[] {"fault_injection.enabled=true"};
+  }
+
+  @Test
+  void reportsTheLatencyOfASlowDiskAfterOneWrite() throws Exception {
+    var slowNode = new HttpTestClient(cluster.getPort(2));
+    assertThat(slowNode.send("POST /v1/faults/disk-delay?delay_ms=" + DELAY_MS, "").status())
+        .isEqualTo(200);
+    client.call("KV.PUT", "k", "v");
+
+    TestSupport.waitUntil("the status shows the delay", this::hasSlowNode);
+  }
+
+  private boolean hasSlowNode() throws IOException {
+    return new ObjectMapper()
+        .readTree(http.get("/v1/status").getBody()).findValues("local_write_latency_ms").stream()
+            .anyMatch(latency -> latency.asDouble() >= DELAY_MS / 2.0);
+  }
+}
