@@ -2,7 +2,6 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -25,8 +24,7 @@ class SlowDiskStatusTest extends SharedCluster {
   }
 
   private boolean hasSlowNode() throws IOException {
-    return new ObjectMapper()
-        .readTree(http.get("/v1/status").getBody()).findValues("local_write_latency_ms").stream()
-            .anyMatch(latency -> latency.asDouble() >= DELAY_MS / 2.0);
+    return http.get("/v1/status").getJson().findValues("local_write_latency_ms").stream()
+        .anyMatch(latency -> latency.asDouble() >= DELAY_MS / 2.0);
   }
 }
