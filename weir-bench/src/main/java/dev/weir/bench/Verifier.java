@@ -70,12 +70,29 @@ final class Verifier implements AutoCloseable {
     return partitionCount.join();
   }
 
-  /** Checks promise 3, with times measured from {@code startNanos}. */
+  /**
+   * Checks promise 3, with times measured from {@code startNanos}. The check has its own threads,
+   * because its scans and its class loading would delay the load that it runs beside.
+   */
   Verdict checkConvergence(long startNanos, double readRate) {
+    // Each worker first records the acknowledgements in its queue, so that the check covers them.
+    List<Worker> checkers =
+        workers.stream()
+            .map(worker -> Worker.start(config, worker.call(() -> worker.history).join(), store))
+            .toList();
+    try {
+      return runConvergenceChecks(checkers, startNanos, readRate);
+    } finally {
+      checkers.forEach(Worker::close);
+    }
+  }
+
+  private Verdict runConvergenceChecks(List<Worker> checkers, long startNanos, double readRate) {
     ReplicaMap replicaMap = loadReplicaMap(store);
     Map<ReplicaTracker, Worker> trackers = new ConcurrentHashMap<>();
     List<CompletableFuture<SweepResult>> results =
         startChecks(
+            checkers,
             worker -> {
               var tracker = new ReplicaTracker(worker.createCheckContext(), replicaMap);
               trackers.put(tracker, worker);
@@ -87,6 +104,8 @@ final class Verifier implements AutoCloseable {
                   config.convergenceShare,
                   tracker);
             });
+    // A worker ends when the run is closed, or after an error.
+    results.forEach(workers.get(0)::failOnTermination);
     CompletableFuture<Void> finished =
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new));
     var highestEpoch = new AtomicLong();
@@ -133,6 +152,7 @@ final class Verifier implements AutoCloseable {
   void readBack() {
     List<CompletableFuture<SweepResult>> results =
         startChecks(
+            workers,
             worker -> new ReadBackSweep(worker.createCheckContext(), config.verifyTimeoutSeconds));
     for (int index = 0; index < workers.size(); index++) {
       SweepResult result = results.get(index).join();
@@ -142,7 +162,8 @@ final class Verifier implements AutoCloseable {
   }
 
   /** Calls {@code factory} on each worker's thread, and returns one result per worker. */
-  private List<CompletableFuture<SweepResult>> startChecks(Function<Worker, WorkerCheck> factory) {
+  private static List<CompletableFuture<SweepResult>> startChecks(
+      List<Worker> workers, Function<Worker, WorkerCheck> factory) {
     return workers.stream()
         .map(worker -> worker.call(() -> worker.startCheck(factory.apply(worker))).join())
         .toList();
@@ -150,7 +171,7 @@ final class Verifier implements AutoCloseable {
 
   void addTo(RunResults results) {
     results.generatorIndexes().add(config.generatorIndex);
-    workers.forEach(worker -> worker.run(() -> results.checks().add(worker.history.results)));
+    workers.forEach(worker -> worker.run(() -> worker.history.addResultsTo(results.checks())));
   }
 
   @Override

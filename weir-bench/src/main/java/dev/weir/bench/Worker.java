@@ -12,9 +12,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread with a disjoint set of vehicles. It alone touches its history, generator and checks;
- * replies and control calls reach it through a queue. It wakes once per tick and sends everything
- * that is due, so that the client can batch.
+ * One thread with a disjoint set of vehicles. It alone touches its generator and its check; replies
+ * and control calls reach it through a queue. It wakes once per tick and sends everything that is
+ * due, so that the client can batch.
  */
 final class Worker implements Executor, AutoCloseable {
   private static final long OPEN_LOOP_TICK_NANOS = 1_000_000;

@@ -117,6 +117,21 @@ class BenchRunTest {
   }
 
   @Test
+  void loadContinuesWhileTheConvergenceCheckIsBlocked() {
+    config.threadCount = 1;
+    store.sequenceReadGate = new CompletableFuture<>();
+    try (BenchRun run = startRun()) {
+      waitForWrites(1000);
+      CompletableFuture<Verdict> verdict = run.checkConvergence();
+      waitUntil(() -> store.sequenceReadCount.get() > 0);
+      waitForWrites(1000);
+      store.sequenceReadGate.complete(null);
+
+      assertThat(verdict.join().status()).isEqualTo(PASS);
+    }
+  }
+
+  @Test
   void overwritesUnderLoadDoNotHideDivergedReplica() {
     config.workload = BenchConfig.Workload.LATEST;
     config.sharedShare = 0;

@@ -68,6 +68,9 @@ public final class FakeStore implements Store {
   /** This node answers no local read. */
   volatile String unreachableNode = "";
 
+  /** A caller of {@link #getLocalSequences} blocks until this completes. */
+  volatile CompletableFuture<Void> sequenceReadGate = CompletableFuture.completedFuture(null);
+
   volatile String keyCorruptOnN2 = "";
   volatile String keyLostOnN2 = "";
   volatile String lastKeyOnN2 = "";
@@ -223,6 +226,7 @@ public final class FakeStore implements Store {
   @Override
   public CompletableFuture<long[]> getLocalSequences(String nodeName, List<byte[]> keys) {
     sequenceReadCount.addAndGet(keys.size());
+    sequenceReadGate.join();
     if (nodeName.equals(unreachableNode)) {
       return CompletableFuture.failedFuture(new IllegalStateException("connection refused"));
     }

@@ -7,10 +7,12 @@ import dev.weir.bench.history.AcknowledgedWriteCursor;
 import dev.weir.bench.history.KeyKind;
 import dev.weir.bench.history.WriteLog;
 import java.util.OptionalDouble;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Promise 3 for the writes that one worker logged before the check began. Owned by the worker's
- * thread.
+ * Promise 3 for the writes that one worker logged before the check began. Owned by a thread that
+ * sends no load.
  *
  * <p>The first stage is timed. It confirms every copy of every write: by its sequence, or on a
  * shared key by its siblings. The second stage verifies the bytes of those copies, which costs a
@@ -54,22 +56,15 @@ public final class ConvergenceCheck implements WorkerCheck {
             readRate * SEQUENCES_PER_VALUE_READ,
             replicas,
             new AcknowledgedWriteCursor(log, endIndex, 1, 1, KeyKind::hasSingleWriter));
+    Function<Supplier<AcknowledgedWriteCursor>, Sweep> sweepFactory =
+        cursors ->
+            new LocalValueSweep(context, timeoutSeconds, startNanos, readRate, replicas, cursors);
     sharedKeys =
-        new LocalValueSweep(
-            context,
-            timeoutSeconds,
-            startNanos,
-            readRate,
-            replicas,
+        sweepFactory.apply(
             () ->
                 new AcknowledgedWriteCursor(log, endIndex, 1, 1, kind -> !kind.hasSingleWriter()));
     values =
-        new LocalValueSweep(
-            context,
-            timeoutSeconds,
-            startNanos,
-            readRate,
-            replicas,
+        sweepFactory.apply(
             () ->
                 new AcknowledgedWriteCursor(
                     log, endIndex, STRATUM_COUNT, sampledStratumCount, KeyKind::hasSingleWriter));

@@ -1,6 +1,5 @@
 package dev.weir.bench.check;
 
-import dev.weir.bench.findings.Violations;
 import dev.weir.bench.history.AcknowledgedWriteCursor;
 import dev.weir.bench.history.Discrepancy;
 import dev.weir.bench.history.History;
@@ -66,8 +65,7 @@ final class LocalValueSweep extends Sweep {
   boolean recordViolation(
       History.Read read, ReadResult reply, @Nullable Discrepancy discrepancy, long nowMs) {
     if (discrepancy != null && discrepancy.type() == Discrepancy.Type.INVALID) {
-      history.results.violations.addViolation(
-          Violations.Type.INVALID_VALUE, read.describe(discrepancy));
+      history.recordInvalidValue(read);
     }
     // The copy has not converged either, so it stays unconfirmed.
     return false;

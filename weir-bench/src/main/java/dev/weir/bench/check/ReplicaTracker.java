@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicas of one worker's partitions during a convergence check. A former replica deletes its
  * copy, so a mismatch counts only once a later lookup has shown that its node is still a replica.
- * Owned by the worker's thread.
+ * Owned by the check's thread.
  */
 public final class ReplicaTracker {
   private static final long LOOKUP_INTERVAL_NANOS = 250_000_000;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Confirms every replica's copy of single-writer keys by its sequence, which a node looks up in its
  * index without reading the value. Each node has its own queue and rate, so a slow or unreachable
  * node delays no other, and reads one partition after another, so that its index blocks stay
- * cached. Owned by the worker's thread.
+ * cached. Owned by the check's thread.
  */
 final class SequenceSweep implements WorkerCheck {
   private static final int MAX_IN_FLIGHT_COUNT_PER_NODE = 8;
@@ -33,7 +33,7 @@ final class SequenceSweep implements WorkerCheck {
   /** The rate rises if the remaining keys would not be read by this share of the timeout. */
   private static final double DEADLINE_SHARE = 2.0 / 3;
 
-  // These bound the time that one poll takes from the load.
+  // These bound the time for which one poll delays the replies.
   private static final int MAX_LISTED_COUNT_PER_POLL = 8192;
   private static final int MAX_BATCH_COUNT_PER_POLL = 8;
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads back every key with an acknowledged write, pipelined and rate-limited, and repeats only the
  * reads that found a discrepancy or failed. A <em>probe</em> is one key at one copy, encoded as
- * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the worker's thread.
+ * {@code writeIndex * MAX_COPY_COUNT + copyIndex}. Owned by the check's thread.
  */
 abstract class Sweep implements WorkerCheck {
   private static final int MAX_COPY_COUNT = 8;

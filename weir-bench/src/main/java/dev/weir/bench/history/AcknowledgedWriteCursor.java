@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 public final class AcknowledgedWriteCursor {
   public static final int STRATUM_COUNT = 16;
 
-  /** Returned after each {@link #MAX_SCAN_LENGTH} writes, so that the caller yields to the load. */
+  /** Returned after each {@link #MAX_SCAN_LENGTH} writes, so that the caller can handle replies. */
   public static final long NONE = -1;
 
   private static final int MAX_SCAN_LENGTH = 20_000;

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one worker sent and was told, and the checks of each answer against that. Workers have
  * disjoint keys, so a history is complete for its keys. A failed write counts as possibly stored,
- * whatever its error code, because the client may have made an earlier attempt. Owned by the
- * worker's thread.
+ * whatever its error code, because the client may have made an earlier attempt.
+ *
+ * <p>Thread ownership: a convergence check calls the synchronized methods from its own thread. The
+ * public fields belong to the worker's thread, except as {@link WriteLog} allows.
  */
 public final class History {
   /** Expiry is not checked this close to its time, because node and generator clocks differ. */
@@ -70,7 +72,7 @@ public final class History {
   }
 
   /** Records an attempt of the latest or history report {@code writeIndex}, and builds it. */
-  public DataOperations.Write sendReport(long writeIndex, long nowMs) {
+  public synchronized DataOperations.Write sendReport(long writeIndex, long nowMs) {
     log.updateEntry(writeIndex, WriteLog.SENT, nowMs);
     updateHighestIndexes(writeIndex);
     KeyKind kind = log.getKind(writeIndex);
@@ -86,7 +88,7 @@ public final class History {
   }
 
   /** Records and builds a write to a shared key, with the context of {@code basis} if given. */
-  public DataOperations.Write sendSharedWrite(
+  public synchronized DataOperations.Write sendSharedWrite(
       int vehicleIndex,
       @Nullable String writer,
       @Nullable ReadResult basis,
@@ -106,7 +108,7 @@ public final class History {
         0);
   }
 
-  public void recordWriteReply(long writeIndex, String code, long nowMs) {
+  public synchronized void recordWriteReply(long writeIndex, String code, long nowMs) {
     boolean ok = code.equals(DataOperations.OK);
     KeyKind kind = log.getKind(writeIndex);
     int vehicleIndex = log.getVehicleIndex(writeIndex);
@@ -135,7 +137,7 @@ public final class History {
   }
 
   /** Called just before a read is sent. Each call is paired with one {@link #endRead}. */
-  public Read beginRead(KeyKind kind, int vehicleIndex, long writeIndex, long nowMs) {
+  public synchronized Read beginRead(KeyKind kind, int vehicleIndex, long writeIndex, long nowMs) {
     long okBound =
         switch (kind) {
           case LATEST -> highestOk[vehicleIndex];
@@ -146,7 +148,7 @@ public final class History {
     return new Read(kind, vehicleIndex, writeIndex, key, okBound, nowMs);
   }
 
-  public void endRead(Read read) {
+  public synchronized void endRead(Read read) {
     if (read.kind == KeyKind.SHARED) {
       getSharedKey(read.vehicleIndex).endRead();
     }
@@ -156,7 +158,7 @@ public final class History {
    * Checks a successful quorum read, and returns whether it is right. A missing write of a
    * single-writer key is recorded as {@code missingType}.
    */
-  public boolean checkQuorumRead(
+  public synchronized boolean checkQuorumRead(
       Read read, List<Sibling> siblings, Violations.Type missingType, long nowMs) {
     results.checkedReadCount++;
     if (siblings.size() > 1) {
@@ -184,7 +186,7 @@ public final class History {
    * acknowledged write {@code read.writeIndex} (on a shared key, every acknowledged write);
    * otherwise, the writes answered OK before it started.
    */
-  public @Nullable Discrepancy findDiscrepancy(
+  public synchronized @Nullable Discrepancy findDiscrepancy(
       Read read, List<Sibling> siblings, boolean requireHinted, long nowMs) {
     long[] visibleIndexes = decodeWriteIndexes(read.key, siblings);
     for (int index = 0; index < visibleIndexes.length; index++) {
@@ -222,11 +224,20 @@ public final class History {
    * Returns whether a copy whose highest sequence is {@code sequence}, or -1, has converged on the
    * acknowledged latest or history write {@code writeIndex}.
    */
-  public boolean isConfirmedBy(long writeIndex, long sequence, long nowMs) {
+  public synchronized boolean isConfirmedBy(long writeIndex, long sequence, long nowMs) {
     if (log.getKind(writeIndex) == KeyKind.HISTORY) {
       return sequence == writeIndex || (sequence == NONE && mayHaveExpired(writeIndex, nowMs));
     }
     return sequence >= writeIndex && sequence <= highestSent[log.getVehicleIndex(writeIndex)];
+  }
+
+  public synchronized void recordInvalidValue(Read read) {
+    results.violations.addViolation(
+        Violations.Type.INVALID_VALUE, read.describe(Discrepancy.INVALID));
+  }
+
+  public synchronized void addResultsTo(CheckResults total) {
+    total.add(results);
   }
 
   private boolean mayHaveExpired(long writeIndex, long nowMs) {

@@ -6,12 +6,15 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Every write of one worker, 8 bytes each, off the heap so that the garbage collector never copies
- * it. A write's index is also its sequence number. Owned by the worker's thread.
+ * it. A write's index is also its sequence number.
+ *
+ * <p>Thread ownership: only the worker's thread writes. Any thread may read below {@link #getSize}:
+ * the vehicle, kind and creation time never change, and a flag is never cleared.
  *
  * <pre>
  * bits  0-26  vehicle index
@@ -48,9 +51,9 @@ public final class WriteLog {
   private static final int CHUNK_ENTRY_COUNT = CHUNK_BYTES / Long.BYTES;
   private static final KeyKind[] KINDS = KeyKind.values();
 
-  private final List<ByteBuffer> chunks = new ArrayList<>();
+  private final List<ByteBuffer> chunks = new CopyOnWriteArrayList<>();
   private final long startEpochMs;
-  private long size;
+  private volatile long size;
 
   public WriteLog(long startEpochMs) {
     this.startEpochMs = startEpochMs;
@@ -65,11 +68,14 @@ public final class WriteLog {
     if (creation > MAX_CREATION) {
       throw new IllegalStateException("the run exceeds the history's limit of 58 hours");
     }
-    if (size % CHUNK_ENTRY_COUNT == 0) {
+    long index = size;
+    if (index % CHUNK_ENTRY_COUNT == 0) {
       addChunk();
     }
-    setEntry(size, vehicleIndex | (long) kind.ordinal() << KIND_SHIFT | creation << CREATION_SHIFT);
-    return size++;
+    setEntry(
+        index, vehicleIndex | (long) kind.ordinal() << KIND_SHIFT | creation << CREATION_SHIFT);
+    size = index + 1;
+    return index;
   }
 
   /** Sets {@code flags} and records a send or a reply at {@code nowMs}. */
