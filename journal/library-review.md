@@ -32,6 +32,14 @@ older release. The C++ source of 11.8.1 was not read.
 | An iterator's bound outlives it, and it closes before the database | Holds: resources close in reverse order, under the read lock. `status()` is checked after each scan. |
 | `RocksDB.close` loses nothing | It ignores errors, but there is no memtable or WAL to flush. Weir uses no range deletes. |
 
+A second reading, for 0.2.0, covered the manual compactions, the bounded scans and the migration. Its source was `db/db_impl/db_impl_compaction_flush.cc` at commit `00197af`, again an older release.
+
+| Assumption | Result |
+|---|---|
+| A failed `compactFiles` affects only that call | Not so: it sets the database's background error. Weir is still right, because any failed ingestion reopens the database before the next one. |
+| Cancelling background work makes a running `compactFiles` return, without an error state | Holds: a shutdown is not recorded as an error. |
+| A scan's visitor may ingest a file | **Wrong** if the database had opened read-only: reopening waits for the scan's own lock, and the migration hung. Fixed (`IndexMigrationTest`). |
+
 A failed ingestion deletes its file, even if the `MANIFEST` record was written and only its sync failed. With `tools/disk-delay`,
 each of an ingestion's 7 syncs was failed in turn. After the last, the index did not open again, in the same process or a new one.
 Weir now keeps a second hard link until the ingestion succeeds, and links it under the name that the open reports as missing; all 7
@@ -51,6 +59,14 @@ not available, so `SslHandler` and `FlowControlHandler` were checked by tests on
 | `100 Continue` keeps requests and responses paired | Holds. |
 | `ManualIoEventLoop` runs no tasks with a negative task timeout, and a wait of 0 is unbounded | Holds. |
 | A RESP client can half-close a TLS connection and get its replies | Tested (`SecurityTest`). The HTTP port closes on a half-close. |
+
+For 0.2.0, `SslHandler.closeOutboundAndChannel` was read in a published 4.1 source, and `ManualIoEventLoop` again in 4.2.21.
+
+| Assumption | Result |
+|---|---|
+| `close()` through an `SslHandler` waits for the flush of `close_notify` | Holds. `ImmediateCloseHandler` therefore closes from the first context, and the Java client checks its own flag before it decodes each reply. |
+| A task's exception reaches the loop's thread | Not so: Netty logs it and goes on. Every task passes `NettyEventLoop.runTask`, which stops the node. |
+| The task queue is unbounded and in order, so a marker task runs after all earlier ones | Holds. |
 
 Every path of `OutputBuffer` and `ClientConnection` releases its buffers. Weir counts pending bytes itself and does not use
 channel writability on these paths.

@@ -123,6 +123,16 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  /** Reopens the database if it is read-only or has failed, which waits for all scans to end. */
+  void ensureWritable() throws IOException {
+    if (needsReopening) {
+      reopen();
+      if (needsReopening) {
+        throw new IOException("the index in " + directory + " is read-only");
+      }
+    }
+  }
+
   /** Opens the database anew, which clears the error state that a failed write leaves. */
   private void reopen() throws IOException {
     cancelCompactions();
@@ -383,12 +393,8 @@ public final class IndexDatabase implements AutoCloseable {
       Files.deleteIfExists(file); // The log may need its space.
       throw translateException(e);
     }
-    if (needsReopening) {
-      reopen(); // Only now that the disk accepts writes: until then, the old instance serves reads.
-      if (needsReopening) {
-        throw new IOException("the index in " + directory + " is read-only");
-      }
-    }
+    // Only now that the disk accepts writes: until then, the old instance serves reads.
+    ensureWritable();
     needsReopening = true;
     long fileBytes = Files.size(file);
     // RocksDB syncs this directory before it writes the MANIFEST record.

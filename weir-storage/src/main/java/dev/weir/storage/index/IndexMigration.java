@@ -41,6 +41,8 @@ public final class IndexMigration {
         || database.readValue(Rows.MANIFEST_KEY) == null) {
       return;
     }
+    // Batches are ingested inside a scan, where reopening would deadlock.
+    database.ensureWritable();
     Map<Integer, PartitionSummary> summaries = Manifest.loadSummaries(database);
     long remainingKeyCount =
         summaries.values().stream().mapToLong(PartitionSummary::getKeyCount).sum();

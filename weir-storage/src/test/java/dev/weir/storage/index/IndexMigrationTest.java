@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class IndexMigrationTest {
@@ -111,5 +112,19 @@ class IndexMigrationTest {
       verifyIndex(directory);
     }
     assertThat(batchCount).isGreaterThan(2 * PARTITION_COUNT);
+  }
+
+  /** Reopening waits for all scans, and the migration ingests its batches inside one. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void completesIfTheIndexWasFirstOpenedReadOnly(@TempDir Path root) throws IOException {
+    Path directory = root.resolve("index");
+    var lockOwner = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true));
+    writeFormat1Index(lockOwner);
+    try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
+      lockOwner.close();
+      new IndexMigration(database, 1500, () -> {}).migrateIfDue();
+    }
+    verifyIndex(directory);
   }
 }
