@@ -37,6 +37,9 @@ final class DiskSpace {
 
   private long chargedSinceRefreshBytes;
 
+  /** {@link #getSyncedLogBytes} at the start of the last refresh. */
+  private long refreshedLogBytes;
+
   /** The most that the cleaner must copy before it frees a segment. The floors are multiples. */
   private long unitBytes;
 
@@ -197,7 +200,7 @@ final class DiskSpace {
   CompletableFuture<Void> reserveForCompaction(long outputBytes) {
     runningCompactionBytes = outputBytes;
     long headroomBytes = getHeadroomBytes();
-    return resources.fileThread.run(() -> resources.reserve.releaseWithBackoff(headroomBytes));
+    return resources.fileThread.run(() -> resources.reserve.topUpFreeSpace(headroomBytes, 0));
   }
 
   void finishCompaction() {
@@ -207,6 +210,10 @@ final class DiskSpace {
 
   private long getUnwrittenBytes() {
     return log.getUnsyncedBytes() + index.valueLog.getUnsyncedBytes();
+  }
+
+  private long getSyncedLogBytes() {
+    return log.getAppendedBytes() - resources.logWriter.getSubmittedBytes();
   }
 
   private long computeUnitBytes() {
@@ -221,12 +228,6 @@ final class DiskSpace {
     long freeBytes = resources.files.getFreeBytes();
     long reserveBytes = Math.max(0, resources.reserve.getFileBytes() - ReserveFile.START_BYTES);
     return new Measurement(freeBytes, reserveBytes, indexUsage);
-  }
-
-  /** Provides the headroom even if another process has just taken the last one. */
-  void releaseReserveNow() {
-    resources.reserve.shortenBackoff();
-    refreshUsage();
   }
 
   /** Charges are upper bounds, so near a floor they must not accumulate for a whole tick. */
@@ -244,6 +245,8 @@ final class DiskSpace {
     unitBytes = computeUnitBytes();
     chargedSinceRefreshBytes = 0;
     long unwrittenBytes = getUnwrittenBytes();
+    long loggedBytes = getSyncedLogBytes() - refreshedLogBytes;
+    refreshedLogBytes += loggedBytes;
     long headroomBytes = unwrittenBytes + getHeadroomBytes();
     long growthHeadroomBytes = headroomBytes + unitBytes / 2;
     // Twice the headroom, because another process may take the first release too.
@@ -265,7 +268,7 @@ final class DiskSpace {
                   if (resources.files.getFreeBytes() < lowBytes) {
                     resources.files.deleteSpares();
                   }
-                  resources.reserve.releaseWithBackoff(headroomBytes);
+                  resources.reserve.topUpFreeSpace(headroomBytes, loggedBytes);
                   resources.reserve.claimSpace(
                       ReserveFile.START_BYTES + reserveBytes, growthHeadroomBytes);
                   resources.database.adjustCompactionRate();

@@ -156,7 +156,7 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   private void makeRoomForDeletes() {
-    diskSpace.releaseReserveNow();
+    diskSpace.refreshUsage();
     startReclamation();
   }
 

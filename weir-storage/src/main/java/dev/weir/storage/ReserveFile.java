@@ -5,13 +5,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.storage.io.IoExecutor.IoTask;
+import dev.weir.storage.log.Addresses;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -27,20 +26,11 @@ final class ReserveFile {
   /** A sync per MiB keeps the disk's queue short for the log. */
   private static final int WRITE_BYTES = 1 << 20;
 
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(30);
-  private static final int BACKOFF_FACTOR = 20;
-
-  /**
-   * Free space that lasts for more than one measurement shows that the other process has stopped.
-   */
-  private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  /** A process that keeps taking every free byte gets this fraction of the file per top-up. */
+  private static final int TRIAL_DIVISOR = 512;
 
   private final Path file;
   private final LongSupplier freeBytes;
-  private final AtomicLong backoffNanos = new AtomicLong(MIN_BACKOFF_NANOS);
-  private long exhaustedNanos = System.nanoTime() - RECOVERY_NANOS;
-  private long exhaustedReleaseNanos = System.nanoTime() - MIN_BACKOFF_NANOS;
 
   ReserveFile(Path directory, LongSupplier freeBytes) {
     this.file = directory.resolve("reserve");
@@ -63,23 +53,17 @@ final class ReserveFile {
   }
 
   /**
-   * As {@link #releaseSpace}. A process that is still writing takes whatever is released, so while
-   * the file system stays exhausted, releases are 10 s, 200 s and then 30 minutes apart.
+   * As {@link #releaseSpace}, but an exhausted file system gets only a small trial release, because
+   * a process that is still writing takes whatever is released. The next call releases the rest if
+   * the trial's space is still free. No call depends on the time or on an earlier call.
+   *
+   * @param loggedBytes what the log has taken since the last call, which the trial replaces too
    */
-  synchronized void releaseWithBackoff(long minFreeBytes) throws IOException {
-    long nowNanos = System.nanoTime();
-    if (freeBytes.getAsLong() < Math.min(START_BYTES, minFreeBytes / 8)) {
-      exhaustedNanos = nowNanos;
-    }
-    if (nowNanos - exhaustedNanos > RECOVERY_NANOS) {
-      shortenBackoff();
-    } else if (nowNanos - exhaustedReleaseNanos < backoffNanos.get()) {
-      return;
-    } else {
-      exhaustedReleaseNanos = nowNanos;
-      backoffNanos.updateAndGet(nanos -> Math.min(MAX_BACKOFF_NANOS, BACKOFF_FACTOR * nanos));
-    }
-    releaseSpace(minFreeBytes, START_BYTES);
+  synchronized void topUpFreeSpace(long minFreeBytes, long loggedBytes) throws IOException {
+    long trialBytes = Math.max(2 * Addresses.BLOCK_BYTES, getFileBytes() / TRIAL_DIVISOR);
+    boolean isExhausted = freeBytes.getAsLong() < trialBytes / 2;
+    releaseSpace(
+        isExhausted ? Math.min(minFreeBytes, trialBytes + loggedBytes) : minFreeBytes, START_BYTES);
   }
 
   /**
@@ -99,11 +83,6 @@ final class ReserveFile {
         }
       }
     }
-  }
-
-  /** Does not block. */
-  void shortenBackoff() {
-    backoffNanos.set(MIN_BACKOFF_NANOS);
   }
 
   /** Grows the file to {@code fileBytes}, as far as that leaves {@code minFreeBytes} free. */

@@ -12,6 +12,8 @@ import dev.weir.core.version.VersionVector;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskSpaceTest extends StoreTestBase {
   private static final KeyState PUT = Writes.createPut("writer", 1);
@@ -69,14 +71,39 @@ class DiskSpaceTest extends StoreTestBase {
     assertThat(isAccepted(2, DELETE, Origin.REPAIR)).isTrue();
   }
 
-  @Test
-  void keepsRoomForDeletesFromProcessThatTakesEveryFreeByte() {
-    fixture.writeKeys(0, 1000, number -> PUT);
-    for (int attempt = 0; attempt < 20; attempt++) {
+  private void measureDisk(int measurementCount) {
+    for (int i = 0; i < measurementCount; i++) {
       fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
-      fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     }
-    waitUntil(() -> isAccepted(0, DELETE, Origin.CLIENT));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CLIENT, 20", "HINT, 20", "REPAIR, 20", "HINT, 1", "REPAIR, 2"})
+  void acceptsDeleteTwoMeasurementsAfterAnotherProcessStopsTakingEveryFreeByte(
+      Origin origin, int fillCount) {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    measureDisk(2);
+    for (int i = 0; i < fillCount; i++) {
+      fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+      measureDisk(1);
+    }
+    fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    measureDisk(2);
+    assertThat(isAccepted(0, DELETE, origin)).isTrue();
+  }
+
+  @Test
+  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    measureDisk(2);
+    fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    for (int i = 0; i < 2; i++) {
+      measureDisk(1);
+      fixture.loop.call(fixture.store::sync);
+      fixture.loop.call(fixture.store::sync);
+    }
+    measureDisk(1);
+    assertThat(isAccepted(0, DELETE, Origin.REPAIR)).isTrue();
   }
 
   @Test
