@@ -21,12 +21,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A Weir cluster, through the Java client. Local reads and {@code INFO} use a second client, so
  * that they do not share connections, limits or node health with the measured load.
  */
 public final class WeirStore implements Store {
+  private static final Logger LOG = LoggerFactory.getLogger(WeirStore.class);
+
+  private final ErrorSampler errorSampler =
+      new ErrorSampler(message -> LOG.warn("first error of its kind: {}", message));
   private final WeirClient loadClient;
   private final WeirClient inspectionClient;
 
@@ -119,7 +125,7 @@ public final class WeirStore implements Store {
     // Unlike whenComplete, handle does not wrap each error in an exception with a stack trace.
     future.handle(
         (outcome, error) -> {
-          onReply.accept(error == null ? outcome.name() : getErrorCode(error));
+          onReply.accept(error == null ? outcome.name() : recordError(error));
           return null;
         });
   }
@@ -132,7 +138,7 @@ public final class WeirStore implements Store {
   @Override
   public CompletableFuture<List<ReadResult>> getAll(List<byte[]> keys) {
     List<CompletableFuture<ReadResult>> futures =
-        loadClient.multiGet(keys).stream().map(WeirStore::convertResult).toList();
+        loadClient.multiGet(keys).stream().map(this::convertResult).toList();
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }
@@ -199,12 +205,12 @@ public final class WeirStore implements Store {
     return value;
   }
 
-  private static CompletableFuture<ReadResult> convertResult(
+  private CompletableFuture<ReadResult> convertResult(
       CompletableFuture<dev.weir.client.ReadResult> future) {
     return future.handle(
         (result, error) ->
             error != null
-                ? ReadResult.ofError(getErrorCode(error))
+                ? ReadResult.ofError(recordError(error))
                 : new ReadResult(
                     OK,
                     result.context(),
@@ -216,9 +222,14 @@ public final class WeirStore implements Store {
     return new Sibling(sibling.value(), writer, sibling.sequence());
   }
 
-  private static String getErrorCode(Throwable error) {
+  /** Returns the code of {@code error}. */
+  private String recordError(Throwable error) {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-    return (cause instanceof WeirException failure ? failure.getCode() : ErrorCode.ERR).name();
+    ErrorCode code = cause instanceof WeirException failure ? failure.getCode() : ErrorCode.ERR;
+    if (code != ErrorCode.SUPERSEDED) {
+      errorSampler.recordError(String.valueOf(cause));
+    }
+    return code.name();
   }
 
   @Override
