@@ -49,8 +49,23 @@ the fullest segment's live bytes, and segments shrink with the file system, so t
 - A delete leaves its index row. A 64 MiB volume with 285,000 keys of 16-byte values stayed full after half were deleted.
 - An expired value in a segment with later expiry times counts as live until its key is collected.
 
-## An open stall
+## The release backoff, and what replaced it
 
-Seed 1 of `FullDiskModelTest` once refused deletes for the test's whole 60 s, with no free byte left after the foreign file. It then passed 36 repetitions.
-The unconfirmed cause is the release backoff. The store's own writes can exhaust a release, and a call that releases nothing also lengthens the
-backoff, which reaches 200 s after two calls. Only a client's delete shortens it; one from a hint or from repair does not.
+Seed 1 of `FullDiskModelTest` once refused deletes for the test's whole 60 s, and then passed 36 repetitions. The backoff of item 3 had three faults.
+It inferred a competing process from an exhausted file system, which the store's own writes can cause too. A call that released nothing still multiplied
+it, so it reached 200 s after two calls. Only a client's delete shortened it. `DiskSpaceTest` now shows that without a race: after another process has
+taken the last bytes twice, the old code refuses a delete from a hint or from repair.
+
+Invariant: once no other process is writing, the node has its headroom within two measurements of the disk, whatever happened before.
+
+| Option | Verdict |
+|---|---|
+| Fix the three faults and keep the backoff | Rejected. Reclamation that no delete prompts could still wait for 30 minutes after a wrong inference. |
+| Release without limit whenever there is garbage to reclaim | Rejected. Probes always leave garbage, so a process that retries for ten seconds would get the whole reserve. |
+| Keep a part of the reserve that only deletes open | Rejected. A node with garbage and no further deletes would never resume. |
+| **A small trial release, and the rest if it is still free at the next measurement** | Chosen. It has no clock and no state. |
+
+A trial is 1/512 of the file, so by calculation a process that takes every byte gets half of the reserve in 6 minutes; the backoff gave it about half in 210 s, and the rest over
+90 minutes. Waiting client deletes still release at once, as before. The trial also replaces what the log has taken since the last one, or probes could use up every trial.
+
+Seeds 0 to 59 of the model test passed, in four JVMs on four cores that other builds also used.
