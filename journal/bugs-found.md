@@ -69,7 +69,8 @@
 - Random simulation, 1 of 10,000 seeds: the metadata log had no leader for good. A restored disk gave two of four voters a higher term, the other two had the longer log, and each pair refused the other's pre-votes. Fix: a voter adopts the term of such a refusal (`MetadataLogTest.electsLeaderAfterRestoredDiskBringsHigherTerm`).
 - Measuring that fix: on a lagging loop, small handoff steps filled all scheduler slots, and catch-up moved 0.4 MB/s under a limit of 70. Fix: small recovery steps start in batches (`SchedulerTest.smallHandoffStepsDoNotStarveCatchUpWhileLoopLags`).
 - Review: `weir train` with another collector in `WEIR_JAVA_OPTS` recorded under that collector, and gave the file the usual name. G1 rejects a cache from ZGC, and `weir train` would then call it current. Fix: the launcher names no cache if a collector is given (`LauncherIT.trainsNoCacheWithAnotherCollector`).
-- Review: a throttled transfer to a full disk kept its slot for good. Each retry waited for the scheduler, which reset the idle time, and then failed. Fix: after a failure, only progress resets it (`ThrottledTransferTest.throttledRetriesDoNotHideFullTarget`).
+- Review: a throttled transfer to a full disk kept its slot for good. Each retry waited for the scheduler, which reset the idle time, and then failed. Fix: after a failure, only progress resets it (`ThrottledTransferTest.throttledRetriesDoNotHideTargetThatStoresNothing`).
+- The same test failed by chance: a throttled transfer to a full disk kept its slot for 21 to 31 s in 20 seeds, against the test's 30 s, because each source's sync had to fail first. Fix: a target with a low disk counts as idle at once.
 - Promise check, 1 case: a deleted value came back. A late write with a lower sequence was delivered from a hint and refused, the tombstone was collected, and a crash of the holder then restored the hint. Fix: a removed hint holds back the watermark until the removal is durable (`WatermarkTest.hintThatCrashRestoresDoesNotOutliveItsDelete`, `WritePathTest.reportsRemovalUntilCrashCannotUndoIt`).
 - Promise check: nodes refused about 3,000 writes after healing, at the fleet's rate. Client input had 1 ms per loop pass, however long recovery made the pass. Fix: it gets a quarter of its wait, up to 5 ms (`SheddingTest`).
 - Random faults on real processes: the first status request to a restarted node blocked its event loop for 60 ms, in Jackson's first use of the report's types. Fix: a warm-up on another thread (`RandomFaultIT`).

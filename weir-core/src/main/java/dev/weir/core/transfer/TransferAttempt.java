@@ -14,6 +14,7 @@ import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.StoreStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -170,9 +171,11 @@ final class TransferAttempt {
 
   /** Between healthy nodes, a sync that does not fail is delayed only by slots and rate limits. */
   private boolean isWaitingForCapacity() {
+    StoreStatus store = context.store().getStatus();
     return syncing
         && loop.getNanos() - lastProgressNanos < MAX_WAIT_NANOS
-        && context.store().getStatus().oldestPendingSyncMs() < STALLED_DISK_MS
+        && store.oldestPendingSyncMs() < STALLED_DISK_MS
+        && !store.diskLow()
         && awaitedSources.stream()
             .anyMatch(source -> repair.isPeerUsable(source) && !failedSources.contains(source));
   }

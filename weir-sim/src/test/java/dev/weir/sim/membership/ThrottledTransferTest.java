@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transfers on nodes whose scheduler holds background work back. */
 class ThrottledTransferTest {
@@ -90,13 +92,16 @@ class ThrottledTransferTest {
     driver.verifyKeys(KEY_COUNT, VALUE);
   }
 
-  @Test
-  void throttledRetriesDoNotHideFullTarget() {
+  /** A failing disk shows only when the sync from each source has had its turn and failed. */
+  @ParameterizedTest
+  @CsvSource({"FULL, 10", "FAILING, 60"})
+  void throttledRetriesDoNotHideTargetThatStoresNothing(
+      SimulatedDisk.Condition condition, int timeoutSeconds) {
     startThrottledCluster();
-    driver.joinNewHost().getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    driver.joinNewHost().getDisk().setCondition(condition);
     long transferId = listTransfers().get(0).id();
 
-    cluster.runFor(Duration.ofSeconds(30));
+    cluster.runFor(Duration.ofSeconds(timeoutSeconds));
 
     assertThat(listTransfers()).isNotEmpty().noneMatch(it -> it.id() == transferId);
   }
