@@ -64,3 +64,24 @@ Pushing deltas over the overlay would deliver each up to 10 times, and a star fr
 fails with one link. Announcing the epoch (about 10 bytes) and pulling once measured 418 bytes per node at 120 nodes and 473 at
 1,000, in the simulator. The first run at 1,000 nodes took 4,751 ms, which looked like slow gossip. Timing the parts showed
 4,238 ms for the command, which matches the 4 s timeout of a lost request, and 513 ms for the spread.
+
+## Elections on slow disks
+
+A fault test on a busy machine once found no leader for 7 s. I first suspected the test. The simulator showed a livelock: a candidate syncs its term, a voter
+syncs its vote, and the winner syncs its first entry, while MicroRaft starts the next term after a fixed 500 to 600 ms. The table has the seconds from a leader's crash
+to a committed command, for 20 seeds, with every disk at the given mean sync time.
+
+| Voters | Sync, ms | Fixed timeout | `ElectionBackoff` |
+|---|---|---|---|
+| 3 | 300 | 5.9 to 9.4 | 5.9 to 7.0 |
+| 3 | 600 | None within 84 s | 7.7 to 13.7 |
+| 3 | 1,000 | None within 84 s | 13.1 to 20.9 |
+| 5 | 300 | 12 to over 84 | 5.6 to 8.7 |
+| 5 | 600 | None within 84 s | 7.2 to 13.1 |
+| 5 | 1,000 | None within 84 s | 10.8 to 27.4 |
+
+Each term without a lasting leader doubles the timeout, up to a random 2 to 4 s. Until it ends, a voter also ignores pre-votes, because MicroRaft's followers
+start one within a second of voting. Ignoring a message is always safe in Raft. A larger fixed timeout would slow every split vote, and one derived from the
+voter's own sync time fails if only the others are slow; neither was built.
+
+A command gave up after 7 s even if the voters were answering. It now waits up to 25 s while a majority of them answers.

@@ -5,6 +5,7 @@ import static dev.weir.core.metadata.ClusterOperationException.Code.NO_QUORUM;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import java.util.HashSet;
@@ -20,6 +21,9 @@ final class CommandClient {
 
   /** Long enough for an election after a call to a frozen leader has timed out. */
   private static final long RETRY_PERIOD_MS = 7_000;
+
+  /** While most voters answer, only an election is missing, which slow disks can prolong. */
+  private static final long ELECTION_RETRY_PERIOD_MS = 25_000;
 
   private static final long RETRY_DELAY_MS = 200;
   private static final long VIEW_POLL_INTERVAL_MS = 5;
@@ -58,6 +62,9 @@ final class CommandClient {
     private final long startNanos = context.loop().getNanos();
     private final Set<NodeId> awaitedVoters = new HashSet<>();
 
+    /** The voters whose last call was answered, but not by a leader. */
+    private final Set<NodeId> respondingVoters = new HashSet<>();
+
     Request(Command command) {
       this.command = command;
     }
@@ -67,7 +74,8 @@ final class CommandClient {
         return;
       }
       long elapsedMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos);
-      if (elapsedMs < RETRY_PERIOD_MS) {
+      boolean hasQuorum = respondingVoters.size() > membership.listVoters().size() / 2;
+      if (elapsedMs < (hasQuorum ? ELECTION_RETRY_PERIOD_MS : RETRY_PERIOD_MS)) {
         for (NodeId voter : knownLeader == null ? membership.listVoters() : List.of(knownLeader)) {
           if (awaitedVoters.add(voter)) {
             callVoter(voter);
@@ -90,6 +98,11 @@ final class CommandClient {
           },
           failure -> {
             awaitedVoters.remove(voter);
+            if (failure instanceof Rpc.NoResponseException) {
+              respondingVoters.remove(voter);
+            } else {
+              respondingVoters.add(voter);
+            }
             if (voter.equals(knownLeader)) {
               knownLeader = null;
             }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Lets a voter distinguish an ordinary election from elections that keep failing. */
 final class LeaderTracker {
   /** Above the heartbeat timeout, after which a leader that cannot commit is replaced. */
-  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 

@@ -8,6 +8,7 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.ViewCodec;
 import dev.weir.core.ring.Voter;
+import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import io.microraft.MembershipChangeMode;
@@ -18,7 +19,9 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
@@ -52,7 +55,7 @@ final class MetadataLog {
   /** The log is rewritten on every append, so snapshots are frequent. */
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
-          .setLeaderElectionTimeoutMillis(500)
+          .setLeaderElectionTimeoutMillis(ElectionBackoff.MIN_TIMEOUT_MS)
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(3)
           .setCommitCountToTakeSnapshot(50)
@@ -69,6 +72,8 @@ final class MetadataLog {
   private final RaftNode raft;
   private final ViewStateMachine stateMachine =
       new ViewStateMachine(this::publishView, this::failNode);
+  private final ElectionBackoff backoff;
+  private @Nullable Cancellable electionTimer;
   private RaftRole role = RaftRole.FOLLOWER;
   private boolean stopped;
 
@@ -85,11 +90,12 @@ final class MetadataLog {
     this.views = views;
     this.storage = storage;
     this.self = self;
+    RaftState state = Objects.requireNonNull(storage.getState());
+    this.backoff = new ElectionBackoff(context.loop(), state.term());
     this.raft =
         RaftNode.newBuilder()
             .setGroupId(GROUP_ID)
-            .setRestoredState(
-                Objects.requireNonNull(storage.getState()).toRestoredState(new RaftMember(self)))
+            .setRestoredState(state.toRestoredState(new RaftMember(self)))
             .setConfig(CONFIG)
             .setExecutor(new LoopExecutor())
             .setTransport(new DurableTransport())
@@ -149,7 +155,9 @@ final class MetadataLog {
           && response.getTerm() > getTerm() + 1) {
         adoptTerm(response);
       }
-      raft.handle(envelope.message());
+      if (!(envelope.message() instanceof PreVoteRequest) || backoff.getRemainingNanos() == 0) {
+        raft.handle(envelope.message());
+      }
     }
   }
 
@@ -278,14 +286,33 @@ final class MetadataLog {
 
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-      context.loop().schedule(unit.toNanos(delay), () -> runUnlessStopped(task));
+      if (task instanceof LeaderElectionTimeoutTask) {
+        scheduleElectionTimeout(task);
+      } else {
+        context.loop().schedule(unit.toNanos(delay), () -> runUnlessStopped(task));
+      }
     }
+  }
+
+  /** Replaces the timer of an earlier term, which MicroRaft would apply to this one. */
+  private void scheduleElectionTimeout(Runnable task) {
+    if (electionTimer != null) {
+      electionTimer.cancel();
+    }
+    recordTerm();
+    electionTimer =
+        context.loop().schedule(backoff.getRemainingNanos(), () -> runUnlessStopped(task));
+  }
+
+  private void recordTerm() {
+    backoff.recordTerm(getTerm(), raft.getTerm().getLeaderEndpoint() != null);
   }
 
   /** A superseded run stops at once, because its messages would carry its successor's number. */
   private void runUnlessStopped(Runnable task) {
     if (!stopped && numbers.isRecovered(self)) {
       task.run();
+      recordTerm();
     }
   }
 

@@ -128,6 +128,7 @@ final class FaultInjector {
             random.nextLong(1L << random.nextInt(16, 27)),
             () -> {
               if (isActive && fault == Fault.ABORT_TRANSFER) {
+                faults.countFault(fault);
                 operator.endTransfer(transfer.id(), false);
               } else {
                 injectFault(fault, cluster.getHost(node));

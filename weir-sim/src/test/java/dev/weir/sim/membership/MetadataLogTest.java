@@ -44,6 +44,24 @@ class MetadataLogTest {
     assertThat(driver.waitForLeader()).isNotSameAs(leader);
   }
 
+  /** A vote needs two syncs in a row, which together take longer than the first timeout. */
+  @ParameterizedTest
+  @CsvSource({"3, 300", "3, 600", "5, 300", "5, 600"})
+  void commandOutlastsElectionWhileEveryDiskIsSlow(int nodeCount, int syncLatencyMs) {
+    for (long seed = 0; seed < 5; seed++) {
+      var driver = new ClusterDriver(SimulatedCluster.builder().seed(seed).nodeCount(nodeCount));
+      long epoch = driver.advanceEpoch();
+      SimulatedHost leader = driver.waitForLeader();
+      for (SimulatedHost host : driver.cluster.getHosts()) {
+        host.getDisk().setSyncLatency(Duration.ofMillis(syncLatencyMs));
+      }
+
+      leader.crash();
+
+      assertThat(driver.advanceEpoch()).as("seed %d", seed).isGreaterThan(epoch);
+    }
+  }
+
   @Test
   void replacesADeadVoterAndThenSurvivesTwoMoreFailures() {
     var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(7));
