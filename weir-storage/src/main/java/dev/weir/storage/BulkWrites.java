@@ -2,7 +2,7 @@ package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
-import dev.weir.core.store.Origin;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * loop only.
  */
 final class BulkWrites {
-  /** A lifetime class with less in a batch goes through the log, which costs no further sync. */
+  /** A lifetime class with less in a page goes through the log, which costs no further sync. */
   private static final int MIN_CLASS_BYTES = 8 << 10;
 
   private static final int GROUP_BYTES = 1 << 20;
@@ -35,21 +35,23 @@ final class BulkWrites {
   /** An eighth of the unsynced values at which {@link DeltaWriter} refuses clients. */
   private static final long MAX_UNSYNCED_BYTES = 4 << 20;
 
-  private static final class Write extends OperationQueue.Operation {
-    final PartitionKey key;
+  private static final class Page extends OperationQueue.Operation {
+    final int partitionIndex;
     final Consumer<ApplyResult> callback;
-    KeyState delta;
+    final long costBytes;
+    List<KeyEntry> deltas;
 
-    Write(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
-      this.key = key;
-      this.delta = delta;
+    Page(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+      this.partitionIndex = partitionIndex;
+      this.deltas = deltas;
       this.callback = callback;
+      this.costBytes = RepairWrites.computeCostBytes(deltas);
     }
   }
 
-  /** Writes that share one sync of each segment. */
+  /** Pages that share one sync of each segment. */
   private static final class Group {
-    final List<Write> writes = new ArrayList<>();
+    final List<Page> pages = new ArrayList<>();
 
     /** The segments that it has pinned, with their lengths once it is submitted. */
     final Int2LongMap fileBytesBySegment = new Int2LongArrayMap();
@@ -63,12 +65,12 @@ final class BulkWrites {
   private final DiskSpace diskSpace;
   private final DeltaWriter writer;
   private final RepairWrites repairWrites;
-  private final ArrayDeque<Write> queue = new ArrayDeque<>();
-  private final OperationQueue<Write> unforwardedWrites = new OperationQueue<>();
+  private final ArrayDeque<Page> queue = new ArrayDeque<>();
+  private final OperationQueue<Page> unforwardedPages = new OperationQueue<>();
   private Group openGroup = new Group();
   private long queuedBytes;
   private long unsyncedBytes;
-  private boolean isBatchQueued;
+  private boolean isTaskQueued;
   private boolean isTimerSet;
 
   BulkWrites(
@@ -82,65 +84,78 @@ final class BulkWrites {
     this.log = log;
     this.diskSpace = diskSpace;
     this.writer = writer;
-    this.repairWrites = new RepairWrites(resources, index, writer);
+    this.repairWrites = new RepairWrites(resources, index, log, writer);
   }
 
-  void applyWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+  void applyPage(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
     if (queuedBytes > RepairWrites.MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;
     }
-    var write = new Write(key, delta, callback);
-    queue.add(write);
-    unforwardedWrites.addOperation(write);
-    queuedBytes += RepairWrites.computeCostBytes(delta);
-    scheduleBatch();
+    var page = new Page(partitionIndex, deltas, callback);
+    queue.add(page);
+    unforwardedPages.addOperation(page);
+    queuedBytes += page.costBytes;
+    scheduleTask();
   }
 
-  private void scheduleBatch() {
-    if (!isBatchQueued && !queue.isEmpty() && unsyncedBytes < MAX_UNSYNCED_BYTES) {
-      isBatchQueued = true;
-      resources.loop.executeBackground(this::runBatch);
+  private void scheduleTask() {
+    if (!isTaskQueued && !queue.isEmpty() && unsyncedBytes < MAX_UNSYNCED_BYTES) {
+      isTaskQueued = true;
+      resources.loop.executeBackground(this::runTask);
     }
   }
 
-  private void runBatch() {
-    long nowMs = System.currentTimeMillis();
-    var batch = new ArrayList<Write>();
-    long[] bytesByClass = new long[Long.SIZE];
-    long minQueuedBytes = Math.max(0, queuedBytes - RepairWrites.MAX_BATCH_BYTES);
+  private void runTask() {
+    long minQueuedBytes = Math.max(0, queuedBytes - RepairWrites.MAX_TASK_BYTES);
     while (queuedBytes > minQueuedBytes) {
-      Write write = queue.remove();
-      batch.add(write);
-      queuedBytes -= RepairWrites.computeCostBytes(write.delta);
-      for (Version version : write.delta.versions()) {
-        bytesByClass[ValueLog.getLifetimeClass(version.expiresAtMs(), nowMs)] +=
-            version.valueLength();
-      }
-    }
-    for (Write write : batch) {
+      Page page = queue.remove();
+      queuedBytes -= page.costBytes;
       long previousBytes = unsyncedBytes;
-      if (writer.canAccept(write.key, write.delta, Origin.REPAIR)) {
-        write.delta =
-            write.delta.mapVersions(
-                version ->
-                    version.kind() == Version.Kind.VALUE
-                            && bytesByClass[ValueLog.getLifetimeClass(version.expiresAtMs(), nowMs)]
-                                >= MIN_CLASS_BYTES
-                        ? appendValue(write.key, version)
-                        : version);
+      if (page.costBytes >= MIN_CLASS_BYTES && writer.acceptsAnyRepair()) {
+        page.deltas = appendValues(page);
       }
       if (unsyncedBytes > previousBytes) {
-        openGroup.writes.add(write);
+        openGroup.pages.add(page);
       } else {
-        forwardWrite(write);
+        forwardPage(page);
       }
     }
     if (!isTimerSet || openGroup.valueBytes >= GROUP_BYTES) {
       submitGroup();
     }
-    isBatchQueued = false;
-    scheduleBatch();
+    isTaskQueued = false;
+    scheduleTask();
+  }
+
+  /** Returns the page's deltas, with a location in place of each value that it has appended. */
+  private List<KeyEntry> appendValues(Page page) {
+    long nowMs = System.currentTimeMillis();
+    long[] bytesByClass = new long[Long.SIZE];
+    for (KeyEntry delta : page.deltas) {
+      List<Version> versions = delta.state().versions();
+      for (int i = 0; i < versions.size(); i++) {
+        bytesByClass[ValueLog.getLifetimeClass(versions.get(i).expiresAtMs(), nowMs)] +=
+            versions.get(i).valueLength();
+      }
+    }
+    var located = new ArrayList<KeyEntry>(page.deltas.size());
+    for (KeyEntry delta : page.deltas) {
+      var key = new PartitionKey(page.partitionIndex, delta.key());
+      KeyState state =
+          delta
+              .state()
+              .mapVersions(
+                  version ->
+                      version.kind() == Version.Kind.VALUE
+                              && bytesByClass[
+                                      ValueLog.getLifetimeClass(version.expiresAtMs(), nowMs)]
+                                  >= MIN_CLASS_BYTES
+                          ? appendValue(key, version)
+                          : version);
+      located.add(new KeyEntry(delta.key(), state));
+    }
+    return located;
   }
 
   private Version appendValue(PartitionKey key, Version version) {
@@ -160,7 +175,7 @@ final class BulkWrites {
   /** The next group follows when it is full, or else after the delay. */
   private void submitGroup() {
     Group group = openGroup;
-    if (group.writes.isEmpty()) {
+    if (group.pages.isEmpty()) {
       return;
     }
     openGroup = new Group();
@@ -187,11 +202,11 @@ final class BulkWrites {
       group.fileBytesBySegment.forEach(
           (segmentId, fileBytes) ->
               resources.records.appendValueSegment(log, segmentId, fileBytes));
-      group.writes.forEach(this::forwardWrite);
+      group.pages.forEach(this::forwardPage);
     } else {
-      for (Write write : group.writes) {
-        writer.refuseWrite(write.callback);
-        unforwardedWrites.finishOperation(write);
+      for (Page page : group.pages) {
+        writer.refuseWrite(page.callback);
+        unforwardedPages.finishOperation(page);
       }
     }
     Futures.detachFuture(
@@ -207,17 +222,17 @@ final class BulkWrites {
                   }
                 }));
     unsyncedBytes -= group.valueBytes;
-    scheduleBatch();
+    scheduleTask();
   }
 
-  private void forwardWrite(Write write) {
-    repairWrites.applyWrite(write.key, write.delta, write.callback);
-    unforwardedWrites.finishOperation(write);
+  private void forwardPage(Page page) {
+    repairWrites.applyPage(page.partitionIndex, page.deltas, page.callback);
+    unforwardedPages.finishOperation(page);
   }
 
-  /** Completes when every write applied so far has been logged or refused. */
+  /** Completes when every page applied so far has been logged or refused. */
   CompletableFuture<Void> awaitLogged() {
-    return unforwardedWrites
+    return unforwardedPages
         .awaitEarlierOperations()
         .thenCompose(unused -> repairWrites.awaitLogged());
   }

@@ -53,6 +53,7 @@ final class Checkpointer {
   private final ClientWrites clientWrites;
   private final long maxLogBytes;
   private final long maxCacheBytes;
+  private final long maxRepairedBytes;
   private final long intervalNanos;
   private Manifest durableManifest;
 
@@ -81,12 +82,10 @@ final class Checkpointer {
     this.diskSpace = diskSpace;
     this.clientWrites = clientWrites;
     maxLogBytes = resources.settings.get(StorageSettings.CHECKPOINT_KIB) << 10;
-    // A replay may look up each changed key, so their number bounds its time as the log's size
-    // does.
-    maxCacheBytes =
-        Math.min(
-            (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4,
-            Math.max(1 << 20, maxLogBytes / 20));
+    // Fewer, larger files spare a filling node most index compactions (journal/bulk-fill.md).
+    maxRepairedBytes = (resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20) / 4;
+    // A replay may look up any other changed key, so their number bounds its time.
+    maxCacheBytes = Math.min(maxRepairedBytes, Math.max(1 << 20, maxLogBytes / 20));
     intervalNanos =
         TimeUnit.MILLISECONDS.toNanos(
             resources.settings.get(StorageSettings.CHECKPOINT_INTERVAL_MS));
@@ -102,9 +101,11 @@ final class Checkpointer {
 
   /** Returns the work since the last snapshot, where 1 makes a checkpoint due. */
   double getBacklog() {
+    double repairedBytes = (double) index.cache.getRepairedBytes();
     return Math.max(
         (double) (log.getAppendedBytes() - snapshotLogBytes) / maxLogBytes,
-        (double) index.cache.getActiveBytes() / maxCacheBytes);
+        (index.cache.getActiveBytes() - repairedBytes) / maxCacheBytes
+            + repairedBytes / maxRepairedBytes);
   }
 
   void startIfLarge() {

@@ -45,6 +45,11 @@ final class DeltaWriter {
         && !index.cache.isFull();
   }
 
+  /** Returns whether {@link #canAccept} holds for every repair now. */
+  boolean acceptsAnyRepair() {
+    return hasBufferSpace(Origin.REPAIR) && !diskSpace.isLow();
+  }
+
   boolean canAccept(PartitionKey key, KeyState delta, Origin origin) {
     return hasBufferSpace(origin)
         && (!diskSpace.isLow() || diskSpace.hasQuota(classifyDelta(key, delta, origin)));
@@ -79,6 +84,14 @@ final class DeltaWriter {
       KeyState delta,
       Origin origin,
       Consumer<ApplyResult> callback) {
+    ApplyResult result = storeDelta(key, current, isNewKey, delta, origin);
+    // An unchanged state may rest on any record that is not durable yet.
+    answerWhenDurable(resources.logWriter.getLastSequence(), result, callback);
+  }
+
+  /** Returns the answer that is due once the log's last commit is durable. */
+  ApplyResult storeDelta(
+      PartitionKey key, KeyState current, boolean isNewKey, KeyState delta, Origin origin) {
     WriteRule.Decision decision =
         WriteRule.decideWrite(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
@@ -95,8 +108,7 @@ final class DeltaWriter {
                               .withStamp(version.timestampMs(), version.horizonMs()));
       index.replaceState(key, current, merged);
     }
-    // An unchanged state may rest on any record that is not durable yet.
-    answerWhenDurable(resources.logWriter.getLastSequence(), decision.result(), callback);
+    return decision.result();
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {

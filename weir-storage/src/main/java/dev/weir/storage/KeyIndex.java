@@ -235,6 +235,15 @@ final class KeyIndex {
    * No other value is loaded.
    */
   void replaceState(PartitionKey owner, KeyState oldState, KeyState newState) {
+    replaceState(owner, oldState, newState, Generation.DIRTY);
+  }
+
+  /** As {@link #replaceState}, for a key that repair has logged as new. */
+  void addRepairedKey(PartitionKey owner, KeyState state) {
+    replaceState(owner, KeyState.EMPTY, state, Generation.DIRTY | Generation.NEW_REPAIRED_KEY);
+  }
+
+  private void replaceState(PartitionKey owner, KeyState oldState, KeyState newState, int flags) {
     int partitionIndex = owner.partitionIndex();
     Key key = owner.key();
     KeyState stored = newState;
@@ -262,7 +271,6 @@ final class KeyIndex {
             version.location(), RecordFormat.getValueFrameBytes(key, version));
       }
     }
-    int flags = Generation.DIRTY;
     PartitionSummary summary = getOrCreateSummary(partitionIndex);
     keyCount -= summary.getKeyCount();
     if (summary.updateKey(key, oldState, stored)) {

@@ -224,12 +224,21 @@ public final class LogStore implements Store, AutoCloseable {
     var owner = new PartitionKey(partitionIndex, key);
     remover.cancelRemoval(owner);
     if (origin == Origin.REPAIR) {
-      repairWrites.applyWrite(owner, delta, callback);
+      repairWrites.applyPage(partitionIndex, List.of(new KeyEntry(key, delta)), callback);
     } else if (origin == Origin.CLIENT && (diskSpace.isLow() || deferredDeletes.hasDeletes())) {
       deferredDeletes.applyWrite(owner, delta, callback);
     } else {
       clientWrites.queueWrite(owner, delta, origin, callback);
     }
+  }
+
+  @Override
+  public void applyRepairs(
+      int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+    for (KeyEntry delta : deltas) {
+      remover.cancelRemoval(new PartitionKey(partitionIndex, delta.key()));
+    }
+    repairWrites.applyPage(partitionIndex, deltas, callback);
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.StateCache;
+import dev.weir.storage.log.CommitLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,157 +20,204 @@ import java.util.function.Consumer;
  */
 final class RepairWrites {
   /** About 0.5 ms on the event loop. */
-  static final long MAX_BATCH_BYTES = 256 << 10;
+  static final long MAX_TASK_BYTES = 256 << 10;
 
-  /** Together they add about 0.5 ms to a commit. */
-  private static final int MAX_UNSYNCED_BATCH_COUNT = 4;
+  /** With this much unsynced in the log, which adds about 0.5 ms to a commit, a task waits. */
+  private static final long MAX_UNSYNCED_BYTES = 3 * MAX_TASK_BYTES;
 
-  /** With this many bytes waiting for lookups, the next batch waits for those of the last. */
-  private static final long MAX_LOOKUP_BYTES = MAX_BATCH_BYTES;
+  /** With this many bytes waiting for lookups, the next task waits for those of the last. */
+  private static final long MAX_LOOKUP_BYTES = MAX_TASK_BYTES;
 
   static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
-  private static final class Write extends OperationQueue.Operation {
-    final PartitionKey key;
-    final KeyState delta;
+  /** Deltas of one partition that get one answer. */
+  private static final class Page extends OperationQueue.Operation {
+    final int partitionIndex;
+    final List<KeyEntry> deltas;
     final Consumer<ApplyResult> callback;
-    final long byteCount;
+    final long costBytes;
+    boolean isRefused;
 
-    Write(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
-      this.key = key;
-      this.delta = delta;
+    Page(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+      this.partitionIndex = partitionIndex;
+      this.deltas = deltas;
       this.callback = callback;
-      this.byteCount = computeCostBytes(delta);
+      this.costBytes = computeCostBytes(deltas);
     }
   }
 
+  /** A delta whose key may be in the database. */
+  private record Lookup(Page page, PartitionKey key, KeyState delta) {}
+
   private final StoreResources resources;
   private final KeyIndex index;
+  private final CommitLog log;
   private final DeltaWriter writer;
-  private final ArrayDeque<Write> queue = new ArrayDeque<>();
-  private final OperationQueue<Write> unfinishedWrites = new OperationQueue<>();
-
-  /** The commits of the latest batches, some of which may be durable. */
-  private final ArrayDeque<Long> unsyncedSequences = new ArrayDeque<>();
-
+  private final ArrayDeque<Page> queue = new ArrayDeque<>();
+  private final OperationQueue<Page> unfinishedPages = new OperationQueue<>();
   private long queuedBytes;
   private long lookupBytes;
   private boolean isRunning;
 
-  RepairWrites(StoreResources resources, KeyIndex index, DeltaWriter writer) {
+  RepairWrites(StoreResources resources, KeyIndex index, CommitLog log, DeltaWriter writer) {
     this.resources = resources;
     this.index = index;
+    this.log = log;
     this.writer = writer;
   }
 
-  static long computeCostBytes(KeyState delta) {
+  static long computeCostBytes(List<KeyEntry> deltas) {
+    long costBytes = 0;
+    for (int i = 0; i < deltas.size(); i++) {
+      costBytes += computeCostBytes(deltas.get(i).state());
+    }
+    return costBytes;
+  }
+
+  private static long computeCostBytes(KeyState delta) {
     return delta.getCostBytes() + WRITE_OVERHEAD_BYTES;
   }
 
-  void applyWrite(PartitionKey key, KeyState delta, Consumer<ApplyResult> callback) {
+  /** A value that is not loaded must be durable at its location. */
+  void applyPage(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;
     }
-    var write = new Write(key, delta, callback);
-    queue.add(write);
-    unfinishedWrites.addOperation(write);
-    queuedBytes += write.byteCount;
+    var page = new Page(partitionIndex, deltas, callback);
+    queue.add(page);
+    unfinishedPages.addOperation(page);
+    queuedBytes += page.costBytes;
     if (!isRunning) {
       isRunning = true;
-      resources.loop.executeBackground(this::runBatch);
+      resources.loop.executeBackground(this::runTask);
     }
   }
 
   /**
-   * The writes whose key needs a lookup are applied later, so that a few false positives of the key
+   * The deltas whose key needs a lookup are applied later, so that a few false positives of the key
    * filter do not hold up the queue. Deltas commute.
    */
-  private void runBatch() {
+  private void runTask() {
     isRunning = !queue.isEmpty();
     if (!isRunning) {
       return;
     }
-    var writes = new ArrayList<Write>();
-    var keys = new ArrayList<PartitionKey>();
-    for (long batchBytes = 0; batchBytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
-      Write write = queue.remove();
-      batchBytes += write.byteCount;
-      writes.add(write);
-      keys.add(write.key);
-    }
-    var unknownWrites = new ArrayList<Write>();
-    for (int i = 0; i < writes.size(); i++) {
-      if (i % StateCache.PREFETCH_COUNT == 0) {
-        index.prefetchWrites(keys.subList(i, Math.min(keys.size(), i + StateCache.PREFETCH_COUNT)));
-      }
-      Write write = writes.get(i);
-      KeyState current = index.getKnownState(write.key);
-      if (current == null) {
-        unknownWrites.add(write);
-        lookupBytes += write.byteCount;
+    var lookups = new ArrayList<Lookup>();
+    var waitingPages = new ArrayList<Page>();
+    for (long taskBytes = 0; taskBytes < MAX_TASK_BYTES && !queue.isEmpty(); ) {
+      Page page = queue.remove();
+      taskBytes += page.costBytes;
+      int lookupCount = lookups.size();
+      applyKnownKeys(page, lookups);
+      if (lookups.size() == lookupCount) {
+        finishPage(page);
       } else {
-        applyQueuedWrite(write, current);
-        finishWrite(write);
+        waitingPages.add(page);
       }
     }
-    CompletableFuture<Void> lookups = applyAfterLookup(unknownWrites);
+    CompletableFuture<Void> applied = applyAfterLookup(lookups, waitingPages);
     if (lookupBytes >= MAX_LOOKUP_BYTES) {
-      lookups = lookups.thenRun(this::scheduleNextBatch);
+      applied = applied.thenRun(this::scheduleNextTask);
     } else {
-      scheduleNextBatch();
+      scheduleNextTask();
     }
-    Futures.detachFuture(resources.loop, lookups);
+    Futures.detachFuture(resources.loop, applied);
   }
 
-  /** Completes normally, also if the writes are refused. */
-  private CompletableFuture<Void> applyAfterLookup(List<Write> writes) {
-    List<PartitionKey> keys = writes.stream().map(write -> write.key).toList();
+  /** Adds the other deltas of {@code page} to {@code lookups}. */
+  private void applyKnownKeys(Page page, List<Lookup> lookups) {
+    var keys = new ArrayList<PartitionKey>(StateCache.PREFETCH_COUNT);
+    for (int first = 0; first < page.deltas.size(); first += StateCache.PREFETCH_COUNT) {
+      keys.clear();
+      for (int i = first; i < Math.min(page.deltas.size(), first + StateCache.PREFETCH_COUNT); i++) {
+        keys.add(new PartitionKey(page.partitionIndex, page.deltas.get(i).key()));
+      }
+      index.prefetchWrites(keys);
+      boolean acceptsAll = writer.acceptsAnyRepair();
+      for (int i = 0; i < keys.size(); i++) {
+        PartitionKey key = keys.get(i);
+        KeyState delta = page.deltas.get(first + i).state();
+        KeyState cached = index.getCachedState(key);
+        if (cached != null) {
+          mergeDelta(page, key, cached, delta);
+        } else if (!index.isAbsentFromDatabase(key)) {
+          lookups.add(new Lookup(page, key, delta));
+        } else if (acceptsAll || writer.canAccept(key, delta, Origin.REPAIR)) {
+          addNewKey(key, delta);
+        } else {
+          page.isRefused = true;
+        }
+      }
+    }
+  }
+
+  /** The delta of a key that the store lacks is its state, and needs no merge. */
+  private void addNewKey(PartitionKey key, KeyState delta) {
+    if (!delta.isEmpty()) {
+      index.addRepairedKey(key, writer.appendDelta(key, delta, /* isNewKey= */ true));
+    }
+  }
+
+  private void mergeDelta(Page page, PartitionKey key, KeyState current, KeyState delta) {
+    if (writer.canAccept(key, delta, Origin.REPAIR)) {
+      writer.storeDelta(key, current, /* isNewKey= */ false, delta, Origin.REPAIR);
+    } else {
+      page.isRefused = true;
+    }
+  }
+
+  /** Completes normally, also if the pages are refused. */
+  private CompletableFuture<Void> applyAfterLookup(List<Lookup> lookups, List<Page> pages) {
+    if (lookups.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long costBytes = lookups.stream().mapToLong(each -> computeCostBytes(each.delta())).sum();
+    lookupBytes += costBytes;
     return index
-        .visitStates(keys, (keyIndex, current) -> applyQueuedWrite(writes.get(keyIndex), current))
+        .visitStates(
+            lookups.stream().map(Lookup::key).toList(),
+            (keyIndex, current) -> {
+              Lookup lookup = lookups.get(keyIndex);
+              mergeDelta(lookup.page(), lookup.key(), current, lookup.delta());
+            })
         .handle(
             (unused, failure) -> {
               if (failure != null) {
                 resources.translateFailure(failure);
-                writes.forEach(write -> writer.refuseWrite(write.callback));
+                pages.forEach(page -> page.isRefused = true);
               }
-              for (Write write : writes) {
-                lookupBytes -= write.byteCount;
-                finishWrite(write);
-              }
+              lookupBytes -= costBytes;
+              pages.forEach(this::finishPage);
               return null;
             });
   }
 
-  private void finishWrite(Write write) {
-    queuedBytes -= write.byteCount;
-    unfinishedWrites.finishOperation(write);
+  private void finishPage(Page page) {
+    if (page.isRefused) {
+      writer.refuseWrite(page.callback);
+    } else {
+      // An unchanged state may rest on any record that is not durable yet.
+      writer.answerWhenDurable(
+          resources.logWriter.getLastSequence(), ApplyResult.DURABLE, page.callback);
+    }
+    queuedBytes -= page.costBytes;
+    unfinishedPages.finishOperation(page);
   }
 
-  private void scheduleNextBatch() {
-    unsyncedSequences.add(resources.logWriter.getLastSequence());
-    if (unsyncedSequences.size() < MAX_UNSYNCED_BATCH_COUNT) {
-      resources.loop.executeBackground(this::runBatch);
+  private void scheduleNextTask() {
+    if (log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES) {
+      resources.loop.executeBackground(this::runTask);
     } else {
       resources.logWriter.awaitDurable(
-          unsyncedSequences.remove(),
-          isDurable -> resources.loop.executeBackground(this::runBatch));
+          resources.logWriter.getLastSequence(),
+          isDurable -> resources.loop.executeBackground(this::runTask));
     }
   }
 
-  private void applyQueuedWrite(Write write, KeyState current) {
-    if (writer.canAccept(write.key, write.delta, Origin.REPAIR)) {
-      boolean isNewKey =
-          index.isAbsentFromDatabase(write.key) && index.getCachedState(write.key) == null;
-      writer.applyDelta(write.key, current, isNewKey, write.delta, Origin.REPAIR, write.callback);
-    } else {
-      writer.refuseWrite(write.callback);
-    }
-  }
-
-  /** Completes when every write applied so far has been logged or refused. */
+  /** Completes when every page applied so far has been logged or refused. */
   CompletableFuture<Void> awaitLogged() {
-    return unfinishedWrites.awaitEarlierOperations();
+    return unfinishedPages.awaitEarlierOperations();
   }
 }

@@ -7,14 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
-import dev.weir.core.store.Origin;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -39,17 +41,20 @@ class BulkWritesTest extends StoreTestBase {
     return createPut(number, expiryTimesMs[number % 3]);
   }
 
-  /** Applies the keys in one task, as a fetched page is. */
+  /** Applies the keys in pages of 100, and returns the result of each key's page. */
   private List<CompletableFuture<ApplyResult>> startRepair(
       int first, int end, IntFunction<KeyState> deltas) {
+    List<KeyEntry> entries =
+        IntStream.range(first, end)
+            .mapToObj(number -> new KeyEntry(getKey(number), deltas.apply(number)))
+            .toList();
     return fixture.loop.get(
         () -> {
           var results = new ArrayList<CompletableFuture<ApplyResult>>();
-          for (int number = first; number < end; number++) {
+          for (List<KeyEntry> page : Futures.splitList(entries, 100)) {
             var result = new CompletableFuture<ApplyResult>();
-            fixture.store.apply(
-                0, getKey(number), deltas.apply(number), Origin.REPAIR, result::complete);
-            results.add(result);
+            fixture.store.applyRepairs(0, page, result::complete);
+            results.addAll(Collections.nCopies(page.size(), result));
           }
           return results;
         });

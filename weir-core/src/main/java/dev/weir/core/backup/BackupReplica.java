@@ -177,23 +177,21 @@ public final class BackupReplica {
                         .formatted(context.selfId(), request.horizonMs(), floorMs));
               }
               return Futures.awaitAll(
-                  request.page().entries().stream()
-                      .map(entry -> applyState(partitionIndex, entry.key(), entry.state()))
+                  Futures.splitList(request.page().entries(), Store.REPAIR_PAGE_KEY_COUNT).stream()
+                      .map(entries -> applyEntries(partitionIndex, entries))
                       .toList());
             })
         .thenApply(durable -> replica.getQuorumEpoch(partitionIndex));
   }
 
-  private CompletableFuture<Void> applyState(int partitionIndex, Key key, KeyState state) {
+  private CompletableFuture<Void> applyEntries(int partitionIndex, List<KeyEntry> entries) {
     var durable = new CompletableFuture<Void>();
-    store.apply(
+    store.applyRepairs(
         partitionIndex,
-        key,
-        state,
-        Origin.REPAIR,
+        entries,
         result -> {
           // The partition may have moved meanwhile.
-          handoff.recordHint(partitionIndex, key, false);
+          entries.forEach(entry -> handoff.recordHint(partitionIndex, entry.key(), false));
           if (result.status() == ApplyResult.Status.DURABLE) {
             durable.complete(null);
           } else {

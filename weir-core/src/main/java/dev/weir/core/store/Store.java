@@ -3,6 +3,7 @@ package dev.weir.core.store;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ public interface Store {
   /** {@link #scanByTime} reads all keys of each period of this width that its range touches. */
   long TIME_INDEX_WIDTH_MS = 16_384;
 
+  /** The most deltas for one {@link #applyRepairs}, which is about 1 ms of work. */
+  int REPAIR_PAGE_KEY_COUNT = 256;
+
   /**
    * Applies {@code delta}, whose values are loaded, as {@link WriteRule} decides. {@link
    * ApplyResult#DURABLE} follows the sync, also for a duplicate whose original was not yet synced.
@@ -31,6 +35,28 @@ public interface Store {
    */
   void apply(
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback);
+
+  /**
+   * As {@link #apply} with {@link Origin#REPAIR}, for a page of one or more deltas. After {@link ApplyResult#FAILED}, any of them may be stored.
+   */
+  default void applyRepairs(
+      int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+    List<ApplyResult> results = new ArrayList<>();
+    for (KeyEntry delta : deltas) {
+      apply(
+          partitionIndex,
+          delta.key(),
+          delta.state(),
+          Origin.REPAIR,
+          result -> {
+            results.add(result);
+            if (results.size() == deltas.size()) {
+              boolean isDurable = results.stream().allMatch(ApplyResult.DURABLE::equals);
+              callback.accept(isDurable ? ApplyResult.DURABLE : ApplyResult.FAILED);
+            }
+          });
+    }
+  }
 
   /**
    * Reads a state with its values, for a client. A version whose bytes were freed is {@code

@@ -54,6 +54,7 @@ public final class CheckpointWriter {
     database.openIfClosed();
     for (Snapshot partition : checkpoint.partitions()) {
       removeObsoleteRows(partition);
+      filters.growFilter(partition.partitionIndex(), partition.keyCount(), pacer);
     }
     laterRows.putEncoded(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
     laterRows.put(Rows.FORMAT_KEY, Rows.FORMAT_VALUE);

@@ -28,6 +28,9 @@ public final class Generation {
   /** The entry gained a version, which needs a write-time row. */
   public static final int NEW_VERSION = 2;
 
+  /** Repair added the entry's key, so a replay needs no lookup for it. */
+  public static final int NEW_REPAIRED_KEY = 4;
+
   private static final int PREFETCH_COUNT = 32;
 
   /** A dirty entry with its encoded state. */
@@ -47,6 +50,9 @@ public final class Generation {
   /** What the dirty entries take in a checkpoint file. */
   long rowBytes;
 
+  /** The part of {@link #byteCount} that entries with {@link #NEW_REPAIRED_KEY} take. */
+  long repairedBytes;
+
   private final Int2ObjectMap<DirtyList> dirtyLists = new Int2ObjectOpenHashMap<>();
 
   /** Keeps the JIT compiler from removing the loads of a prefetch. */
@@ -64,6 +70,7 @@ public final class Generation {
     chunk.setFlags(offset, oldFlags | flags);
     if (oldFlags == 0) {
       rowBytes += chunk.getEntryBytes(offset) + key.getBytes().length + ROW_OVERHEAD_BYTES;
+      repairedBytes += (flags & NEW_REPAIRED_KEY) == 0 ? 0 : chunk.getEntryBytes(offset);
       list.keys.addKey(key, Chunk.toReference(chunk.indexInGeneration, offset));
     }
     for (int i = 0; i < state.versions().size(); i++) {

@@ -133,6 +133,23 @@ public final class KeyFilters implements AutoCloseable {
     return filter;
   }
 
+  /**
+   * Rebuilds a filter before a checkpoint that would overfill it by at least doubling its keys. The
+   * scan is shorter than the checkpoint, and than the same scan afterwards.
+   */
+  void growFilter(int partitionIndex, long keyCount, Runnable pacer) throws IOException {
+    Partition partition = partitions.get(partitionIndex);
+    KeyFilter filter = partition == null ? null : partition.filter;
+    if (partition != null
+        && filter != null
+        && rebuild == null
+        && keyCount > Math.max(2 * partition.keyCount, filter.getByteCount())) {
+      setKeyCount(partition, keyCount);
+      partition.needsRebuild = true;
+      scanKeys(startRebuild(partitionIndex, partition), Long.MAX_VALUE, pacer);
+    }
+  }
+
   /** Returns the receiver of the key hashes that a checkpoint writes to a partition. */
   LongConsumer beginAdditions(int partitionIndex, long keyCount) {
     Partition partition = partitions.get(partitionIndex);
@@ -206,7 +223,7 @@ public final class KeyFilters implements AutoCloseable {
   public long runRebuildStep(long maxKeyCount, Runnable pacer) throws IOException {
     long keyCount = 0;
     while (keyCount < maxKeyCount) {
-      Rebuild current = rebuild != null ? rebuild : startRebuild();
+      Rebuild current = rebuild != null ? rebuild : startNextRebuild();
       if (current == null) {
         break;
       }
@@ -246,17 +263,20 @@ public final class KeyFilters implements AutoCloseable {
     return keyCount[0];
   }
 
-  private @Nullable Rebuild startRebuild() {
+  private @Nullable Rebuild startNextRebuild() {
     for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
-      Partition partition = entry.getValue();
-      if (partition.needsRebuild) {
-        KeyFilter old = partition.filter;
-        KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
-        rebuild = new Rebuild(entry.getKey(), partition, filter);
-        nextRowKey = Rows.encodePrefix(Rows.STATE, entry.getKey());
-        break;
+      if (entry.getValue().needsRebuild) {
+        return startRebuild(entry.getKey(), entry.getValue());
       }
     }
+    return null;
+  }
+
+  private Rebuild startRebuild(int partitionIndex, Partition partition) {
+    KeyFilter old = partition.filter;
+    KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
+    rebuild = new Rebuild(partitionIndex, partition, filter);
+    nextRowKey = Rows.encodePrefix(Rows.STATE, partitionIndex);
     return rebuild;
   }
 

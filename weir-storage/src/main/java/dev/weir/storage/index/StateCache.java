@@ -232,6 +232,11 @@ public final class StateCache {
     return active.byteCount;
   }
 
+  /** Returns the part of {@link #getActiveBytes} that is new keys from repair. */
+  public long getRepairedBytes() {
+    return active.repairedBytes;
+  }
+
   /** Returns whether entries that cannot be evicted fill the capacity. */
   public boolean isFull() {
     return active.byteCount + (frozen == null ? 0 : frozen.byteCount) > capacityBytes;

@@ -10,7 +10,6 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.Origin;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
@@ -81,21 +80,24 @@ final class EntryFetcher {
 
   /** Completes when all the deltas are durable. */
   private CompletableFuture<Void> storeDeltas(Target target, List<KeyEntry> deltas) {
-    if (deltas.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    var batch = new ApplyBatch(target.partitionIndex(), deltas.size());
-    for (KeyEntry delta : deltas) {
-      store.apply(
-          target.partitionIndex(), delta.key(), delta.state(), Origin.REPAIR, batch::recordResult);
-    }
-    return batch.durable.whenComplete(
-        (result, failure) -> {
-          if (failure != null && !isBackingOff) {
+    var durable = new CompletableFuture<Void>();
+    store.applyRepairs(
+        target.partitionIndex(),
+        deltas,
+        result -> {
+          if (result.status() == ApplyResult.Status.DURABLE) {
+            durable.complete(null);
+            return;
+          }
+          if (!isBackingOff) {
             isBackingOff = true;
             context.loop().scheduleMillis(REFUSAL_BACKOFF_MS, () -> isBackingOff = false);
           }
+          durable.completeExceptionally(
+              new StoreException(
+                  "the store refused repaired keys of partitionIndex=" + target.partitionIndex()));
         });
+    return durable;
   }
 
   boolean isStoreBehind() {
@@ -129,6 +131,9 @@ final class EntryFetcher {
 
   /** Returns whether {@code entry} adds to the {@code local} state. */
   boolean isMissing(Target target, KeyEntry entry, KeyState local) {
+    if (local.isEmpty()) {
+      return !collectState(target, entry.state()).isEmpty();
+    }
     KeyState merged = local.merge(entry.state());
     return !merged.equals(local)
         && !collectState(target, merged).equals(collectState(target, local));
@@ -237,32 +242,5 @@ final class EntryFetcher {
       costBytes += SyncProtocol.computeTransferCost(entry.key(), entry.state());
     }
     return costBytes;
-  }
-
-  private static final class ApplyBatch {
-    final CompletableFuture<Void> durable = new CompletableFuture<>();
-    private final int partitionIndex;
-    private int pendingCount;
-    private int failedCount;
-
-    ApplyBatch(int partitionIndex, int deltaCount) {
-      this.partitionIndex = partitionIndex;
-      this.pendingCount = deltaCount;
-    }
-
-    void recordResult(ApplyResult result) {
-      failedCount += result.status() == ApplyResult.Status.DURABLE ? 0 : 1;
-      if (--pendingCount > 0) {
-        return;
-      }
-      if (failedCount == 0) {
-        durable.complete(null);
-      } else {
-        durable.completeExceptionally(
-            new StoreException(
-                "the store refused %d repaired keys of partitionIndex=%d"
-                    .formatted(failedCount, partitionIndex)));
-      }
-    }
   }
 }

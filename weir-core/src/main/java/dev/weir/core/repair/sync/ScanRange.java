@@ -21,8 +21,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     WRITE_TIME
   }
 
-  /** About 1 ms of lookups. */
-  static final int MAX_PAGE_KEY_COUNT = 256;
+  static final int MAX_PAGE_KEY_COUNT = Store.REPAIR_PAGE_KEY_COUNT;
 
   static final long PAGE_COST_BYTES = MAX_PAGE_KEY_COUNT * SyncProtocol.METADATA_COST_BYTES;
 
