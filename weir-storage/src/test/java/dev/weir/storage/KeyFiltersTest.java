@@ -98,10 +98,11 @@ class KeyFiltersTest extends StoreTestBase {
     fixture.settings.put("storage.state_cache_mib", "128");
     fixture.settings.put("storage.segment_kib", "16384");
     fixture.restart();
-    writeKeys(0, 100);
+    writeKeys(0, 15_000);
     fixture.writeCheckpoint();
-    writeKeys(100, keyCount / 2);
-    writeKeys(keyCount / 2, keyCount);
+    writeKeys(15_000, 55_000);
+    fixture.writeCheckpoint();
+    writeKeys(55_000, keyCount);
     // The replay leaves several times that threshold to one checkpoint, which fills the filter.
     fixture.settings.put("storage.checkpoint_kib", "1024");
     fixture.restart();
@@ -115,6 +116,27 @@ class KeyFiltersTest extends StoreTestBase {
                 resources.checkpointThread.call(
                     () -> resources.filters.runRebuildStep(Long.MAX_VALUE, () -> {})));
     assertThat(remainingKeyCount).isBetween(keyCount / 4L, keyCount / 2L);
+  }
+
+  @Test
+  void growsFilterBeforeCheckpointThatWouldOverfillIt() throws IOException {
+    writeKeys(0, 100);
+    fixture.writeCheckpoint();
+    writeKeys(100, 5000);
+    StoreResources resources = fixture.store.resources;
+
+    boolean needsRebuild =
+        fixture.loop.call(
+            () ->
+                fixture
+                    .store
+                    .checkpointer
+                    .forceCheckpoint()
+                    .thenApply(unused -> resources.filters.needsRebuild()));
+
+    assertThat(needsRebuild).isFalse();
+    fixture.restartAfterPowerLoss();
+    verifyFilter(5000);
   }
 
   @Test
