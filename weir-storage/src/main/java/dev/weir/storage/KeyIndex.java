@@ -42,6 +42,9 @@ final class KeyIndex {
   static final class TreeRebuild {
     final HashTree tree = new HashTree();
     KeyRange remaining = KeyRange.ALL;
+
+    /** How many keys of the database the last step covered. */
+    int lastStoredKeyCount = Integer.MAX_VALUE / 2;
   }
 
   /** Receives the current state of the key at {@code keyIndex}, and may replace it. */

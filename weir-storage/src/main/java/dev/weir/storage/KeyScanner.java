@@ -8,7 +8,6 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.storage.KeyIndex.TreeRebuild;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.index.StoredPageReader;
@@ -27,9 +26,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lists a partition's keys in key order or by write time, and rebuilds its tree. Event loop only.
- */
+/** Lists a partition's keys in key order or by write time. Event loop only. */
 final class KeyScanner {
   private static final int MAX_BUCKETS_PER_PAGE = 64;
 
@@ -69,7 +66,7 @@ final class KeyScanner {
               return new StoredStates(
                   states,
                   new StoredPageReader(resources.database, partitionIndex)
-                      .copyStates(range, limit, states));
+                      .copyStates(range, limit, states::put));
             })
         .thenCompose(
             stored ->
@@ -247,30 +244,5 @@ final class KeyScanner {
       listed.nextRowKey = endKey;
     }
     return listed;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A finished rebuild is replaced by another object.
-  CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
-    TreeRebuild rebuild =
-        index.rebuilds.computeIfAbsent(partitionIndex, unused -> new TreeRebuild());
-    KeyRange range = rebuild.remaining;
-    return readPage(partitionIndex, range, keyLimit)
-        .thenApply(
-            page -> {
-              boolean isFinished = index.rebuilds.get(partitionIndex) != rebuild;
-              if (isFinished || rebuild.remaining != range) {
-                return isFinished; // A concurrent step covered this range.
-              }
-              for (KeyEntry entry : page.entries()) {
-                rebuild.tree.updateKey(entry.key(), KeyState.EMPTY, entry.state());
-              }
-              rebuild.remaining = range.startAfter(page.lastKey());
-              if (page.lastKey() != null) {
-                return false;
-              }
-              index.rebuilds.remove(partitionIndex);
-              index.getOrCreateSummary(partitionIndex).replaceTree(rebuild.tree);
-              return true;
-            });
   }
 }

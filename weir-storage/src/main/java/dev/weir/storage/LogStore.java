@@ -60,6 +60,7 @@ public final class LogStore implements Store, AutoCloseable {
   private final KeyRemover remover;
   private final ValueReader reader;
   private final KeyScanner scanner;
+  private final TreeRebuilder treeRebuilder;
   private final RangeReader rangeReader;
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
@@ -101,6 +102,7 @@ public final class LogStore implements Store, AutoCloseable {
     remover = new KeyRemover(index);
     reader = new ValueReader(resources, index, dataLoss);
     scanner = new KeyScanner(resources, index);
+    treeRebuilder = new TreeRebuilder(resources, index);
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index);
@@ -335,7 +337,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> rebuildTreeStep(int partitionIndex, int keyLimit) {
-    return runQuery(() -> scanner.rebuildTreeStep(partitionIndex, Math.max(1, keyLimit)));
+    return runQuery(() -> treeRebuilder.runStep(partitionIndex, Math.max(1, keyLimit)));
   }
 
   @Override

@@ -131,7 +131,9 @@ final class RepairWrites {
     var keys = new ArrayList<PartitionKey>(StateCache.PREFETCH_COUNT);
     for (int first = 0; first < page.deltas.size(); first += StateCache.PREFETCH_COUNT) {
       keys.clear();
-      for (int i = first; i < Math.min(page.deltas.size(), first + StateCache.PREFETCH_COUNT); i++) {
+      for (int i = first;
+          i < Math.min(page.deltas.size(), first + StateCache.PREFETCH_COUNT);
+          i++) {
         keys.add(new PartitionKey(page.partitionIndex, page.deltas.get(i).key()));
       }
       index.prefetchWrites(keys);

@@ -4,10 +4,10 @@ import static dev.weir.storage.StoreFixture.getKey;
 import static dev.weir.storage.StoreFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.LogPosition;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;
@@ -16,10 +16,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Repairs whose values go to value segments before their deltas are logged. */

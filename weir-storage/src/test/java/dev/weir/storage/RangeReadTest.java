@@ -170,7 +170,8 @@ class RangeReadTest extends StoreTestBase {
     for (; !fixture.loop.call(() -> store.rebuildTreeStep(0, 500)); stepCount++) {
       writeTaggedKeys(2990, 3010, createPut(1 + stepCount, Writes.START_MS + 1000, 10));
     }
-    assertThat(stepCount).isEqualTo(12);
+    // A step takes 500 stored keys, or 125 dirty ones.
+    assertThat(stepCount).isEqualTo(3000 / 500 + 3000 / 125);
     fixture.verifySummary(0);
 
     fixture.advanceExpiryTime(2 * Writes.START_MS);

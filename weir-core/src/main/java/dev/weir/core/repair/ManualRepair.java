@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
 final class ManualRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManualRepair.class);
 
-  /** About 1 ms of index scan. */
-  private static final int REBUILD_STEP_KEY_COUNT = 1024;
+  /** About 4 ms of a low-priority reader thread, and at most 1 ms of the event loop. */
+  private static final int REBUILD_STEP_KEY_COUNT = 4096;
 
-  private static final long REBUILD_STEP_COST_BYTES = REBUILD_STEP_KEY_COUNT * 64L;
+  private static final long REBUILD_KEY_COST_BYTES = 16;
   private static final int MAX_SYNC_ATTEMPT_COUNT = 3;
   private static final long RETRY_DELAY_MS = 1_000;
 
@@ -150,7 +150,7 @@ final class ManualRepair {
                     .scheduler()
                     .submit(
                         WorkClass.REBUILD,
-                        REBUILD_STEP_COST_BYTES * stepKeyCount / REBUILD_STEP_KEY_COUNT,
+                        REBUILD_KEY_COST_BYTES * stepKeyCount,
                         () ->
                             context.store().rebuildTreeStep(partitionIndex, REBUILD_STEP_KEY_COUNT))
                     .whenComplete(

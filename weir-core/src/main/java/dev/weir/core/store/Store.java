@@ -37,7 +37,8 @@ public interface Store {
       int partitionIndex, Key key, KeyState delta, Origin origin, Consumer<ApplyResult> callback);
 
   /**
-   * As {@link #apply} with {@link Origin#REPAIR}, for a page of one or more deltas. After {@link ApplyResult#FAILED}, any of them may be stored.
+   * As {@link #apply} with {@link Origin#REPAIR}, for a page of one or more deltas. After {@link
+   * ApplyResult#FAILED}, any of them may be stored.
    */
   default void applyRepairs(
       int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
@@ -119,8 +120,8 @@ public interface Store {
   <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader);
 
   /**
-   * Advances a rebuild of the partition's tree from the stored data by about {@code keyLimit} keys,
-   * starting one if none is running. The old tree stays in service until the last step.
+   * Advances a rebuild of the partition's tree from the stored data by up to about {@code keyLimit}
+   * keys, starting one if none is running. The old tree stays in service until the last step.
    *
    * @return whether the rebuild finished
    */

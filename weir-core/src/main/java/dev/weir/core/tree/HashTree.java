@@ -34,6 +34,14 @@ public final class HashTree {
   private static final int FORMAT_VERSION = 1;
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  /**
+   * What one key adds to a tree.
+   *
+   * @param bucketTerms the timestamp and the term of each version, in turn
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  public record KeyTerms(int leafIndex, long leafTerm, long[] bucketTerms) {}
+
   private final long[] leaves = new long[LEAF_COUNT];
   private final TimeBuckets buckets = new TimeBuckets();
   private final OverwriteLog overwriteLog = new OverwriteLog();
@@ -68,6 +76,29 @@ public final class HashTree {
     leaves[leafIndex] += computeMarkerTerm(key, newState) - computeMarkerTerm(key, oldState);
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
       overwriteLog.recordOverwrite(key);
+    }
+  }
+
+  /** Does the hashing of an update from the empty state. Any thread. */
+  public static KeyTerms computeTerms(Key key, KeyState state) {
+    long stateHash = computeStateHash(key, state);
+    long leafTerm = computeMarkerTerm(key, state);
+    long[] bucketTerms = new long[2 * state.versions().size()];
+    for (int i = 0; i < bucketTerms.length; i += 2) {
+      Version version = state.versions().get(i / 2);
+      bucketTerms[i] = version.timestampMs();
+      bucketTerms[i + 1] = computeTerm(key, version, stateHash);
+      leafTerm += bucketTerms[i + 1];
+    }
+    return new KeyTerms(getLeafIndex(key), leafTerm, bucketTerms);
+  }
+
+  /** Adds a key that the tree lacks. */
+  public void addTerms(KeyTerms terms) {
+    changeSequence++;
+    leaves[terms.leafIndex()] += terms.leafTerm();
+    for (int i = 0; i < terms.bucketTerms().length; i += 2) {
+      buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], changeSequence);
     }
   }
 

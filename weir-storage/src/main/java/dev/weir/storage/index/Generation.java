@@ -92,7 +92,7 @@ public final class Generation {
   /** As {@link StateCache#copyDirtyStates}, for this generation. */
   @Nullable Key copyStates(
       int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
-    var page = new PageCollector(limit, states);
+    var page = new PageCollector(limit, states::put);
     DirtyList list = dirtyLists.get(partitionIndex);
     if (list != null) {
       list.keys.scanKeys(

@@ -3,19 +3,19 @@ package dev.weir.storage.index;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the states that a scan offers into a map, until they reach a limit. */
+/** Decodes the states that a scan offers, until they reach a limit. */
 final class PageCollector {
   private final PageLimit.Counter counter;
-  private final Map<Key, KeyState> states;
+  private final BiConsumer<Key, KeyState> consumer;
   private @Nullable Key lastKey;
   private boolean hasRefusedState;
 
-  PageCollector(PageLimit limit, Map<Key, KeyState> states) {
+  PageCollector(PageLimit limit, BiConsumer<Key, KeyState> consumer) {
     this.counter = new PageLimit.Counter(limit);
-    this.states = states;
+    this.consumer = consumer;
   }
 
   /** Returns false, and adds nothing, if the page is full. */
@@ -24,7 +24,7 @@ final class PageCollector {
     if (!hasRefusedState) {
       KeyState state = Rows.decodeState(encodedState);
       counter.addKey(key, state);
-      states.put(key, state);
+      consumer.accept(key, state);
       lastKey = key;
     }
     return !hasRefusedState;

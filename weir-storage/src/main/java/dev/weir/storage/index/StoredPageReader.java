@@ -8,7 +8,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +24,10 @@ public record StoredPageReader(IndexDatabase database, int partitionIndex) {
   /** In compressed bytes, which are a half to a fifth of the rows. */
   private static final long MAX_SKIP_BYTES = 1 << 20;
 
-  /** As {@link StateCache#copyDirtyStates}, for the stored states. */
-  public @Nullable Key copyStates(KeyRange range, PageLimit limit, Map<Key, KeyState> states)
-      throws IOException {
-    var page = new PageCollector(limit, states);
+  /** As {@link StateCache#copyDirtyStates}, for the stored states, in scan order. */
+  public @Nullable Key copyStates(
+      KeyRange range, PageLimit limit, BiConsumer<Key, KeyState> consumer) throws IOException {
+    var page = new PageCollector(limit, consumer);
     if (database.tryScanStates(partitionIndex, range, MAX_SKIP_COUNT, page::offerRow)) {
       return page.getLastKey();
     }

@@ -53,7 +53,7 @@ class StoredPageReaderTest {
           var states = new LinkedHashMap<Key, KeyState>();
           lastKey =
               new StoredPageReader(database, 0)
-                  .copyStates(range.startAfter(lastKey), PageLimit.ofKeyCount(100), states);
+                  .copyStates(range.startAfter(lastKey), PageLimit.ofKeyCount(100), states::put);
           keys.addAll(states.keySet());
           pageCount++;
         } while (lastKey != null);

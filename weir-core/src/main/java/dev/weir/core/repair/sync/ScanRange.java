@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a partition to list, with inclusive bounds.
  *
- * @param expectedKeyCount an estimate, for progress reports
+ * @param expectedKeyCount an estimate, for progress reports and the cost of the first page
  */
 record ScanRange(Dimension dimension, long first, long last, long expectedKeyCount) {
   enum Dimension {
@@ -24,6 +24,9 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   static final int MAX_PAGE_KEY_COUNT = Store.REPAIR_PAGE_KEY_COUNT;
 
   static final long PAGE_COST_BYTES = MAX_PAGE_KEY_COUNT * SyncProtocol.METADATA_COST_BYTES;
+
+  /** A request costs both nodes about as much as listing this many keys. */
+  private static final int REQUEST_COST_KEY_COUNT = 32;
 
   /** Adjacent buckets and leaves are joined up to these sizes; ranges are listed in parallel. */
   private static final int MAX_JOINED_KEY_COUNT = 2048;
@@ -69,29 +72,46 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
 
   /**
    * Returns ranges over the {@code scanned} leaves that hold keys and differ from the {@code other}
-   * ones, in a partition of about {@code keyCount} keys. An empty leaf does not end a range.
+   * ones, in a partition of about {@code keyCount} keys. A range also covers the equal leaves
+   * between two such leaves, if listing them costs less than another request.
    */
   static List<ScanRange> coverLeaves(long[] scanned, long[] other, long keyCount) {
-    List<ScanRange> ranges = new ArrayList<>();
+    double keysPerLeaf = (double) keyCount / HashTree.LEAF_COUNT;
+    double maxLeafCount = Math.max(MAX_JOINED_LEAF_COUNT, MAX_PAGE_KEY_COUNT / keysPerLeaf);
     int shift = Long.SIZE - HashTree.LEAF_BITS;
+    List<ScanRange> ranges = new ArrayList<>();
     int first = 0;
-    while (first < HashTree.LEAF_COUNT) {
-      int end = first;
-      while (end < Math.min(HashTree.LEAF_COUNT, first + MAX_JOINED_LEAF_COUNT)
-          && (scanned[end] == 0 ? end > first : scanned[end] != other[end])) {
-        end++;
+    int gapLeafCount = 0;
+    for (int leaf = 0; leaf < HashTree.LEAF_COUNT; leaf++) {
+      if (scanned[leaf] == 0 || scanned[leaf] == other[leaf]) {
+        gapLeafCount += scanned[leaf] == 0 ? 0 : 1;
+        continue;
       }
-      if (end > first) {
-        ranges.add(
-            new ScanRange(
-                Dimension.KEY_HASH,
-                (long) first << shift,
-                ((long) end << shift) - 1,
-                keyCount * (end - first) / HashTree.LEAF_COUNT));
+      if (!ranges.isEmpty()
+          && leaf - first < maxLeafCount
+          && gapLeafCount * Math.max(1, keysPerLeaf) < REQUEST_COST_KEY_COUNT) {
+        ranges.remove(ranges.size() - 1);
+      } else {
+        first = leaf;
       }
-      first = Math.max(end, first + 1);
+      gapLeafCount = 0;
+      ranges.add(
+          new ScanRange(
+              Dimension.KEY_HASH,
+              (long) first << shift,
+              ((leaf + 1L) << shift) - 1,
+              (long) (keysPerLeaf * (leaf + 1 - first))));
     }
     return ranges;
+  }
+
+  /** Returns the scheduler's cost of listing the page at {@code cursor}. */
+  long computePageCostBytes(byte @Nullable [] cursor) {
+    return cursor == null && dimension == Dimension.KEY_HASH
+        ? Math.min(
+            PAGE_COST_BYTES,
+            (REQUEST_COST_KEY_COUNT + expectedKeyCount) * SyncProtocol.METADATA_COST_BYTES)
+        : PAGE_COST_BYTES;
   }
 
   CompletableFuture<ScanPage> scanPage(Store store, int partitionIndex, byte @Nullable [] cursor) {

@@ -202,6 +202,7 @@ final class SyncProtocol {
     Wire.writeVarLong(output, request.workClass().ordinal());
     Wire.writeVarLong(output, request.range().dimension().ordinal());
     output.writeLong(request.range().first()).writeLong(request.range().last());
+    Wire.writeVarLong(output, request.range().expectedKeyCount());
     writeCursor(request.cursor(), output);
     Wire.writeVarLong(output, request.valuesBeforeMs());
     Wire.writeVarLong(output, request.valueCostBytes());
@@ -211,7 +212,11 @@ final class SyncProtocol {
     return new ScanRequest(
         Wire.readVarInt(input),
         Wire.readEnum(input, WORK_CLASSES),
-        new ScanRange(Wire.readEnum(input, DIMENSIONS), input.readLong(), input.readLong(), 0),
+        new ScanRange(
+            Wire.readEnum(input, DIMENSIONS),
+            input.readLong(),
+            input.readLong(),
+            Wire.readVarLong(input)),
         readCursor(input),
         Wire.readVarLong(input),
         Wire.readVarLong(input));

@@ -185,7 +185,7 @@ final class SyncSession {
     PageReader reader =
         (range, cursor) ->
             submitStep(
-                ScanRange.PAGE_COST_BYTES,
+                range.computePageCostBytes(cursor),
                 () -> range.scanPage(context.store(), partitionIndex, cursor));
     return readLocalTree(HashTree::copyLeaves)
         .thenApply(

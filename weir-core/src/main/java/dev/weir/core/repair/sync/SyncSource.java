@@ -114,7 +114,7 @@ public final class SyncSource {
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
     return submitStep(
             request.workClass(),
-            ScanRange.PAGE_COST_BYTES,
+            request.range().computePageCostBytes(request.cursor()),
             () -> request.range().scanPage(store, request.partitionIndex(), request.cursor()))
         .thenCompose(page -> loadValues(request, page));
   }
