@@ -35,10 +35,6 @@ class Write:
     def is_permanent(self):
         return self.value is not None and self.ttl_seconds is None
 
-    def is_superseded_in_every_attempt(self):
-        """The Java client may have made an earlier attempt, which the guarantees allow to appear."""
-        return self.outcome == "SUPERSEDED" and self.node != JAVA_CLIENT
-
 
 @dataclass(eq=False)
 class Read:
@@ -118,7 +114,7 @@ class KeyHistory:
             write = self.writes_by_value.get(value)
             if write is None or write.start > read.end or (write.writer, write.sequence) != (writer, sequence):
                 yield Violation("invented value", f"{read} returned {value}")
-            elif write.is_superseded_in_every_attempt() and read.source == "QUORUM" and read.start > write.end:
+            elif write.outcome == "SUPERSEDED" and read.source == "QUORUM" and read.start > write.end:
                 yield Violation("superseded value", f"{read} returned {write}")
             elif write in visible:
                 yield Violation("duplicate sibling", f"{read} returned {value} twice")

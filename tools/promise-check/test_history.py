@@ -57,7 +57,7 @@ class HistoryTest(unittest.TestCase):
         self.assertEqual(list_violations(writes, []), ["false SUPERSEDED"])
 
     def test_reports_value_that_got_superseded(self):
-        refused = create_write("a", 30, "SUPERSEDED", writer="w", sequence=1)
+        refused = create_write("a", 30, "SUPERSEDED", writer="w", sequence=1, node="Java")
         writes = [create_write(None, 0, writer="w", sequence=9), refused]
         self.assertEqual(list_violations(writes, ["a"], start=40), ["superseded value"])
 

@@ -155,7 +155,7 @@ final class DirectAttempt<T> {
             : quorum.recordFailure();
     if (decision == Decision.SUPERSEDED) {
       dispatcher.counters.directResults.increment();
-      dispatcher.failOperation(operation, failure);
+      dispatcher.failAsSuperseded(operation, failure, /* isDirect= */ true);
     } else {
       applyDecision(decision, nowNanos);
     }

@@ -3,6 +3,7 @@ package dev.weir.client;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
+import dev.weir.protocol.SupersededTerm;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -194,6 +195,11 @@ final class Dispatcher {
       Operation<?> operation, Node node, WeirException failure, long nowNanos) {
     if (failure instanceof RefusedException) {
       operation.possiblyStoredCount--;
+      operation.refusedAttemptCount++;
+    }
+    if (failure.getCode() == ErrorCode.SUPERSEDED) {
+      failAsSuperseded(operation, failure, /* isDirect= */ false);
+      return;
     }
     if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
       return;
@@ -370,6 +376,23 @@ final class Dispatcher {
                 + operation.firstNode
                 + ", sentAttemptCount="
                 + operation.sentAttemptCount));
+  }
+
+  /** Reports an unknown outcome if another attempt can outlast the write that replaced this one. */
+  void failAsSuperseded(Operation<?> operation, WeirException failure, boolean isDirect) {
+    int otherCount =
+        operation.sentAttemptCount - operation.refusedAttemptCount - (isDirect ? 0 : 1);
+    boolean isFinal =
+        SupersededTerm.parseMessage(failure.getDetail())
+            .coversAttempts(operation.hasDirectAttempt && !isDirect, otherCount > 0);
+    failOperation(
+        operation,
+        isFinal
+            ? failure
+            : new OutcomeUnknownException(
+                ErrorCode.UNAVAILABLE,
+                "one attempt was refused, but another may still take effect: "
+                    + failure.getDetail()));
   }
 
   /** Reports a refusal as an unknown outcome if any attempt may have been stored. */

@@ -38,6 +38,9 @@ final class Operation<T> implements OutboundRequest {
   /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
 
+  /** Those of them that a {@link RefusedException} has answered. */
+  int refusedAttemptCount;
+
   boolean hasDirectAttempt;
 
   /** Sent attempts that no {@link RefusedException} has answered. */

@@ -1,15 +1,21 @@
 package dev.weir.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.Vote;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -102,6 +108,40 @@ class ClientDirectTest extends ClientTestBase {
             assertFailure(
                 client.put(key, VALUE, WRITER), ConflictException.class, ErrorCode.SUPERSEDED))
         .hasMessageContaining("sequence 9");
+  }
+
+  @ParameterizedTest
+  @EnumSource(SupersededTerm.class)
+  void reportsSupersededOnlyIfItCoversTheStoredDirectAttempt(SupersededTerm term) {
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+
+    assertSupersededOutcome(term, term != SupersededTerm.ENDING);
+  }
+
+  @ParameterizedTest
+  @EnumSource(SupersededTerm.class)
+  void reportsSupersededOnlyIfItCoversTheAttemptOfASilentCoordinator(SupersededTerm term) {
+    var isFirstAttempt = new AtomicBoolean(true);
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    cluster.nodes.forEach(
+        node ->
+            node.dropFilter =
+                arguments ->
+                    Arrays.equals(arguments[0], "KV.PUT".getBytes(US_ASCII))
+                        && isFirstAttempt.getAndSet(false));
+
+    assertSupersededOutcome(term, term == SupersededTerm.PERMANENT);
+  }
+
+  private void assertSupersededOutcome(SupersededTerm term, boolean isFinal) {
+    String detail = "replaced by sequence 9" + term.getMessageSuffix();
+    cluster.nodes.forEach(node -> node.fixedReply = "-SUPERSEDED " + detail + "\r\n");
+    Class<? extends WeirException> expectedType =
+        isFinal ? ConflictException.class : OutcomeUnknownException.class;
+    ErrorCode expectedCode = isFinal ? ErrorCode.SUPERSEDED : ErrorCode.UNAVAILABLE;
+
+    assertThat(assertFailure(client.put(key, VALUE, WRITER), expectedType, expectedCode))
+        .hasMessageEndingWith(detail);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.storage.io.DurableFiles;
 import java.io.File;
@@ -26,17 +27,21 @@ import org.jspecify.annotations.Nullable;
 public final class EvidenceFile {
   static final int RECORD_BYTES = 4096;
 
+  /** The part of a record that identifies the node's name and address on this host. */
+  private static final int ENDPOINT_HASH_OFFSET = 24;
+
   private static final Path SHARED_MEMORY = Path.of("/dev/shm");
 
   private final Path dataDirectory;
   private final String fileName;
+  private final String endpoint;
 
   public EvidenceFile(Path dataDirectory, NodeDescriptor node) {
     this.dataDirectory = dataDirectory.toAbsolutePath().normalize();
     // Containers can share the memory and use one path for different directories.
-    String key =
-        "%s %s:%d %s".formatted(node.id(), node.host(), node.clientPort(), this.dataDirectory);
-    this.fileName = UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString();
+    this.endpoint = "%s %s:%d".formatted(node.id(), node.host(), node.clientPort());
+    this.fileName =
+        UUID.nameUUIDFromBytes((endpoint + " " + this.dataDirectory).getBytes(UTF_8)).toString();
   }
 
   /** Returns the record that the previous process left, if any. */
@@ -45,13 +50,19 @@ public final class EvidenceFile {
     return content.length > RECORD_BYTES ? ByteBuffer.wrap(content) : null;
   }
 
-  /** Replaces the record by a mapped one of zeros, and deletes those of deleted directories. */
+  /**
+   * Replaces the record by a mapped, invalid one. Deletes the records of deleted directories, and
+   * of other directories of this node, which will lack what this one acknowledges.
+   */
   ByteBuffer createRecord() throws IOException {
+    Path networkNamespace = Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
+    long endpointHash = Hashing.xxh3_64().hashCharsToLong(endpoint + " " + networkNamespace);
     for (Path other : DurableFiles.listFiles(openDirectory())) {
       byte[] content = readContent(other);
       int pathBytes = content.length - RECORD_BYTES;
       if (pathBytes > 0
-          && !new File(new String(content, RECORD_BYTES, pathBytes, UTF_8)).exists()) {
+          && (ByteBuffer.wrap(content).getLong(ENDPOINT_HASH_OFFSET) == endpointHash
+              || !new File(new String(content, RECORD_BYTES, pathBytes, UTF_8)).exists())) {
         Files.deleteIfExists(other);
       }
     }
@@ -61,7 +72,11 @@ public final class EvidenceFile {
     // the mapping cannot fail on a full file system.
     Files.deleteIfExists(file);
     Files.write(
-        file, ByteBuffer.allocate(RECORD_BYTES + path.length).put(RECORD_BYTES, path).array());
+        file,
+        ByteBuffer.allocate(RECORD_BYTES + path.length)
+            .putLong(ENDPOINT_HASH_OFFSET, endpointHash)
+            .put(RECORD_BYTES, path)
+            .array());
     try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
       return channel.map(FileChannel.MapMode.READ_WRITE, 0, RECORD_BYTES);
     }

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class DiskEvidenceTest extends StoreTestBase {
-  private static final NodeDescriptor NODE = new NodeDescriptor(new NodeId("n0"), "host", 7400, "");
+  /** The name is unique, because a record replaces those of other processes with its name. */
+  private static final NodeDescriptor NODE =
+      new NodeDescriptor(new NodeId("n" + ProcessHandle.current().pid()), "host", 7400, "");
 
   private EvidenceFile file;
   private Path blobDirectory;
@@ -93,9 +95,17 @@ class DiskEvidenceTest extends StoreTestBase {
   }
 
   @Test
+  void breaksLineageIfAnotherDirectoryHasServedAtTheAddress() throws IOException {
+    new EvidenceFile(Files.createDirectory(fixture.directory.resolve("copy")), NODE).createRecord();
+
+    assertNewLineage();
+  }
+
+  @Test
   void deletesTheRecordsOfDeletedDirectories() throws IOException {
     Path otherDirectory = Files.createDirectory(fixture.directory.resolve("other"));
-    var other = new EvidenceFile(otherDirectory, NODE);
+    var other =
+        new EvidenceFile(otherDirectory, new NodeDescriptor(new NodeId("n1"), "host", 7410, ""));
     other.createRecord();
     restartProcess();
     assertThat(other.resolvePath()).exists();

@@ -12,6 +12,7 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
@@ -71,7 +72,7 @@ class WritePathTest extends StoreTestBase {
     }
     emptyCaches();
     assertThat(fixture.apply(KEY, createPut("writer-0", 4)))
-        .isEqualTo(ApplyResult.ofSuperseded(0, 5));
+        .isEqualTo(ApplyResult.ofSuperseded(0, 5, SupersededTerm.PERMANENT));
     emptyCaches();
     assertThat(fixture.apply(KEY, createPut("extra", 1))).isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
     fixture.restartAfterPowerLoss();
@@ -92,7 +93,10 @@ class WritePathTest extends StoreTestBase {
                     fixture.startApply(0, key, createPut("writer", sequence), Origin.CLIENT))
             .toList();
     assertThat(results.stream().map(fixture.loop::await))
-        .containsExactly(ApplyResult.DURABLE, ApplyResult.DURABLE, ApplyResult.ofSuperseded(0, 3));
+        .containsExactly(
+            ApplyResult.DURABLE,
+            ApplyResult.DURABLE,
+            ApplyResult.ofSuperseded(0, 3, SupersededTerm.PERMANENT));
   }
 
   @Test

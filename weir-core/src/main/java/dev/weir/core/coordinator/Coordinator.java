@@ -64,6 +64,7 @@ public final class Coordinator {
   final ReadBudget readBudget;
   private final ReadRepair readRepair;
   private final LocalSequenceReader sequenceReader;
+  private final SequenceChecker sequenceChecker;
   private final Admission writeAdmission;
   private final Admission readAdmission;
   private final ReadResources readResources;
@@ -83,6 +84,7 @@ public final class Coordinator {
     readBudget = new ReadBudget(context.loop());
     readRepair = new ReadRepair(context, health);
     sequenceReader = new LocalSequenceReader(context);
+    sequenceChecker = new SequenceChecker(dispatcher);
     int maxRequestCount = context.settings().get(MAX_REQUEST_COUNT);
     writeAdmission =
         new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
@@ -140,7 +142,8 @@ public final class Coordinator {
           admitRequest(request.key(), view, writeAdmission, deadlineStartNanos, metered);
       KeyState delta = deltaFactory.createDelta(view.getClusterId(), request);
       operation =
-          new WriteOperation(dispatcher, start, writeAdmission, deltaFactory, request, delta);
+          new WriteOperation(
+              dispatcher, start, writeAdmission, deltaFactory, request, delta, sendsSpareCopy);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;
@@ -150,7 +153,7 @@ public final class Coordinator {
       return;
     }
     dispatcher.registerOperation(operation);
-    operation.start(sendsSpareCopy);
+    sequenceChecker.startWrite(operation);
   }
 
   /** A caller with many keys keeps about a thousand reads in flight, to stay within admission. */

@@ -2,6 +2,8 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
@@ -12,6 +14,7 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -87,11 +90,9 @@ final class DeltaFactory {
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs());
-    Dot coveringDot = replaced.findCoveringDot(version);
-    if (coveringDot != null) {
-      throw new RefusedException(
-          ErrorCode.SUPERSEDED,
-          describeSuperseded(dot, coveringDot.epoch(), coveringDot.sequence()));
+    ApplyResult refusal = WriteRule.findRefusal(new KeyState(replaced, List.of()), version);
+    if (refusal != null) {
+      throw new RefusedException(ErrorCode.SUPERSEDED, describeSuperseded(dot, refusal));
     }
     KeyState delta =
         KeyState.ofWrite(
@@ -103,14 +104,16 @@ final class DeltaFactory {
     return delta;
   }
 
-  static String describeSuperseded(Dot dot, long currentEpoch, long currentSequence) {
-    boolean isSamePosition = currentEpoch == dot.epoch() && currentSequence == dot.sequence();
+  static String describeSuperseded(Dot dot, ApplyResult refusal) {
+    boolean isSamePosition =
+        refusal.currentEpoch() == dot.epoch() && refusal.currentSequence() == dot.sequence();
     return describePosition(dot.epoch(), dot.sequence())
         + " of writer "
         + dot.actor()
         + " is replaced by "
         + (isSamePosition ? "a write whose context had seen " : "")
-        + describePosition(currentEpoch, currentSequence);
+        + describePosition(refusal.currentEpoch(), refusal.currentSequence())
+        + refusal.term().getMessageSuffix();
   }
 
   private static String describePosition(long epoch, long sequence) {

@@ -81,11 +81,7 @@ final class DirectWrite extends Operation<Long> {
     }
     switch (result.status()) {
       case DURABLE -> succeed(service.votes.getVote(placement.partitionIndex()));
-      case SUPERSEDED ->
-          fail(
-              ErrorCode.SUPERSEDED,
-              DeltaFactory.describeSuperseded(
-                  dot, result.currentEpoch(), result.currentSequence()));
+      case SUPERSEDED -> fail(ErrorCode.SUPERSEDED, DeltaFactory.describeSuperseded(dot, result));
       case SUPERSEDED_UNTIL_WATERMARK,
           TOO_MANY_SIBLINGS,
           TOO_MUCH_METADATA,

@@ -34,7 +34,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private final boolean hasContext;
   private @Nullable WriteRequest request;
   private KeyState delta;
-  private boolean sendsSpareCopy;
+  private final boolean sendsSpareCopy;
+
+  /** False while {@link SequenceChecker} holds the write. */
+  private boolean isStarted;
 
   /** The write waits for the first clock samples, for at most half of its timeout. */
   private boolean isAwaitingWallClock;
@@ -63,7 +66,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
       Admission admission,
       DeltaFactory deltaFactory,
       WriteRequest request,
-      KeyState delta) {
+      KeyState delta,
+      boolean sendsSpareCopy) {
     super(dispatcher, start);
     this.admission = admission;
     this.deltaFactory = deltaFactory;
@@ -71,15 +75,31 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.hasContext = request.context() != null;
     this.delta = delta;
     this.sizeBytes = getWriteBytes(delta);
-  }
-
-  void start(boolean sendsSpareCopy) {
     this.sendsSpareCopy = sendsSpareCopy;
     admission.acquire(sizeBytes);
+  }
+
+  boolean needsSequenceCheck() {
+    return hasContext && Objects.requireNonNull(request).writer() != null;
+  }
+
+  KeyState getDelta() {
+    return delta;
+  }
+
+  void start(long nowNanos) {
+    isStarted = true;
     isAwaitingWallClock = dispatcher.context.clock().isAwaitingSamples();
     if (!isAwaitingWallClock) {
-      sendToOwners(startNanos);
+      sendToOwners(nowNanos);
     }
+  }
+
+  /** Ends a write that has been sent to no node. */
+  void failAsSuperseded(ApplyResult result) {
+    fail(
+        ErrorCode.SUPERSEDED,
+        DeltaFactory.describeSuperseded(delta.versions().get(0).dot(), result));
   }
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
@@ -207,6 +227,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
       expire();
       return;
     }
+    if (!isStarted) {
+      return;
+    }
     if (isAwaitingWallClock) {
       isAwaitingWallClock =
           dispatcher.context.clock().isAwaitingSamples()
@@ -268,10 +291,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else if (refusal != null) {
       failAsRefused(
           ErrorCode.SUPERSEDED,
-          DeltaFactory.describeSuperseded(
-              delta.versions().get(0).dot(), refusal.currentEpoch(), refusal.currentSequence()));
+          DeltaFactory.describeSuperseded(delta.versions().get(0).dot(), refusal));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
+    } else if (!isStarted) {
+      fail(ErrorCode.OVERLOADED, "the replicas did not check the sequence in time; retry later");
     } else if (attempts.isEmpty() && possibleCopyCount == 0) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
     } else {

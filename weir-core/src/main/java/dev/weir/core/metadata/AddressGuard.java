@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Restricts a process whose view lists its name at another address, since it may run on a copy of
- * the member's directory. It coordinates requests and stores writes, but it exchanges no message
- * from which another node would conclude what the member holds.
+ * the member's directory. It coordinates requests, but it acknowledges no write and exchanges no
+ * message from which another node would conclude what the member holds.
  */
 final class AddressGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(AddressGuard.class);

@@ -6,18 +6,21 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
+import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
 import dev.weir.core.replica.ReplicaProtocol.Write;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -65,6 +68,7 @@ public final class Replica {
     context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
     context.messenger().register(ReplicaProtocol.READ, this::handleRead);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
+    context.rpc().registerQuery(ReplicaProtocol.CHECK_SEQUENCE, this::checkSequence);
   }
 
   public void countRead() {
@@ -105,7 +109,7 @@ public final class Replica {
     // An old disk would otherwise both stamp a write too low and accept it.
     boolean isUnchecked =
         !context.stamps().hasHeardFromPeer() && coordinator.equals(context.selfId());
-    if (isUnchecked || (!isOwner && !isActiveMember())) {
+    if (isUnchecked || hasAddressConflict() || (!isOwner && !isActiveMember())) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;
     }
@@ -150,6 +154,12 @@ public final class Replica {
               handoff.recordHint(partitionIndex, key, isSpare);
               callback.accept(result);
             });
+  }
+
+  /** No member knows of such a disk, so none would notice that it has been discarded. */
+  private boolean hasAddressConflict() {
+    ClusterView view = topology.getView();
+    return view != null && view.hasAddressConflict(context.self());
   }
 
   /** A leaving node takes no hints: once it has reported itself empty, it may already be banned. */
@@ -238,12 +248,28 @@ public final class Replica {
             reply);
   }
 
+  private CompletableFuture<SequenceReply> checkSequence(NodeId coordinator, KeyEntry write) {
+    Placement placement = findPlacement(coordinator, write.key());
+    if (placement == null || write.state().versions().size() != 1) {
+      throw new OperationException("node " + context.selfId() + " refuses the sequence check");
+    }
+    int partitionIndex = placement.partitionIndex();
+    long startEpoch = getQuorumEpoch(partitionIndex);
+    // A coordinator with an old disk has an old horizon, which a forgotten write would still cover.
+    Version sent = write.state().versions().get(0);
+    long horizonMs = Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
+    Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
+    var lookup = new CompletableFuture<@Nullable KeyState>();
+    context.store().read(partitionIndex, write.key(), /* maxValueBytes= */ 0, lookup::complete);
+    return lookup.thenApply(
+        state ->
+            state == null || getQuorumEpoch(partitionIndex) != startEpoch
+                ? new SequenceReply(ReplicaProtocol.NO_EPOCH, null)
+                : new SequenceReply(startEpoch, WriteRule.findRefusal(state, version)));
+  }
+
   private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {
-    ClusterView view = topology.getView();
-    Placement placement =
-        view == null
-            ? null
-            : findPlacement(coordinator, view.getPartitionIndex(entry.key().getSlot()));
+    Placement placement = findPlacement(coordinator, entry.key());
     if (placement == null || !placement.isReplica(context.selfId())) {
       return CompletableFuture.completedFuture(false);
     }
@@ -262,6 +288,11 @@ public final class Replica {
                   result -> stored.complete(result.status() == ApplyResult.Status.DURABLE));
           return stored;
         });
+  }
+
+  private @Nullable Placement findPlacement(NodeId coordinator, Key key) {
+    ClusterView view = topology.getView();
+    return view == null ? null : findPlacement(coordinator, view.getPartitionIndex(key.getSlot()));
   }
 
   /** Returns null if this node must refuse the request: a banned node is never a copy. */

@@ -11,6 +11,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaProtocol {
   /** The epoch of a reply that must not count towards a quorum. */
   public static final long NO_EPOCH = -1;
+
+  private static final ApplyResult.Status[] RESULT_STATUSES = ApplyResult.Status.values();
+  private static final SupersededTerm[] TERMS = SupersededTerm.values();
 
   /**
    * One client write.
@@ -53,12 +57,8 @@ public final class ReplicaProtocol {
    */
   public record WriteReply(
       long requestId, long epoch, ApplyResult result, @Nullable StampState stamps) {
-    private static final ApplyResult.Status[] STATUSES = ApplyResult.Status.values();
-
     private void encode(ByteBuf output) {
-      output.writeLong(requestId).writeLong(epoch).writeByte(result.status().ordinal());
-      Wire.writeVarLong(output, result.currentEpoch());
-      Wire.writeVarLong(output, result.currentSequence());
+      encodeResult(result, output.writeLong(requestId).writeLong(epoch));
       output.writeBoolean(stamps != null);
       if (stamps != null) {
         StampState.CODEC.encode(stamps, output);
@@ -69,9 +69,27 @@ public final class ReplicaProtocol {
       return new WriteReply(
           input.readLong(),
           input.readLong(),
-          new ApplyResult(
-              Wire.readEnum(input, STATUSES), Wire.readVarLong(input), Wire.readVarLong(input)),
+          decodeResult(input),
           input.readBoolean() ? StampState.CODEC.decode(input) : null);
+    }
+  }
+
+  /**
+   * The answer to {@link #CHECK_SEQUENCE}.
+   *
+   * @param epoch the placement epoch in which the copy counted throughout the lookup
+   * @param refusal null unless the copy has replaced the write
+   */
+  public record SequenceReply(long epoch, @Nullable ApplyResult refusal) {
+    private void encode(ByteBuf output) {
+      output.writeLong(epoch).writeBoolean(refusal != null);
+      if (refusal != null) {
+        encodeResult(refusal, output);
+      }
+    }
+
+    private static SequenceReply decode(ByteBuf input) {
+      return new SequenceReply(input.readLong(), input.readBoolean() ? decodeResult(input) : null);
     }
   }
 
@@ -158,5 +176,26 @@ public final class ReplicaProtocol {
       new RpcMethod<>(
           5, "read repair", TrafficClass.BACKGROUND, KeyEntry.VALUES_CODEC, Codec.BOOLEAN);
 
+  /** Asks whether a replica has replaced a write, without storing it. The request has no value. */
+  public static final RpcMethod<KeyEntry, SequenceReply> CHECK_SEQUENCE =
+      new RpcMethod<>(
+          9,
+          "sequence check",
+          TrafficClass.FOREGROUND,
+          KeyEntry.METADATA_CODEC,
+          Codec.of(SequenceReply::encode, SequenceReply::decode));
+
   private ReplicaProtocol() {}
+
+  private static void encodeResult(ApplyResult result, ByteBuf output) {
+    output.writeByte(result.status().ordinal()).writeByte(result.term().ordinal());
+    Wire.writeVarLong(output, result.currentEpoch());
+    Wire.writeVarLong(output, result.currentSequence());
+  }
+
+  private static ApplyResult decodeResult(ByteBuf input) {
+    ApplyResult.Status status = Wire.readEnum(input, RESULT_STATUSES);
+    SupersededTerm term = Wire.readEnum(input, TERMS);
+    return new ApplyResult(status, Wire.readVarLong(input), Wire.readVarLong(input), term);
+  }
 }

@@ -1,24 +1,31 @@
 package dev.weir.core.store;
 
+import dev.weir.protocol.SupersededTerm;
+
 /**
  * The outcome of {@link Store#apply}.
  *
  * @param currentEpoch for {@link Status#SUPERSEDED}, the epoch of the replacing write
  * @param currentSequence for {@link Status#SUPERSEDED}, the sequence of the replacing write
+ * @param term for {@link Status#SUPERSEDED}, how long the key remembers the replacing write
  */
-public record ApplyResult(Status status, long currentEpoch, long currentSequence) {
-  public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE, 0, 0);
-  public static final ApplyResult TOO_MANY_SIBLINGS =
-      new ApplyResult(Status.TOO_MANY_SIBLINGS, 0, 0);
-  public static final ApplyResult TOO_MUCH_METADATA =
-      new ApplyResult(Status.TOO_MUCH_METADATA, 0, 0);
+public record ApplyResult(
+    Status status, long currentEpoch, long currentSequence, SupersededTerm term) {
+  public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE);
+  public static final ApplyResult TOO_MANY_SIBLINGS = new ApplyResult(Status.TOO_MANY_SIBLINGS);
+  public static final ApplyResult TOO_MUCH_METADATA = new ApplyResult(Status.TOO_MUCH_METADATA);
   public static final ApplyResult METADATA_BUDGET_EXCEEDED =
-      new ApplyResult(Status.METADATA_BUDGET_EXCEEDED, 0, 0);
-  public static final ApplyResult NOT_ADMITTED = new ApplyResult(Status.NOT_ADMITTED, 0, 0);
-  public static final ApplyResult FAILED = new ApplyResult(Status.FAILED, 0, 0);
+      new ApplyResult(Status.METADATA_BUDGET_EXCEEDED);
+  public static final ApplyResult NOT_ADMITTED = new ApplyResult(Status.NOT_ADMITTED);
+  public static final ApplyResult FAILED = new ApplyResult(Status.FAILED);
 
-  public static ApplyResult ofSuperseded(long currentEpoch, long currentSequence) {
-    return new ApplyResult(Status.SUPERSEDED, currentEpoch, currentSequence);
+  private ApplyResult(Status status) {
+    this(status, 0, 0, SupersededTerm.PERMANENT);
+  }
+
+  public static ApplyResult ofSuperseded(
+      long currentEpoch, long currentSequence, SupersededTerm term) {
+    return new ApplyResult(Status.SUPERSEDED, currentEpoch, currentSequence, term);
   }
 
   /** The ordinal is part of the peer format. */

@@ -1,11 +1,13 @@
 package dev.weir.core.store;
 
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededTerm;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a delta does to a key. Every {@link Store} calls it. */
@@ -90,6 +92,24 @@ public final class WriteRule {
     return write.versions().get(0).horizonMs() < watermarkMs;
   }
 
+  /** Returns the refusal of {@code version} if {@code state} has replaced it, or else null. */
+  public static @Nullable ApplyResult findRefusal(KeyState state, Version version) {
+    Dot coveringDot =
+        state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;
+    return coveringDot == null ? null : createRefusal(state.vector(), version, coveringDot);
+  }
+
+  /** No attempt that was stamped before {@code version} has a horizon above its timestamp. */
+  private static ApplyResult createRefusal(VersionVector vector, Version version, Dot coveringDot) {
+    SupersededTerm term = SupersededTerm.ENDING;
+    if (vector.findCoveringDot(version.dot(), Bounds.PERMANENT) != null) {
+      term = SupersededTerm.PERMANENT;
+    } else if (vector.findCoveringDot(version.dot(), version.timestampMs()) != null) {
+      term = SupersededTerm.TEMPORARY;
+    }
+    return ApplyResult.ofSuperseded(coveringDot.epoch(), coveringDot.sequence(), term);
+  }
+
   private static Decision decideClientWrite(
       KeyState current, KeyState write, Origin origin, long watermarkMs) {
     Version version = write.versions().get(0);
@@ -101,15 +121,16 @@ public final class WriteRule {
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
     if (coveringDot != null) {
-      return new Decision(
-          ApplyResult.ofSuperseded(coveringDot.epoch(), coveringDot.sequence()), current, null);
+      return new Decision(createRefusal(current.vector(), version, coveringDot), current, null);
     }
     Dot earlierDot =
         origin == Origin.CLIENT ? findUnsettledDot(current, version, watermarkMs) : null;
     if (earlierDot != null) {
       var status = ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK;
       return new Decision(
-          new ApplyResult(status, earlierDot.epoch(), earlierDot.sequence()), current, null);
+          new ApplyResult(status, earlierDot.epoch(), earlierDot.sequence(), SupersededTerm.ENDING),
+          current,
+          null);
     }
     long nowMs = version.writtenAtMs();
     int siblingCount = merged.countLiveVersions(nowMs);

@@ -8,6 +8,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededTerm;
 import org.junit.jupiter.api.Test;
 
 class WriteRuleTest {
@@ -20,8 +21,23 @@ class WriteRuleTest {
     WriteRule.Decision decision =
         WriteRule.decideWrite(current, createWrite(1, 5), Origin.CLIENT, 0);
 
-    assertThat(decision.result()).isEqualTo(ApplyResult.ofSuperseded(0, 9));
+    assertThat(decision.result())
+        .isEqualTo(ApplyResult.ofSuperseded(0, 9, SupersededTerm.PERMANENT));
     assertThat(decision.loggedDelta()).isNull();
+  }
+
+  @Test
+  void refusalByADeleteEndsWhenAnEarlierAttemptCouldBeAboveItsBound() {
+    KeyState current = createDelete(1, 9, TIMESTAMP_MS);
+    long boundMs = current.getCollectionTimeMs();
+    Version version = createDelete(1, 5, TIMESTAMP_MS).versions().get(0);
+
+    assertThat(WriteRule.findRefusal(current, version.withStamp(boundMs, boundMs)))
+        .isEqualTo(ApplyResult.ofSuperseded(0, 9, SupersededTerm.TEMPORARY));
+    assertThat(WriteRule.findRefusal(current, version.withStamp(boundMs + 1, boundMs)))
+        .isEqualTo(ApplyResult.ofSuperseded(0, 9, SupersededTerm.ENDING));
+    assertThat(WriteRule.findRefusal(current, version.withStamp(boundMs + 1, boundMs + 1)))
+        .isNull();
   }
 
   @Test

@@ -106,6 +106,21 @@ public final class KeyOracle {
   }
 
   /**
+   * With a read quorum, a write with a context gets {@code SUPERSEDED} if a higher sequence got
+   * {@code OK} before it. {@code attempt} had that quorum, and may have been stored.
+   */
+  public Optional<String> checkPossiblyStored(WriteAttempt attempt) {
+    return attempts.stream()
+        .filter(it -> attempt.write.hasContext() && it.isOkBefore(attempt.interval.startNanos))
+        .filter(it -> it.write.followsInSequence(attempt.write))
+        .filter(it -> mustBeRemembered(it.write, attempt, attempt.interval))
+        .findFirst()
+        .map(
+            it ->
+                "the context of (%s) may apply although (%s) supersedes it".formatted(attempt, it));
+  }
+
+  /**
    * Promise 1: at any time, two disks hold each acknowledged write, or held it until their loss.
    */
   public Optional<String> checkDurability(List<DiskContent> disks, long nowNanos) {
@@ -253,7 +268,7 @@ public final class KeyOracle {
     return ((replacer.write.followsInSequence(attempt.write) || isSameWrite(replacer, attempt))
             && mayBeRemembered(replacer, attempt)
             && !wasShownAfter(attempt, replacer))
-        || replacer.write.contextValues().contains(attempt.write.name())
+        || (!replacer.isSuperseded && replacer.write.contextValues().contains(attempt.write.name()))
         // A context also covers the deletes that its read saw, which the read does not return.
         || (attempt.write.isDelete()
             && replacer.write.hasContext()
@@ -299,12 +314,26 @@ public final class KeyOracle {
             || read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS);
   }
 
-  /** Such an attempt's context can replace the very write that replaced {@code replacer}. */
-  private static boolean isSupersededOnArrival(WriteAttempt attempt, WriteAttempt replacer) {
-    return attempt.outcome == null
-        && !attempt.isSuperseded
-        && replacer.isOkBefore(attempt.interval.startNanos)
-        && replacer.write.followsInSequence(attempt.write);
+  /**
+   * A writer whose sequence fell can close a cycle of writes that each replace the next. Without a
+   * read quorum nothing can refuse that write, and the replacement rules then leave none of them.
+   */
+  private boolean closesCycle(WriteAttempt attempt, WriteAttempt replacer) {
+    if (attempt.outcome != null
+        || attempt.isSuperseded
+        || !replacer.isOkBefore(attempt.interval.startNanos)
+        || !replacer.write.followsInSequence(attempt.write)) {
+      return false;
+    }
+    List<WriteAttempt> chain = new ArrayList<>(List.of(replacer));
+    for (int i = 0; i < chain.size(); i++) {
+      for (WriteAttempt next : attempts) {
+        if (mayReplace(next, chain.get(i)) && !chain.contains(next)) {
+          chain.add(next);
+        }
+      }
+    }
+    return chain.contains(attempt);
   }
 
   /** A restored disk may hold the only copy of a write, whose replacer has been forgotten since. */
@@ -359,8 +388,8 @@ public final class KeyOracle {
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
           if (mayReplace(attempts.get(i), attempt)
-              && (isSupersededOnArrival(attempt, attempts.get(i))
-                  || isAccountedFor(attempts.get(i), visited))) {
+              && (isAccountedFor(attempts.get(i), visited)
+                  || closesCycle(attempt, attempts.get(i)))) {
             accountedAttempts.add(attempt);
             return true;
           }

@@ -138,10 +138,7 @@ final class DataLossFaults {
     return true;
   }
 
-  /**
-   * The clone's disk is the lost one: the clone stops for good when the fault ends. Only the nodes
-   * that it reached know of that loss, so no check could refuse their forced removal.
-   */
+  /** The clone's disk is the lost one: the clone stops for good when the fault ends. */
   boolean tryCloneDisk(SimulatedHost host) {
     if (affectedHost != null
         || !host.isRunning()
@@ -149,7 +146,6 @@ final class DataLossFaults {
         || !tryClaimHost(host)) {
       return false;
     }
-    allowsFurtherLoss = false;
     SimulatedHost clone = cluster.startClone(host, host.getDisk().getImage().copy());
     Runnable separate =
         () ->

@@ -129,6 +129,26 @@ final class HealthHistory {
     return targets;
   }
 
+  /**
+   * Returns whether two healthy replicas of {@code key} count for a read by {@code coordinator}.
+   */
+  boolean hasReadQuorum(SimulatedHost coordinator, Key key) {
+    ClusterView view = coordinator.getView();
+    if (view == null) {
+      return false;
+    }
+    Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+    int ownerMask = 0;
+    for (SimulatedHost host : listWriteTargets(coordinator, key)) {
+      if (!host.getDisk().hasAnomaly(Anomaly.READ_ERROR)
+          && host.getNode().getReplica().getQuorumEpoch(placement.partitionIndex())
+              == placement.epoch()) {
+        ownerMask |= placement.getOwnerBit(host.getId());
+      }
+    }
+    return placement.isQuorum(ownerMask);
+  }
+
   static boolean isMember(SimulatedHost host, @Nullable ClusterView view) {
     Member member =
         view == null || view.isBanned(host.getId()) ? null : view.getMember(host.getId());

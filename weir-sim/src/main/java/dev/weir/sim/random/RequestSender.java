@@ -127,6 +127,10 @@ final class RequestSender {
       return true;
     }
 
+    boolean hasReadQuorum(Key key) {
+      return health.hasReadQuorum(host, key);
+    }
+
     /** Returns another request to the same coordinator. */
     Request openPipelinedRequest() {
       return new Request(host);

@@ -10,6 +10,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.DirectClient;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Random reads and writes on a few keys. Every answer is checked when it arrives. */
 final class Workload {
@@ -213,7 +215,7 @@ final class Workload {
   }
 
   private void sendWrite(TrackedKey tracked, Write write, int retryCount) {
-    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request));
+    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request, null));
     if (write.record().writer() != null
         && retryCount < MAX_RETRY_COUNT
         && random.nextInt(10) == 0) {
@@ -221,12 +223,21 @@ final class Workload {
     }
   }
 
-  private void sendAttempt(TrackedKey tracked, Write write, Request request) {
+  /** {@code directAttempt} precedes this one, where the Java client would have fallen back. */
+  private void sendAttempt(
+      TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
+    boolean hadReadQuorum = write.record().hasContext() && request.hasReadQuorum(tracked.key);
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
     request.sendWrite(
         attempt,
         write.request(),
         response -> {
+          boolean mayBeStored =
+              response.isSuccess() || response.getErrorCode() == ErrorCode.UNAVAILABLE;
+          if (mayBeStored && hadReadQuorum && request.hasReadQuorum(tracked.key)) {
+            reportViolation(
+                tracked, () -> "with a read quorum", tracked.oracle.checkPossiblyStored(attempt));
+          }
           if (response.isSuccess()) {
             attempt.recordAcknowledgement(response.getResult());
             checkDurability(tracked);
@@ -239,11 +250,21 @@ final class Workload {
           } else if (RequestSender.isSuperseded(response)) {
             if (response.getErrorCode() == ErrorCode.SUPERSEDED) {
               attempt.recordSuperseded();
+              if (directAttempt != null
+                  && SupersededTerm.parseMessage(response.getErrorMessage())
+                      .coversAttempts(true, false)) {
+                directAttempt.recordSuperseded();
+              }
             }
             reportViolation(
                 tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
           } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
-            scheduleWhileRunning(0, () -> sendWrite(tracked, write, MAX_RETRY_COUNT));
+            scheduleWhileRunning(
+                0,
+                () ->
+                    sender
+                        .openRequest()
+                        .ifPresent(next -> sendAttempt(tracked, write, next, attempt)));
           }
         });
   }

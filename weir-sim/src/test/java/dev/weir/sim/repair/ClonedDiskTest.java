@@ -1,8 +1,12 @@
 package dev.weir.sim.repair;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -23,7 +27,7 @@ class ClonedDiskTest {
   private final SimulatedHost third = cluster.getReplicas(KEY).get(2);
 
   @Test
-  void cloneBehindPartitionStoresWritesButFormsNoQuorum() {
+  void cloneBehindPartitionCoordinatesWritesButFormsNoQuorum() {
     partitionNetwork(original, second);
     SimulatedHost clone = startClone();
     partitionNetwork(original, second);
@@ -42,6 +46,22 @@ class ClonedDiskTest {
     assertThat(isMember(original)).isTrue();
     clone.crash();
     assertConvergesWithoutDataLoss();
+  }
+
+  /** No member but its partner would know of such a write, so none could refuse its removal. */
+  @Test
+  void cloneIsNotOneOfTheTwoCopiesOfAWrite() {
+    SimulatedHost partner = cluster.getFallbacks(KEY).get(0);
+    SimulatedHost clone = startClone();
+    partitionNetwork(clone, partner);
+    fixture.runSeconds(5);
+
+    byte[] value = "value".getBytes(UTF_8);
+    var request = new WriteRequest(Key.of(KEY), value, null, 0, null, 0);
+
+    assertThat(cluster.waitForResponse(cluster.submitWrite(clone, request)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getDurableValues(partner, KEY)).containsExactly("value");
   }
 
   @Test

@@ -110,7 +110,7 @@ class FrameFuzzTest {
             .context();
     cluster.waitForResponse(
         cluster.submitWrite(
-            coordinator, new WriteRequest(Key.of("key"), null, null, 0, context, 0)));
+            coordinator, new WriteRequest(Key.of("key"), null, new byte[] {1}, 0, context, 0)));
     cluster.runFor(Duration.ofMillis(RepairFixture.GRACE_MS).plusSeconds(15));
     stopped.replaceDisk(oldImage);
     for (int i = 0; i < 20; i++) {

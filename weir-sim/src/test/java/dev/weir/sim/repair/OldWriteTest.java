@@ -1,8 +1,11 @@
 package dev.weir.sim.repair;
 
 import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
@@ -16,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
+  private static final int SEQUENCE_CHECK_MESSAGE_ID = 9;
+
   OldWriteTest() {
     super(5);
   }
@@ -117,7 +122,8 @@ class OldWriteTest extends SingleKeyScenario {
     cluster.isolateHost(third);
     first.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
     second.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
-    assertThat(writeKey(first, "writer", 1, "writer:1", context, 0).getResult())
+    dropMessages(SEQUENCE_CHECK_MESSAGE_ID);
+    assertThat(writeKey(fallbacks.get(0), "writer", 1, "writer:1", context, 0).getResult())
         .isEqualTo(WriteOutcome.OK);
     if (losesPower) {
       replicas.forEach(SimulatedHost::cutPower);
@@ -184,13 +190,41 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
+  void supersededWriteKeepsTheValuesThatItHadRead() {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(first);
+    cluster.isolateHost(third);
+    fixture.deleteKey(first, KEY, 2);
+    cluster.getNetwork().heal();
+
+    assertThat(writeKey(third, "writer", 1, "late", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    assertReplicasHold("other:1");
+  }
+
+  @Test
   void writeWhoseContextTakesEffectIsNotReportedAsSuperseded() {
     writeKey(first, "other", 1, "other:1", null, 0).getResult();
     byte[] context = readContext(first);
     fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first, second);
+    dropMessages(SEQUENCE_CHECK_MESSAGE_ID);
 
-    assertThat(writeKey(first, "writer", 1, "late", context, 0).getErrorCode())
+    assertThat(writeKey(third, "writer", 1, "late", context, 0).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertReplicasHold("writer:2");
+  }
+
+  @Test
+  void laterWriteDoesNotOvertakeASequenceCheck() {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] writer = "writer".getBytes(UTF_8);
+    var checked =
+        cluster.submitWrite(
+            first, new WriteRequest(Key.of(KEY), writer, writer, 1, readContext(first), 0));
+
+    putSequence(first, 2, 0).getResult();
+
+    assertThat(cluster.waitForResponse(checked).getResult()).isEqualTo(WriteOutcome.OK);
     assertReplicasHold("writer:2");
   }
 
