@@ -103,7 +103,7 @@ final class ClientWrites {
     this.index = index;
     this.log = log;
     this.writer = writer;
-    this.metadataBudget = new MetadataBudget(resources.loop::getNanos);
+    this.metadataBudget = new MetadataBudget(System::nanoTime);
     this.timeoutNanos =
         TimeUnit.MILLISECONDS.toNanos(resources.settings.get(StorageSettings.LOOKUP_TIMEOUT_MS));
   }

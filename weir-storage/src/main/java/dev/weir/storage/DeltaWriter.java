@@ -96,19 +96,26 @@ final class DeltaWriter {
         WriteRule.decideWrite(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
       KeyState located = appendDelta(key, decision.loggedDelta(), isNewKey);
-      // Only the versions that come from the delta have loaded values.
-      KeyState merged =
-          decision
-              .state()
-              .mapVersions(
-                  version ->
-                      version.value() == null
-                          ? version
-                          : Objects.requireNonNull(located.findVersion(version.dot()))
-                              .withStamp(version.timestampMs(), version.horizonMs()));
-      index.replaceState(key, current, merged);
+      index.replaceState(key, current, copyLocations(decision, located));
     }
     return decision.result();
+  }
+
+  /** Returns the decided state with the payloads of {@code locatedDelta}. */
+  @SuppressWarnings("ReferenceEquality") // merge returns a delta that replaces the whole state.
+  private static KeyState copyLocations(WriteRule.Decision decision, KeyState locatedDelta) {
+    if (decision.state() == decision.loggedDelta()) {
+      return locatedDelta;
+    }
+    // Only the versions that come from the delta have loaded values.
+    return decision
+        .state()
+        .mapVersions(
+            version ->
+                version.value() == null
+                    ? version
+                    : Objects.requireNonNull(locatedDelta.findVersion(version.dot()))
+                        .withStamp(version.timestampMs(), version.horizonMs()));
   }
 
   KeyState appendDelta(PartitionKey key, KeyState delta, boolean isNewKey) {

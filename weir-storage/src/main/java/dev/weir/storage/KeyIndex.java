@@ -68,7 +68,7 @@ final class KeyIndex {
     this.resources = resources;
     cache =
         new StateCache(
-            resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20, durableGeneration);
+            resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20, durableGeneration, resources.stateEncoder);
     valueLog =
         new ValueLog(
             resources.format,

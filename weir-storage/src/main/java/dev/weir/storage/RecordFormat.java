@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.storage.index.StateEncoder;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -60,7 +61,12 @@ final class RecordFormat {
   }
 
   private final ByteBuf head = Wire.createBuffer(256);
+  private final StateEncoder stateEncoder;
   private long lastDeltaAddress;
+
+  RecordFormat(StateEncoder stateEncoder) {
+    this.stateEncoder = stateEncoder;
+  }
 
   static int getValueFrameBytes(Key key, Version version) {
     return FrameFormat.FRAME_HEADER_BYTES
@@ -122,8 +128,9 @@ final class RecordFormat {
               long address = log.appendFrame(head.array(), head.writerIndex(), value);
               return version.withPayload(value.length, isStaged ? value : null, address);
             });
-    KeyStateCodec.WITH_LOCATIONS.encode(
-        located, encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes()));
+    ByteBuf body = stateEncoder.encodeState(located);
+    encodeHead(isNewKey ? FIRST_DELTA : DELTA, partitionIndex, key.getBytes())
+        .writeBytes(body.array(), 0, body.writerIndex());
     lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
     return located;
   }

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.storage.index.StateEncoder;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
@@ -42,12 +43,13 @@ final class StoreResources implements AutoCloseable {
   final Settings settings;
   final EventLoop loop;
   final DiskFaults faults;
-  final Mailbox mailbox = new Mailbox();
+  final Mailbox mailbox;
 
   /** Carries the completions that no client waits for. Each is a task of its own. */
   final Mailbox backgroundMailbox;
 
-  final RecordFormat records = new RecordFormat();
+  final StateEncoder stateEncoder = new StateEncoder();
+  final RecordFormat records = new RecordFormat(stateEncoder);
   final SegmentFiles files;
   final ReserveFile reserve;
   final long reservedBytes;
@@ -80,6 +82,7 @@ final class StoreResources implements AutoCloseable {
     this.settings = settings;
     this.loop = loop;
     this.faults = faults;
+    mailbox = new Mailbox(loop::runWithCachedTime);
     backgroundMailbox = new Mailbox(loop::executeBackground);
     Path segmentDirectory = directory.resolve("segments");
     DurableFiles.createDirectories(segmentDirectory);

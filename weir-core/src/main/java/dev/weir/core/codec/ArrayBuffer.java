@@ -105,8 +105,13 @@ final class ArrayBuffer extends UnpooledHeapByteBuf {
 
   @Override
   public ByteBuf writeBytes(byte[] source) {
-    int index = advanceWriter(source.length);
-    System.arraycopy(source, 0, bytes, index, source.length);
+    return writeBytes(source, 0, source.length);
+  }
+
+  @Override
+  public ByteBuf writeBytes(byte[] source, int sourceIndex, int length) {
+    int index = advanceWriter(length);
+    System.arraycopy(source, sourceIndex, bytes, index, length);
     return this;
   }
 }

@@ -33,6 +33,14 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
+  /**
+   * Runs a short {@code batch} inline. The clocks may keep their first reading until it returns, so
+   * it must not measure its own duration.
+   */
+  default void runWithCachedTime(Runnable batch) {
+    batch.run();
+  }
+
   /** Runs {@code task} once, after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 

@@ -77,6 +77,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
   private long intervalNanos;
+  private boolean isTimeCached;
+  private long cachedNanos;
+  private long cachedWallClockMillis;
   private long passCount;
   private long flushCount;
   private long taskCount;
@@ -179,12 +182,29 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return isTimeCached && netty.inEventLoop() ? cachedNanos : System.nanoTime();
   }
 
   @Override
   public long getWallClockMillis() {
-    return System.currentTimeMillis();
+    return isTimeCached && netty.inEventLoop() ? cachedWallClockMillis : System.currentTimeMillis();
+  }
+
+  /** A write would otherwise read the clocks 12 times (journal/cpu-per-write.md). */
+  @Override
+  public void runWithCachedTime(Runnable batch) {
+    if (isTimeCached || !netty.inEventLoop()) {
+      batch.run();
+      return;
+    }
+    cachedWallClockMillis = System.currentTimeMillis();
+    cachedNanos = System.nanoTime();
+    isTimeCached = true;
+    try {
+      batch.run();
+    } finally {
+      isTimeCached = false;
+    }
   }
 
   @Override

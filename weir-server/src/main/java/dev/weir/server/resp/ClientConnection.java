@@ -127,7 +127,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     long readyNanos = turnRequestNanos;
     replies.startTurn();
     session.sequencer.startTurn();
-    processInput(/* isExpiredOnly= */ false, readyNanos, nowNanos);
+    resources
+        .loop()
+        .runWithCachedTime(() -> processInput(/* isExpiredOnly= */ false, readyNanos, nowNanos));
     if (session.isClosing) {
       endInput();
     }

@@ -28,6 +28,7 @@ public final class StateCache {
   public static final int PREFETCH_COUNT = 16;
 
   private final long capacityBytes;
+  private final StateEncoder encoder;
   private final SlotTable table = new SlotTable();
   private final List<@Nullable Chunk> chunksById = new ArrayList<>();
   private final IntArrayList freeIds = new IntArrayList();
@@ -45,7 +46,8 @@ public final class StateCache {
   @SuppressWarnings("UnusedVariable")
   private int prefetchSum;
 
-  public StateCache(long capacityBytes, long durableGeneration) {
+  public StateCache(long capacityBytes, long durableGeneration, StateEncoder encoder) {
+    this.encoder = encoder;
     this.capacityBytes = capacityBytes;
     this.durableGeneration = durableGeneration;
     this.active = new Generation(durableGeneration + 1);
@@ -110,8 +112,8 @@ public final class StateCache {
    * @param flags those of {@link Generation}, or 0 for a state that the database holds
    */
   public void putState(int partitionIndex, Key key, KeyState state, int flags) {
-    KeyStateCodec.WITH_LOCATIONS.encode(state, encodedState.clear());
-    int stateBytes = encodedState.writerIndex();
+    ByteBuf encoded = encoder.encodeState(state);
+    int stateBytes = encoded.writerIndex();
     int reference = findReference(partitionIndex, key);
     Chunk chunk = reference == SlotTable.NO_REFERENCE ? null : getChunk(reference);
     int offset = Chunk.getOffset(reference);
@@ -132,7 +134,7 @@ public final class StateCache {
       offset = chunk.addEntry(entryBytes, computeSlotHash(key), partitionIndex, key);
       table.addReference(computeSlotHash(key), Chunk.toReference(chunk.id, offset));
     }
-    chunk.writeState(offset, encodedState.array(), stateBytes);
+    chunk.writeState(offset, encoded.array(), stateBytes);
     if (flags != 0) {
       active.markDirty(partitionIndex, key, state, chunk, offset, flags);
     }

@@ -19,7 +19,7 @@ class StateCacheTest {
   @Test
   void cacheOverDatabaseMatchesMapThroughEviction() {
     var random = new Random(1);
-    var cache = new StateCache(1 << 20, 0);
+    var cache = new StateCache(1 << 20, 0, new StateEncoder());
     Map<Key, KeyState> expected = new HashMap<>();
     Map<Key, KeyState> database = new HashMap<>();
     Generation frozen = null;
