@@ -3,7 +3,7 @@ package dev.weir.storage;
 import dev.weir.storage.RecordFormat.Frame;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
-import dev.weir.storage.log.DeadFrames;
+import dev.weir.storage.log.LiveFrames;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
 import java.io.EOFException;
@@ -28,12 +28,20 @@ final class SegmentScan {
    */
   record Slice(List<StoredValue> values, long byteCount, boolean isLast, int verifiedBytes) {}
 
+  /** A separate read costs about as much as reading this many more bytes. */
+  private static final int READ_COST_BYTES = 32 << 10;
+
   private final StoreResources resources;
   private @Nullable SegmentReader reader;
   private int segmentId;
   private boolean isPositioned;
   private int verifiedBytes;
   private boolean hasGap;
+
+  /** Where {@link #readLiveFrames} continues, and the end of its current read. */
+  private int nextOffset;
+
+  private int runEndOffset;
 
   SegmentScan(StoreResources resources) {
     this.resources = resources;
@@ -51,11 +59,13 @@ final class SegmentScan {
 
   /** Reads about {@code maxBytes}. A failure restarts the segment. */
   CompletableFuture<Slice> readSlice(long maxBytes, boolean needsValues) {
-    DeadFrames deadFrames = resources.segments.copyDeadFrames(segmentId);
+    LiveFrames liveFrames = needsValues ? resources.segments.copyLiveFrames(segmentId) : null;
     return resources.backgroundReaders.call(
         () -> {
           try {
-            return readFrames(maxBytes, needsValues, deadFrames);
+            return liveFrames == null
+                ? readAllFrames(positionReader(), maxBytes, needsValues)
+                : readLiveFrames(positionReader(), maxBytes, liveFrames);
           } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
             return new Slice(List.of(), 1, true, 0);
           } catch (IOException e) {
@@ -65,8 +75,7 @@ final class SegmentScan {
         });
   }
 
-  private Slice readFrames(long maxBytes, boolean needsValues, DeadFrames deadFrames)
-      throws IOException {
+  private SegmentReader positionReader() throws IOException {
     if (reader == null) {
       reader = new SegmentReader(resources.files, resources.format);
     }
@@ -75,7 +84,14 @@ final class SegmentScan {
       isPositioned = true;
       verifiedBytes = 0;
       hasGap = false;
+      nextOffset = 0;
+      runEndOffset = 0;
     }
+    return reader;
+  }
+
+  private Slice readAllFrames(SegmentReader reader, long maxBytes, boolean needsValues)
+      throws IOException {
     var values = new ArrayList<StoredValue>();
     int startOffset = reader.getOffset();
     boolean isLast = false;
@@ -93,13 +109,55 @@ final class SegmentScan {
         hasGap |= Addresses.alignDown(reader.getOffset()) != verifiedBytes;
       } else if (needsValues
           && (payload.get(0) == RecordFormat.VALUE
-              || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))
-          && !deadFrames.isDead(
-              reader.getFrameAddress(), FrameFormat.FRAME_HEADER_BYTES + payload.remaining())) {
-        Frame frame = RecordFormat.decodeFrame(payload);
-        values.add(new StoredValue(frame.owner(), reader.getFrameAddress(), frame.copyBody()));
+              || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))) {
+        values.add(decodeValue(payload, reader.getFrameAddress()));
       }
     }
     return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, verifiedBytes);
+  }
+
+  /** Verifies no prefix. Overwritten keys leave about 1% of a segment live when it is cleaned. */
+  private Slice readLiveFrames(SegmentReader reader, long maxBytes, LiveFrames liveFrames)
+      throws IOException {
+    var values = new ArrayList<StoredValue>();
+    long byteCount = 0;
+    int granuleOffset;
+    while ((granuleOffset = liveFrames.findLiveGranule(nextOffset)) != LiveFrames.NO_OFFSET
+        && byteCount < maxBytes) {
+      int previousOffset = reader.getOffset();
+      int startOffset = Math.max(previousOffset, liveFrames.getFirstFrameOffset(granuleOffset));
+      if (granuleOffset >= runEndOffset) {
+        runEndOffset = findRunEnd(liveFrames, granuleOffset);
+      }
+      reader.seekFrame(startOffset, runEndOffset);
+      nextOffset = granuleOffset + LiveFrames.GRANULE_BYTES;
+      for (ByteBuffer payload;
+          reader.getOffset() < nextOffset && (payload = reader.nextFrame()) != null; ) {
+        if (payload.get(0) == RecordFormat.VALUE
+            && Addresses.getOffset(reader.getFrameAddress()) >= granuleOffset) {
+          values.add(decodeValue(payload, reader.getFrameAddress()));
+        }
+      }
+      byteCount +=
+          Math.min(READ_COST_BYTES, startOffset - previousOffset)
+              + (reader.getOffset() - startOffset);
+    }
+    return new Slice(values, Math.max(1, byteCount), granuleOffset == LiveFrames.NO_OFFSET, 0);
+  }
+
+  /** Returns an offset one block past the live granules that are cheaper to read together. */
+  private static int findRunEnd(LiveFrames liveFrames, int granuleOffset) {
+    int lastOffset = granuleOffset;
+    for (int offset = granuleOffset;
+        offset != LiveFrames.NO_OFFSET && offset - lastOffset <= READ_COST_BYTES;
+        offset = liveFrames.findLiveGranule(offset + LiveFrames.GRANULE_BYTES)) {
+      lastOffset = offset;
+    }
+    return lastOffset + Addresses.BLOCK_BYTES;
+  }
+
+  private static StoredValue decodeValue(ByteBuffer payload, long address) {
+    Frame frame = RecordFormat.decodeFrame(payload);
+    return new StoredValue(frame.owner(), address, frame.copyBody());
   }
 }

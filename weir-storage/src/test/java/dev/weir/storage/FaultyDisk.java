@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class FaultyDisk implements ChannelOpener {
   volatile boolean isFull;
   volatile boolean isSyncFailing;
   volatile boolean isReadFailing;
+  final AtomicLong readBytes = new AtomicLong();
   volatile boolean isDirectorySyncFailing;
 
   /** The offset of a sector in each file that no read can pass. */
@@ -180,7 +182,9 @@ final class FaultyDisk implements ChannelOpener {
       if (isReadFailing || (distance >= 0 && distance < target.remaining())) {
         throw new IOException("Input/output error");
       }
-      return delegate.read(target, readPosition);
+      int byteCount = delegate.read(target, readPosition);
+      readBytes.addAndGet(Math.max(0, byteCount));
+      return byteCount;
     }
 
     @Override

@@ -70,6 +70,30 @@ class ReclamationTest extends StoreTestBase {
   }
 
   @Test
+  void cleanerReadsOnlyTheLiveFramesOfSparseSegments() throws IOException {
+    fixture.settings.put("storage.segment_kib", "1024");
+    fixture.settings.put("storage.checkpoint_kib", "128");
+    fixture.restart();
+    for (int round = 0; round < 60; round++) {
+      long sequence = round;
+      fixture.writeKeys(0, 100, number -> createPutAt(sequence, Version.NEVER_EXPIRES));
+      fixture.writeKeys(100 + round, 101 + round, StoreTestBase::createFirstPut);
+    }
+    fixture.writeCheckpoint();
+    int segmentCount = fixture.listSegments(".log").size();
+    fixture.disk.readBytes.set(0);
+
+    fixture.runMaintenance();
+    fixture.writeCheckpoint();
+
+    int freedMib = segmentCount - fixture.listSegments(".log").size();
+    assertThat(freedMib).isGreaterThanOrEqualTo(5);
+    assertThat(fixture.disk.readBytes.get()).isLessThan(freedMib * (1L << 20) / 2);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(100, 160, StoreTestBase::createFirstPut);
+  }
+
+  @Test
   void neverReplaysStaleRecordsOfRecycledSegment() throws IOException {
     fixture.writeKeys(0, 500, StoreTestBase::createFirstPut);
     fixture.removeAllKeys();

@@ -1,5 +1,6 @@
 package dev.weir.storage.log;
 
+import dev.weir.protocol.Limits;
 import static dev.weir.storage.log.FrameFormat.COMMIT_HEADER_BYTES;
 import static dev.weir.storage.log.FrameFormat.FRAME_HEADER_BYTES;
 
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader {
   private static final int WINDOW_BYTES = 1 << 20;
 
+  /** Exceeds every value frame, and bounds the read that a corrupt length can cause. */
+  private static final int MAX_SEEK_RANGE_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
   private final SegmentFiles files;
   private final FrameFormat format;
   private ByteBuffer window = SegmentFiles.allocateAligned(WINDOW_BYTES);
@@ -22,6 +26,7 @@ public final class SegmentReader {
   private int fileBytes;
   private int offset;
   private int commitEnd;
+  private int readAheadEnd;
   private long commitSequence;
   private long frameAddress;
 
@@ -36,7 +41,18 @@ public final class SegmentReader {
     fileBytes = (int) Math.min(files.getFileBytes(segmentId), Integer.MAX_VALUE / 2);
     offset = Addresses.getOffset(address);
     commitEnd = offset;
+    readAheadEnd = fileBytes;
     window.limit(0);
+  }
+
+  /**
+   * Positions the reader before a frame of its segment. {@link #nextFrame} then continues to the
+   * padding of that commit, and reads ahead only to {@code readAheadOffset}.
+   */
+  public void seekFrame(int frameOffset, int readAheadOffset) {
+    offset = frameOffset;
+    commitEnd = Math.min(fileBytes, frameOffset + MAX_SEEK_RANGE_BYTES);
+    readAheadEnd = readAheadOffset;
   }
 
   /** Advances to the next commit with a valid header; returns false at the end of the segment. */
@@ -110,8 +126,10 @@ public final class SegmentReader {
       if (requiredBytes > window.capacity()) {
         window = SegmentFiles.allocateAligned(Math.max(requiredBytes, 2 * window.capacity()));
       }
+      int readBytes = Math.max(requiredBytes, Addresses.alignUp(readAheadEnd) - windowOffset);
+      window.clear().limit(Math.min(readBytes, window.capacity()));
       files.readBlocks(
-          Addresses.of(segmentId, windowOffset), window.clear(), offset + length - windowOffset);
+          Addresses.of(segmentId, windowOffset), window, offset + length - windowOffset);
     }
     return window.slice(offset - windowOffset, length);
   }

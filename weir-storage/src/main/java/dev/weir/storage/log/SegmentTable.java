@@ -28,7 +28,7 @@ public final class SegmentTable {
     }
   }
 
-  /** Bounds the memory of {@link DeadFrames} to 8 MiB with the default segment size. */
+  /** Bounds the memory of {@link LiveFrames} to about 12 MiB with the default segment size. */
   private static final int MAX_TRACKED_SEGMENT_COUNT = 128;
 
   private static final class Usage {
@@ -42,7 +42,7 @@ public final class SegmentTable {
     /** The last log commit whose deltas may have their values in this value segment. */
     long lastLogSequence = -1;
 
-    @Nullable DeadFrames deadFrames;
+    @Nullable LiveFrames liveFrames;
   }
 
   private final int segmentBytes;
@@ -73,10 +73,10 @@ public final class SegmentTable {
     addSegment(new Segment(segmentId, 0, 0, 0, 0));
     Usage usage = usages.get(segmentId);
     usage.isOpen = true;
-    usage.deadFrames = new DeadFrames();
+    usage.liveFrames = new LiveFrames();
     trackedUsages.add(usage);
     if (trackedUsages.size() > MAX_TRACKED_SEGMENT_COUNT) {
-      trackedUsages.remove().deadFrames = null;
+      trackedUsages.remove().liveFrames = null;
     }
   }
 
@@ -116,8 +116,8 @@ public final class SegmentTable {
   public void addValue(long address, int frameBytes, long expiresAtMs, long expiryStampMs) {
     Usage usage = usages.get(Addresses.getSegmentId(address));
     usage.liveBytes += frameBytes;
-    if (usage.deadFrames != null) {
-      usage.deadFrames.setDead(address, frameBytes, false);
+    if (usage.liveFrames != null) {
+      usage.liveFrames.addFrame(Addresses.getOffset(address), frameBytes);
     }
     usage.lastExpiryMs = Math.max(usage.lastExpiryMs, expiresAtMs);
     usage.lastExpiryStampMs = Math.max(usage.lastExpiryStampMs, expiryStampMs);
@@ -129,15 +129,15 @@ public final class SegmentTable {
       throw new IllegalStateException(
           "negative live bytes: segmentId=" + Addresses.getSegmentId(address));
     }
-    if (usage != null && usage.deadFrames != null) {
-      usage.deadFrames.setDead(address, frameBytes, true);
+    if (usage != null && usage.liveFrames != null) {
+      usage.liveFrames.removeFrame(Addresses.getOffset(address));
     }
   }
 
-  /** Returns a snapshot, which any thread may read. */
-  public DeadFrames copyDeadFrames(int segmentId) {
+  /** Returns a snapshot, which any thread may read, or null if the segment is not tracked. */
+  public @Nullable LiveFrames copyLiveFrames(int segmentId) {
     Usage usage = usages.get(segmentId);
-    return usage == null || usage.deadFrames == null ? new DeadFrames() : usage.deadFrames.copy();
+    return usage == null || usage.liveFrames == null ? null : usage.liveFrames.copy();
   }
 
   /** Returns 0 for a removed segment. */
