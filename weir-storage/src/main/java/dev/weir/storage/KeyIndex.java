@@ -68,7 +68,9 @@ final class KeyIndex {
     this.resources = resources;
     cache =
         new StateCache(
-            resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20, durableGeneration, resources.stateEncoder);
+            resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20,
+            durableGeneration,
+            resources.stateEncoder);
     valueLog =
         new ValueLog(
             resources.format,

@@ -1,12 +1,11 @@
 package dev.weir.storage;
 
-import dev.weir.storage.index.StateEncoder;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.ValueLog;

@@ -4,7 +4,6 @@ import dev.weir.storage.RecordFormat.Frame;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.LiveFrames;
-import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentReader;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.weir.storage;
 
-import dev.weir.storage.index.StateEncoder;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
+import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;

@@ -1,6 +1,5 @@
 package dev.weir.storage;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Segment files on a disk that can fail. A power loss or a failed sync restores the old content of

@@ -23,7 +23,9 @@ public final class LiveFrames {
   /** By block: the bytes from the start of its first value frame to its end, or 0. */
   private char[] tailBytesByBlock = {};
 
-  /** Frames die in random order, so their bits are cleared in batches, whose cache misses overlap. */
+  /**
+   * Frames die in random order, so their bits are cleared in batches, whose cache misses overlap.
+   */
   private final int[] deadGranules = new int[32];
 
   private int deadCount;

@@ -1,9 +1,9 @@
 package dev.weir.storage.log;
 
-import dev.weir.protocol.Limits;
 import static dev.weir.storage.log.FrameFormat.COMMIT_HEADER_BYTES;
 import static dev.weir.storage.log.FrameFormat.FRAME_HEADER_BYTES;
 
+import dev.weir.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
