@@ -26,7 +26,16 @@ final class ClockPoller implements OutboundRequest {
 
   /** Returns whether the caller must send this request now. */
   boolean tryStartPoll(long nowNanos) {
-    if (isPending || nowNanos - nextPollNanos < 0) {
+    return nowNanos - nextPollNanos >= 0 && tryStart(nowNanos);
+  }
+
+  /** As {@link #tryStartPoll}, at any time while the node serves direct requests. */
+  boolean tryStartProbe(long nowNanos) {
+    return clock.isCurrent(nowNanos) && tryStart(nowNanos);
+  }
+
+  private boolean tryStart(long nowNanos) {
+    if (isPending) {
       return false;
     }
     isPending = true;
@@ -34,13 +43,15 @@ final class ClockPoller implements OutboundRequest {
     return true;
   }
 
-  void handleReply(Reply reply, long sentNanos, long nowNanos) {
+  /** Returns whether {@code reply} is a sample. */
+  boolean handleReply(Reply reply, long sentNanos, long nowNanos) {
     isPending = false;
     if (reply instanceof Reply.Array) {
       clock.recordSample(COMMAND.parseReply(reply), sentNanos, nowNanos);
-    } else {
-      recordRefusal(nowNanos);
+      return true;
     }
+    recordRefusal(nowNanos);
+    return false;
   }
 
   /** Stops the direct requests to this node for at least one interval. */

@@ -71,9 +71,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ChannelFuture connecting =
         Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
     channel = connecting.channel();
-    batcher =
-        new WriteBatcher(
-            channel, dispatcher.config.maxBatchDelayNanos(), dispatcher.counters, nowNanos);
+    batcher = new WriteBatcher(channel, dispatcher.congestion, dispatcher.counters, nowNanos);
     connecting.addListener(
         result -> {
           if (!result.isSuccess()) {
@@ -98,8 +96,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return isReady() && !(window.isOpen() && unsentOperations.isEmpty());
   }
 
+  /** Requests that congestion holds back do not count, or each batch would cause a PING. */
   boolean isAwaitingReply() {
-    return !isReady() || !inFlight.isEmpty();
+    int heldCount = dispatcher.congestion.delaysIdleConnections() ? batcher.getUnflushedCount() : 0;
+    return !isReady() || inFlight.getOldestIndex() < inFlight.getNextIndex() - heldCount;
+  }
+
+  /** Returns whether a request was sent within {@code intervalNanos}. */
+  boolean wasUsedWithin(long intervalNanos, long nowNanos) {
+    return inFlight.getNextIndex() > 0
+        && nowNanos - inFlight.getSendNanos(inFlight.getNextIndex() - 1) < intervalNanos;
+  }
+
+  /** A sequential caller does not wait for a batch, unless the loop is congested. */
+  private boolean mayDelayRequest() {
+    return !inFlight.isEmpty() || dispatcher.congestion.delaysIdleConnections();
   }
 
   private boolean isReady() {
@@ -146,6 +157,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !closed && clockPoller.clock.isCurrent(nowNanos);
   }
 
+  /** Asks for a clock sample ahead of time, to measure the network. Returns whether it did. */
+  boolean trySendProbe(long nowNanos) {
+    boolean isSent = !closed && clockPoller.tryStartProbe(nowNanos);
+    if (isSent) {
+      writeRequest(clockPoller, false, nowNanos);
+    }
+    return isSent;
+  }
+
   boolean hasRoomForCopy() {
     return window.hasRoomForCopy();
   }
@@ -158,7 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (closed) {
       copy.abandonReply(nowNanos);
     } else {
-      writeRequest(copy, mayDelay && !inFlight.isEmpty(), nowNanos);
+      writeRequest(copy, mayDelay && mayDelayRequest(), nowNanos);
     }
   }
 
@@ -168,13 +188,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     operation.sentAttemptCount++;
     operation.possiblyStoredCount++;
-    boolean mayDelay = !inFlight.isEmpty() && operation.sentAttemptCount == 1;
+    boolean mayDelay = mayDelayRequest() && operation.sentAttemptCount == 1;
     writeRequest(operation, mayDelay, nowNanos);
   }
 
   private void writeRequest(OutboundRequest request, boolean mayDelay, long nowNanos) {
     inFlight.add(request, nowNanos);
     window.recordSend(request);
+    dispatcher.congestion.recordRequest();
     try {
       batcher.append(request, mayDelay, nowNanos);
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -285,7 +306,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (request instanceof DirectAttempt.Copy copy) {
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof Operation<?> operation)) {
-      clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos);
+      handleClockReply(reply, latencyNanos, nowNanos);
     } else if (operation == ping) {
       pingPending = false;
       node.health.recordPingReply(latencyNanos, nowNanos);
@@ -293,6 +314,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
     } else {
       authentication.handleReply(operation, node, reply, nowNanos);
+    }
+  }
+
+  private void handleClockReply(Reply reply, long latencyNanos, long nowNanos) {
+    if (clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos)) {
+      dispatcher.congestion.recordProbe(
+          latencyNanos - node.health.getRoundTripNanos() - Replies.parseClockWaitNanos(reply));
     }
   }
 

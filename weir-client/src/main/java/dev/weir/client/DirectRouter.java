@@ -40,7 +40,7 @@ final class DirectRouter {
     List<Connection> recipients = listAvailable(operation, selected, nowNanos);
     long maxLagNanos = recipients.size() == REPLICA_COUNT ? MAX_LAG_NANOS : MAX_REQUIRED_LAG_NANOS;
     removeLagging(recipients, maxLagNanos, nowNanos);
-    if (recipients.size() < 2) {
+    if (recipients.size() < 2 || !tryReserveRequest(operation)) {
       return false;
     }
     startAttempt(operation, recipients, selected, nowNanos);
@@ -58,10 +58,15 @@ final class DirectRouter {
     for (int index = 0; index < recipients.size(); index++) {
       openCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
     }
-    if (openCount >= 2) {
-      startAttempt(operation, recipients, selected, nowNanos);
+    if (openCount < 2 || !tryReserveRequest(operation)) {
+      return false;
     }
-    return openCount >= 2;
+    startAttempt(operation, recipients, selected, nowNanos);
+    return true;
+  }
+
+  private boolean tryReserveRequest(Operation<?> operation) {
+    return dispatcher.congestion.tryReserveDirectRequest(operation.command instanceof WriteCommand);
   }
 
   private <T> void startAttempt(

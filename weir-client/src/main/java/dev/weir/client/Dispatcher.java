@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
+
+  /** A connection counts towards the flush interval for this long after a request. */
+  private static final long ACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final RefusedException fallBackRefusal =
       new RefusedException(
           ErrorCode.OVERLOADED, "the replicas gave no quorum, and no node accepts another attempt");
@@ -34,6 +38,7 @@ final class Dispatcher {
   final Counters counters;
   private final Admission admission;
   final Runnable refreshRequester;
+  final CongestionControl congestion;
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
@@ -46,6 +51,8 @@ final class Dispatcher {
 
   final DirectRouter directRouter = new DirectRouter(this, router);
 
+  private int probedNodeIndex;
+
   Dispatcher(
       SingleThreadEventLoop eventLoop,
       ClientConfig config,
@@ -57,6 +64,7 @@ final class Dispatcher {
     this.counters = counters;
     this.admission = admission;
     this.refreshRequester = refreshRequester;
+    this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
 
@@ -267,6 +275,7 @@ final class Dispatcher {
     }
     directRouter.runTick(nowNanos);
     List<Node> nodes = router.getNodes();
+    controlCongestion(nodes, nowNanos);
     Node healthiest = null;
     for (Node node : nodes) {
       node.runTick(nowNanos);
@@ -287,9 +296,25 @@ final class Dispatcher {
     }
   }
 
+  private void controlCongestion(List<Node> nodes, long nowNanos) {
+    int activeCount = 0;
+    for (Node node : nodes) {
+      Connection connection = node.getConnection();
+      activeCount +=
+          connection != null && connection.wasUsedWithin(ACTIVITY_NANOS, nowNanos) ? 1 : 0;
+    }
+    boolean needsProbe = congestion.recordTick(activeCount, nowNanos);
+    for (int step = 0; needsProbe && step < nodes.size(); step++) {
+      probedNodeIndex = (probedNodeIndex + 1) % nodes.size();
+      Connection connection = nodes.get(probedNodeIndex).getConnection();
+      needsProbe =
+          connection == null || connection.inFlight.isEmpty() || !connection.trySendProbe(nowNanos);
+    }
+  }
+
   private void sendHedges(Connection connection, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
-    long delayNanos = hedgePolicy.getDelayNanos() + config.maxBatchDelayNanos();
+    long delayNanos = hedgePolicy.getDelayNanos() + congestion.getFlushIntervalNanos();
     long index = Math.max(connection.hedgeCursor, inFlight.getOldestIndex());
     for (;
         index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;

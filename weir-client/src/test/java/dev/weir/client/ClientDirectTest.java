@@ -10,7 +10,9 @@ import dev.weir.protocol.direct.Vote;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,27 @@ class ClientDirectTest extends ClientTestBase {
     replicas.forEach(node -> node.setFrozen(false));
     writes.forEach(CompletableFuture::join);
     waitUntil(() -> replicas.stream().allMatch(node -> countDirectWrites(node) > writeCount));
+  }
+
+  @Test
+  void usesCoordinatorsWhileItsEventLoopIsShortOfTime() {
+    var delay =
+        client.eventLoops.scheduleWithFixedDelay(
+            () -> LockSupport.parkNanos(30_000_000), 0, 1, TimeUnit.MILLISECONDS);
+    cluster.nodes.forEach(node -> node.fixedReply = MockNode.OK);
+    waitUntil(
+        () -> {
+          ClientStats before = client.getStats();
+          assertAcknowledged(putMany(20, WRITER));
+          ClientStats after = client.getStats();
+          return after.directCount() == before.directCount()
+              && after.hedgeCount() == before.hedgeCount()
+              && after.retryCount() == before.retryCount();
+        });
+
+    delay.cancel(false);
+    cluster.nodes.forEach(node -> node.fixedReply = "+HINTED\r\n");
+    waitUntil(() -> putValue() == WriteOutcome.OK);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.weir.server.resp;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.core.coordinator.WriteRequest;
@@ -31,7 +33,10 @@ record DirectCommands(DataCommands data, DataService service) {
 
   @Nullable ReplyWriter startClockSample(Session session, Call call) {
     service.checkNotDraining();
-    service.getDirect().sampleClock(new Finisher<>(session, call, DirectCommands::describeSample));
+    long waitMicros = NANOSECONDS.toMicros(System.nanoTime() - call.receipt.receivedNanos());
+    service
+        .getDirect()
+        .sampleClock(new Finisher<>(session, call, sample -> describeSample(sample, waitMicros)));
     return null;
   }
 
@@ -90,14 +95,15 @@ record DirectCommands(DataCommands data, DataService service) {
         "expected one of " + ROLES + ", but found " + Arguments.quoteArgument(argument));
   }
 
-  private static ReplyWriter describeSample(ClockSample sample) {
+  private static ReplyWriter describeSample(ClockSample sample, long waitMicros) {
     return ReplyWriter.ofArray(
         ReplyWriter.ofInteger(sample.nodeHash()),
         ReplyWriter.ofInteger(sample.time().stampMs()),
         ReplyWriter.ofInteger(sample.time().horizonMs()),
         ReplyWriter.ofInteger(sample.time().maxStampMs()),
         ReplyWriter.ofInteger(sample.time().wallMs()),
-        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0));
+        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0),
+        ReplyWriter.ofInteger(waitMicros));
   }
 
   private static void writeReadReply(
