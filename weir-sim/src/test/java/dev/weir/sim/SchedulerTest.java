@@ -99,32 +99,32 @@ class SchedulerTest {
   }
 
   @Test
-  void catchesUpAtMostOfTheDiskSpeedWithinLatencyLimit() {
+  void catchesUpAtDiskSpeedWithinLatencyLimit() {
     startScheduler(Map.of());
     startForegroundWrites();
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(5));
     measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 290 * MIB);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 380 * MIB);
     assertThat(latenciesNanos.getValueAtPercentile(99)).isLessThan(15_000_000);
   }
 
   @Test
   void keepsCatchUpRateAfterOneSlowInterval() {
-    startScheduler(Map.of("scheduler.max_bytes_per_second", Long.toString(200 * MIB)));
+    startScheduler(Map.of());
     startForegroundWrites();
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(10));
-    long limitBefore = scheduler.getStatus().limitBytesPerSecond();
+    long limitBefore = scheduler.getStatus().recoveryLimitBytesPerSecond();
     scheduler.recordForegroundWrite(0, Duration.ofSeconds(100).toNanos());
     measureFor(Duration.ofMillis(100));
-    assertThat(scheduler.getStatus().limitBytesPerSecond()).isGreaterThan(limitBefore * 95 / 100);
+    assertThat(scheduler.getStatus().recoveryLimitBytesPerSecond()).isGreaterThan(limitBefore * 95 / 100);
     measureFor(Duration.ofSeconds(1));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(190 * MIB);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(380 * MIB);
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 9, 10", "TRANSFER, 20, 30"})
+  @CsvSource({"CATCH_UP, 20, 30", "TRANSFER, 20, 30"})
   void keepsMultipleOfClientRateWhenLatencyHasAnotherCause(
       WorkClass workClass, int minMultiple, int maxMultiple) {
     startScheduler(Map.of());

@@ -1,7 +1,6 @@
 package dev.weir.core.scheduler;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Sets the rates of background work by three rules (journal/background-slices.md).
@@ -9,9 +8,9 @@ import java.util.function.BooleanSupplier;
  * <ol>
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
- *   <li>Recovery has a guaranteed rate, which falls only while the delay exceeds the latency limit.
- *       It does not fall on a node that is catching up, whose cold JVM always exceeds that limit. A
- *       slow disk ends it.
+ *   <li>Recovery has a second such limit, which falls only while the delay exceeds the latency
+ *       limit. It does not fall on a node that is catching up, for which no quorum waits. A slow
+ *       disk suspends it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -23,10 +22,8 @@ final class RateController {
   /** A limit that is far above the rate in use would admit the next burst unthrottled. */
   private static final double MAX_UNUSED_RATIO = 1.5;
 
-  /** The range of the guaranteed rate; by default about 6,000 to 70,000 keys of 1 KB per second. */
-  private static final double MIN_RECOVERY_FLOOR_FACTOR = 16;
-
-  private static final double MAX_RECOVERY_FLOOR_FACTOR = 192;
+  /** The least rate of recovery; by default about 6,000 keys of 1 KB per second. */
+  private static final double RECOVERY_FLOOR_FACTOR = 16;
 
   /** The clients' rate at which routine work gets half of the limit. */
   private static final double HALF_SHARE_BYTES_PER_SECOND = 2 << 20;
@@ -56,7 +53,7 @@ final class RateController {
   private final double limitNanos;
   private Interval last = new Interval(0, 0, 0, 0);
   private double limitBytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private double guaranteedBytesPerSecond;
+  private double recoveryBytesPerSecond;
   private double meanUsedBytesPerSecond;
   private double meanClientBytesPerSecond;
   private double baselineNanos;
@@ -70,7 +67,7 @@ final class RateController {
 
   double getBytesPerSecond(Priority priority) {
     return switch (priority) {
-      case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : guaranteedBytesPerSecond);
+      case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : recoveryBytesPerSecond);
       case TRANSFER -> limitBytesPerSecond;
       case MAINTENANCE -> limitBytesPerSecond;
       case ROUTINE ->
@@ -79,43 +76,47 @@ final class RateController {
   }
 
   /** A delay counts only if two intervals in a row have it, so a short pause changes no rate. */
-  void closeInterval(Interval interval, BooleanSupplier isCatchingUp) {
+  void closeInterval(Interval interval, boolean isCatchingUp) {
     meanUsedBytesPerSecond += MEAN_WEIGHT * (interval.usedBytesPerSecond - meanUsedBytesPerSecond);
     meanClientBytesPerSecond +=
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
     double delayNanos = Math.min(interval.getDelayNanos(), last.getDelayNanos());
     isDiskSlow = Math.min(interval.getDiskNanos(), last.getDiskNanos()) > limitNanos;
     last = interval;
-    guaranteedBytesPerSecond =
+    boolean isIdle = interval.clientBytesPerSecond == 0;
+    boolean isOverLimit = delayNanos > limitNanos;
+    recoveryBytesPerSecond =
         Math.max(
-            MIN_RECOVERY_FLOOR_FACTOR * floorBytesPerSecond,
-            delayNanos > limitNanos && !isCatchingUp.getAsBoolean()
-                ? Math.min(guaranteedBytesPerSecond, meanUsedBytesPerSecond) / 2
-                : Math.min(
-                    guaranteedBytesPerSecond + INCREASE_BYTES_PER_SECOND,
-                    MAX_RECOVERY_FLOOR_FACTOR * floorBytesPerSecond));
+            RECOVERY_FLOOR_FACTOR * floorBytesPerSecond,
+            isOverLimit && (isDiskSlow || !isCatchingUp)
+                ? decreaseRate(recoveryBytesPerSecond)
+                : increaseRate(recoveryBytesPerSecond, isIdle));
 
     boolean isNearFloor =
         interval.usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
-    boolean isIdle = interval.clientBytesPerSecond == 0;
-    if (delayNanos > limitNanos
-        || (!isIdle && delayNanos > Math.max(limitNanos / 4, 1.5 * baselineNanos))) {
-      // Halving a limit that was not reached would have no effect.
-      limitBytesPerSecond =
-          Math.max(floorBytesPerSecond, Math.min(limitBytesPerSecond, meanUsedBytesPerSecond) / 2);
+    if (isOverLimit || (!isIdle && delayNanos > Math.max(limitNanos / 4, 1.5 * baselineNanos))) {
+      limitBytesPerSecond = Math.max(floorBytesPerSecond, decreaseRate(limitBytesPerSecond));
       backoffCount += isNearFloor ? 0 : 1;
     } else {
-      double factor = isIdle ? 2 : 1;
-      limitBytesPerSecond =
-          Math.min(
-              factor * limitBytesPerSecond + INCREASE_BYTES_PER_SECOND,
-              INITIAL_BYTES_PER_SECOND + factor * MAX_UNUSED_RATIO * meanUsedBytesPerSecond);
+      limitBytesPerSecond = increaseRate(limitBytesPerSecond, isIdle);
     }
     // At higher rates the baseline would follow the delay that background work causes.
     if (isNearFloor || delayNanos < baselineNanos / 2) {
       baselineNanos +=
           MEAN_WEIGHT * (Math.min(interval.getDelayNanos(), limitNanos) - baselineNanos);
     }
+  }
+
+  /** Halving a limit that was not reached would have no effect. */
+  private double decreaseRate(double bytesPerSecond) {
+    return Math.min(bytesPerSecond, meanUsedBytesPerSecond) / 2;
+  }
+
+  private double increaseRate(double bytesPerSecond, boolean isIdle) {
+    double factor = isIdle ? 2 : 1;
+    return Math.min(
+        factor * bytesPerSecond + INCREASE_BYTES_PER_SECOND,
+        INITIAL_BYTES_PER_SECOND + factor * MAX_UNUSED_RATIO * meanUsedBytesPerSecond);
   }
 
   Interval getLastInterval() {

@@ -43,8 +43,14 @@ public final class Scheduler {
       Setting.ofLong("scheduler.latency_limit_ms", 20, 1, 10_000);
   public static final List<Setting<?>> SETTINGS = List.of(MAX_RATE, FLOOR_RATE, LATENCY_LIMIT);
 
-  /** Bounds the cost of the running steps. The event loop bounds their share of its own time. */
-  private static final long MAX_RUNNING_BYTES = 16 << 20;
+  /**
+   * Bounds the cost of the running steps, and so the disk queue ahead of a client write: 10 ms at
+   * 400 MiB/s. The event loop bounds their share of its own time.
+   */
+  private static final long MAX_RUNNING_BYTES = 4 << 20;
+
+  /** The same on a node that is catching up, whose long passes of the event loop prolong steps. */
+  private static final long MAX_CATCH_UP_RUNNING_BYTES = 16 << 20;
 
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
@@ -94,6 +100,7 @@ public final class Scheduler {
 
   private BooleanSupplier isCatchingUp = () -> false;
   private long runningBytes;
+  private long maxRunningBytes = MAX_RUNNING_BYTES;
   private boolean isDispatchQueued;
   private boolean isTimerSet;
   private double maintenanceBacklog;
@@ -218,7 +225,7 @@ public final class Scheduler {
     }
     if (queue != null) {
       requestDispatch();
-    } else if (runningBytes < MAX_RUNNING_BYTES) {
+    } else if (runningBytes < maxRunningBytes) {
       setTimer(getBucket(mostUrgent).getNanosUntilTokens());
     } else {
       setTimer(MAX_TIMER_NANOS);
@@ -233,7 +240,7 @@ public final class Scheduler {
     }
     ClassQueue mostUrgent = findMostUrgentQueue();
     boolean isAdmitted =
-        mostUrgent != null && runningBytes < MAX_RUNNING_BYTES && getBucket(mostUrgent).hasTokens();
+        mostUrgent != null && runningBytes < maxRunningBytes && getBucket(mostUrgent).hasTokens();
     return isAdmitted ? mostUrgent : null;
   }
 
@@ -328,13 +335,15 @@ public final class Scheduler {
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
+    boolean isBehind = isCatchingUp.getAsBoolean();
+    maxRunningBytes = isBehind ? MAX_CATCH_UP_RUNNING_BYTES : MAX_RUNNING_BYTES;
     controller.closeInterval(
         new RateController.Interval(
             intervalBytes / elapsedSeconds,
             intervalClientBytes / elapsedSeconds,
             Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
             lagNanos.getAverage()),
-        isCatchingUp);
+        isBehind);
     startInterval();
   }
 
