@@ -103,8 +103,8 @@ public final class Node {
   public void start() {
     topology.start();
     operations.start();
-    scheduler.start(repair.getCatchUp()::isCatchingUp);
-    health.start();
+    scheduler.start(this::isFillingBesideQuorum);
+    health.start(() -> repair.isFarBehind() && health.areOtherReplicasUsable());
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
     repair.start();
@@ -120,6 +120,12 @@ public final class Node {
     backupReplica.start();
     new RangeReplica(context, new CopyGuard(context.selfId(), topology, replica)).start();
     new ExpiryClock(context).start();
+  }
+
+  /** Returns whether this node pulls data in bulk, while its peers can form quorums without it. */
+  private boolean isFillingBesideQuorum() {
+    return (repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget())
+        && health.areOtherReplicasUsable();
   }
 
   public NodeContext getContext() {

@@ -44,7 +44,7 @@ class SchedulerTest {
   private long syncLatencyNanos = 1_000_000;
   private long pendingSyncMs;
   private double maintenanceBacklog;
-  private boolean isCatchingUp;
+  private boolean isFilling;
   private Scheduler scheduler;
 
   @Test
@@ -204,18 +204,34 @@ class SchedulerTest {
     assertThat(completedBytes.get(workClass)).isBetween(10 * minMib * MIB, 10 * maxMib * MIB);
   }
 
-  @Test
-  void keepsRecoveryRateWhileLoopOfCatchingUpNodeLags() {
-    isCatchingUp = true;
+  @ParameterizedTest
+  @CsvSource({"CATCH_UP", "TRANSFER"})
+  void keepsRateWhileLoopOfFillingNodeLags(WorkClass workClass) {
+    isFilling = true;
     startScheduler(Map.of());
     startForegroundWrites();
     startLoopLag();
-    startBackgroundWork(WorkClass.CATCH_UP);
+    startBackgroundWork(workClass);
     measureFor(Duration.ofSeconds(3));
 
     measureFor(Duration.ofSeconds(10));
 
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 50 * MIB);
+    assertThat(completedBytes.get(workClass)).isGreaterThan(10 * 150 * MIB);
+  }
+
+  @Test
+  void keepsTransferRateOfSourceWhileLatencyFluctuates() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    measureFor(Duration.ofSeconds(3));
+    loop.scheduleRepeating(
+        200, () -> syncLatencyNanos = simulator.getNanos() / 200_000_000 % 2 == 0 ? 1_000_000 : 12_000_000);
+    startBackgroundWork(WorkClass.TRANSFER);
+    measureFor(Duration.ofSeconds(1));
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(WorkClass.TRANSFER)).isGreaterThan(10 * 22 * MIB);
   }
 
   @Test
@@ -333,7 +349,7 @@ class SchedulerTest {
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false)));
-    scheduler.start(() -> isCatchingUp);
+    scheduler.start(() -> isFilling);
   }
 
   /** Returns a store with the only two methods that the scheduler calls. */

@@ -2,6 +2,7 @@ package dev.weir.core.admin;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.health.CoolDownReason;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
@@ -71,6 +72,7 @@ final class NodeInspector {
     List<String> cooledPeers =
         health.getStatus().peers().stream()
             .filter(peer -> peer.state() == PeerState.COOLING)
+            .filter(peer -> peer.reason() != CoolDownReason.FAR_BEHIND)
             .filter(peer -> !peer.node().equals(context.selfId()))
             .map(peer -> peer.node().name())
             .toList();

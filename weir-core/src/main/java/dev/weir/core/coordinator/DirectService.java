@@ -67,7 +67,7 @@ public final class DirectService {
     }
     WriteTime now = context.stamps().getWriteTime();
     var time = new DirectTime(now.stampMs(), now.horizonMs(), now.maxStampMs(), now.wallMs());
-    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time, isDiskSlow()));
+    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time, isCooledDown()));
   }
 
   /**
@@ -89,8 +89,8 @@ public final class DirectService {
     KeyState delta;
     try {
       start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
-      if (isDiskSlow()) {
-        throw createRefusal("its disk is slow");
+      if (isCooledDown()) {
+        throw createRefusal("it is cooled down");
       }
       delta =
           coordinator.deltaFactory.createDelta(
@@ -125,8 +125,8 @@ public final class DirectService {
     return writeAdmission.getActiveCount() + readAdmission.getActiveCount();
   }
 
-  private boolean isDiskSlow() {
-    return coordinator.dispatcher.health.isLocalDiskSlow();
+  private boolean isCooledDown() {
+    return !coordinator.dispatcher.health.isUsable(context.selfId());
   }
 
   static long hashNode(NodeId node) {

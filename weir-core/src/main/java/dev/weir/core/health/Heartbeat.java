@@ -5,7 +5,7 @@ import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
 
 /** A node's report on itself, sent to its replication peers. */
-record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
+record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, boolean isFarBehind) {
   static final MessageType<Heartbeat> TYPE =
       new MessageType<>(
           6,
@@ -14,6 +14,7 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
               (heartbeat, output) ->
                   output
                       .writeLong(heartbeat.oldestPendingSyncMs)
-                      .writeBoolean(heartbeat.hasDiskError),
-              input -> new Heartbeat(input.readLong(), input.readBoolean())));
+                      .writeBoolean(heartbeat.hasDiskError)
+.writeBoolean(heartbeat.isFarBehind),
+              input -> new Heartbeat(input.readLong(), input.readBoolean(), input.readBoolean())));
 }

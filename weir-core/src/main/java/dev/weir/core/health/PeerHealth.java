@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,7 @@ public final class PeerHealth {
   private final long windowBytes;
   private final Map<NodeId, Peer> peers = new LinkedHashMap<>();
   private Set<NodeId> replicationPeers = new LinkedHashSet<>();
+  private BooleanSupplier isFarBehind = () -> false;
   private long medianLatencyNanos;
   private long lastTickNanos;
   private int skippedHeartbeatCount;
@@ -95,7 +97,9 @@ public final class PeerHealth {
     windowBytes = context.settings().get(WINDOW_BYTES);
   }
 
-  public void start() {
+  /** {@code isFarBehind} tells whether this node should be cooled down for its backlog. */
+  public void start(BooleanSupplier isFarBehind) {
+    this.isFarBehind = isFarBehind;
     context.messenger().register(Heartbeat.TYPE, this::handleHeartbeat);
     context.messenger().addPeerUnreachableListener(this::handleUnreachable);
     context.rpc().register(PROBE, (sender, unused) -> context.store().sync().thenApply(x -> true));
@@ -158,8 +162,14 @@ public final class PeerHealth {
             peer -> peer.getState() == PeerState.HEALTHY && peer.hasSample() && !peer.isSuspect());
   }
 
+  /** Returns whether every partition of this node has a quorum of usable replicas without it. */
+  public boolean areOtherReplicasUsable() {
+    return replicationPeers.stream().allMatch(this::isUsable);
+  }
+
   public boolean isLocalDiskSlow() {
-    return !isUsable(context.selfId());
+    return !isUsable(context.selfId())
+        && getPeer(context.selfId()).getReason() != CoolDownReason.FAR_BEHIND;
   }
 
   /** Returns the median of the peers' mean durable-write latencies, or 0 before any sample. */
@@ -239,7 +249,7 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
+    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null, isFarBehind.getAsBoolean());
     Peer self = getPeer(context.selfId());
     if (!isHealthy(heartbeat)
         || !isHealthy(self.lastHeartbeat)
@@ -257,6 +267,7 @@ public final class PeerHealth {
   private static boolean isHealthy(@Nullable Heartbeat heartbeat) {
     return heartbeat != null
         && !heartbeat.hasDiskError()
+        && !heartbeat.isFarBehind()
         && MILLISECONDS.toNanos(heartbeat.oldestPendingSyncMs()) <= MIN_STALL_NANOS;
   }
 
@@ -296,6 +307,9 @@ public final class PeerHealth {
     }
     if (waitNanos > Math.max(MIN_STALL_NANOS, 8 * medianLatencyNanos)) {
       return CoolDownReason.STALLED;
+    }
+    if (heartbeat != null && heartbeat.isFarBehind()) {
+      return CoolDownReason.FAR_BEHIND;
     }
     return peer.isSlow() ? CoolDownReason.SLOW : null;
   }

@@ -30,7 +30,7 @@ import java.util.function.Predicate;
  * <p>Thread ownership: the event loop.
  */
 public final class Repair {
-  public static final List<Setting<?>> SETTINGS = List.of(StampClock.GRACE);
+  public static final List<Setting<?>> SETTINGS = List.of(StampClock.GRACE, Exchange.FAR_BEHIND_KEY_COUNT);
 
   private final RepairContext context;
   private final PartitionSync sync;
@@ -82,6 +82,11 @@ public final class Repair {
   /** See {@link Exchange#getSyncLagsMs}. */
   public Map<NodeId, Long> getSyncLagsMs() {
     return exchange.getSyncLagsMs();
+  }
+
+  /** See {@link Exchange#isFarBehind}. */
+  public boolean isFarBehind() {
+    return exchange.isFarBehind();
   }
 
   /** Returns false for a peer that is unreachable or cooling down. */

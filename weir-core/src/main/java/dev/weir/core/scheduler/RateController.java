@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
  *   <li>Recovery has a second such limit, which falls only while the delay exceeds the latency
- *       limit. It does not fall on a node that is catching up, for which no quorum waits. A slow
- *       disk suspends it.
+ *       limit. It does not fall on a node that is filling, for which no quorum waits. A slow
+ *       disk suspends it. Transfers share it, up to a cap that does not apply to such a node.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -24,6 +24,9 @@ final class RateController {
 
   /** The least rate of recovery; by default about 6,000 keys of 1 KB per second. */
   private static final double RECOVERY_FLOOR_FACTOR = 16;
+
+  /** By default, 6 sources at this rate fill a node at 140 MB/s. */
+  private static final double TRANSFER_CAP_FLOOR_FACTOR = 48;
 
   /** The clients' rate at which routine work gets half of the limit. */
   private static final double HALF_SHARE_BYTES_PER_SECOND = 2 << 20;
@@ -53,7 +56,8 @@ final class RateController {
   private final double limitNanos;
   private Interval last = new Interval(0, 0, 0, 0);
   private double limitBytesPerSecond = INITIAL_BYTES_PER_SECOND;
-  private double recoveryBytesPerSecond;
+  private double recoveryBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private double transferCapBytesPerSecond;
   private double meanUsedBytesPerSecond;
   private double meanClientBytesPerSecond;
   private double baselineNanos;
@@ -68,7 +72,8 @@ final class RateController {
   double getBytesPerSecond(Priority priority) {
     return switch (priority) {
       case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : recoveryBytesPerSecond);
-      case TRANSFER -> limitBytesPerSecond;
+      case TRANSFER ->
+          Math.max(limitBytesPerSecond, Math.min(transferCapBytesPerSecond, recoveryBytesPerSecond));
       case MAINTENANCE -> limitBytesPerSecond;
       case ROUTINE ->
           limitBytesPerSecond / (1 + meanClientBytesPerSecond / HALF_SHARE_BYTES_PER_SECOND);
@@ -76,7 +81,7 @@ final class RateController {
   }
 
   /** A delay counts only if two intervals in a row have it, so a short pause changes no rate. */
-  void closeInterval(Interval interval, boolean isCatchingUp) {
+  void closeInterval(Interval interval, boolean isFilling) {
     meanUsedBytesPerSecond += MEAN_WEIGHT * (interval.usedBytesPerSecond - meanUsedBytesPerSecond);
     meanClientBytesPerSecond +=
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
@@ -85,12 +90,15 @@ final class RateController {
     last = interval;
     boolean isIdle = interval.clientBytesPerSecond == 0;
     boolean isOverLimit = delayNanos > limitNanos;
-    recoveryBytesPerSecond =
-        Math.max(
-            RECOVERY_FLOOR_FACTOR * floorBytesPerSecond,
-            isOverLimit && (isDiskSlow || !isCatchingUp)
-                ? decreaseRate(recoveryBytesPerSecond)
-                : increaseRate(recoveryBytesPerSecond, isIdle));
+    if (isOverLimit && (isDiskSlow || !isFilling)) {
+      recoveryBytesPerSecond =
+          Math.max(RECOVERY_FLOOR_FACTOR * floorBytesPerSecond, decreaseRate(recoveryBytesPerSecond));
+      transferCapBytesPerSecond = 0;
+    } else {
+      recoveryBytesPerSecond = increaseRate(recoveryBytesPerSecond, isIdle);
+      transferCapBytesPerSecond =
+          isFilling ? Double.POSITIVE_INFINITY : TRANSFER_CAP_FLOOR_FACTOR * floorBytesPerSecond;
+    }
 
     boolean isNearFloor =
         interval.usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
@@ -101,7 +109,11 @@ final class RateController {
       limitBytesPerSecond = increaseRate(limitBytesPerSecond, isIdle);
     }
     // At higher rates the baseline would follow the delay that background work causes.
-    if (isNearFloor || delayNanos < baselineNanos / 2) {
+    boolean hasYielded =
+        limitBytesPerSecond <= floorBytesPerSecond
+            && interval.usedBytesPerSecond
+                <= floorBytesPerSecond * (TRANSFER_CAP_FLOOR_FACTOR + WorkClass.values().length);
+    if (isNearFloor || hasYielded || delayNanos < baselineNanos / 2) {
       baselineNanos +=
           MEAN_WEIGHT * (Math.min(interval.getDelayNanos(), limitNanos) - baselineNanos);
     }

@@ -49,8 +49,8 @@ public final class Scheduler {
    */
   private static final long MAX_RUNNING_BYTES = 4 << 20;
 
-  /** The same on a node that is catching up, whose long passes of the event loop prolong steps. */
-  private static final long MAX_CATCH_UP_RUNNING_BYTES = 16 << 20;
+  /** The same on a node that is filling, whose long passes of the event loop prolong steps. */
+  private static final long MAX_FILL_RUNNING_BYTES = 16 << 20;
 
   /** Even an empty step costs a thread handoff and often a disk block. */
   static final long MIN_COST_BYTES = 4096;
@@ -98,7 +98,7 @@ public final class Scheduler {
   private final Map<Priority, TokenBucket> buckets = new EnumMap<>(Priority.class);
   private final List<ClassQueue> queues;
 
-  private BooleanSupplier isCatchingUp = () -> false;
+  private BooleanSupplier isFilling = () -> false;
   private long runningBytes;
   private long maxRunningBytes = MAX_RUNNING_BYTES;
   private boolean isDispatchQueued;
@@ -125,9 +125,9 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  /** {@code isCatchingUp} tells whether this node is running the first sync of a copy. */
-  public void start(BooleanSupplier isCatchingUp) {
-    this.isCatchingUp = isCatchingUp;
+  /** {@code isFilling} tells whether this node pulls data in bulk, and no quorum needs it. */
+  public void start(BooleanSupplier isFilling) {
+    this.isFilling = isFilling;
     startInterval();
     loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
   }
@@ -335,15 +335,15 @@ public final class Scheduler {
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
-    boolean isBehind = isCatchingUp.getAsBoolean();
-    maxRunningBytes = isBehind ? MAX_CATCH_UP_RUNNING_BYTES : MAX_RUNNING_BYTES;
+    boolean isFillingNow = isFilling.getAsBoolean();
+    maxRunningBytes = isFillingNow ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES;
     controller.closeInterval(
         new RateController.Interval(
             intervalBytes / elapsedSeconds,
             intervalClientBytes / elapsedSeconds,
             Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
             lagNanos.getAverage()),
-        isBehind);
+        isFillingNow);
     startInterval();
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import dev.weir.core.net.NodeId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -49,6 +50,17 @@ public final class TransferExecutor {
     topology.addListener(this::followView);
     context.store().addDataLossListener(this::restartPartition);
     followView();
+  }
+
+  /** Returns whether this node is the target of a transfer, and no replication peer of it is. */
+  public boolean isSoleTarget() {
+    ClusterView view = topology.getView();
+    if (view == null || attempts.isEmpty()) {
+      return false;
+    }
+    List<NodeId> peers = view.getPeers(context.selfId());
+    return view.getTransferringPlacements().stream()
+        .noneMatch(placement -> peers.contains(Objects.requireNonNull(placement.transfer()).target()));
   }
 
   private void followView() {

@@ -105,6 +105,11 @@ final class BucketTracker {
     return isPulling && confirmedBuckets.size() >= MIN_BACKLOG_BUCKET_COUNT;
   }
 
+  /** Returns {@link #getMissingVersionCount}, or 0 if only a few seconds of writes differ. */
+  long getBacklogVersionCount() {
+    return mismatches.size() >= MIN_BACKLOG_BUCKET_COUNT ? missingVersionCount : 0;
+  }
+
   /** Records the peer's key count minus this node's, and returns its rise since the last round. */
   long updateKeyDeficit(long newKeyDeficit) {
     long rise = newKeyDeficit - keyDeficit;

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import dev.weir.core.runtime.Setting;
 
 /**
  * Continuous anti-entropy. Once a second this node asks each peer for the time buckets that gained
@@ -32,6 +34,10 @@ import java.util.function.Supplier;
  * <p>Thread ownership: the event loop.
  */
 public final class Exchange {
+  /** A node that lacks this many keys gets no client writes (journal/outage-catch-up.md). */
+  public static final Setting<Long> FAR_BEHIND_KEY_COUNT =
+      Setting.ofLong("cool_down.far_behind_keys", 100_000, 1, Long.MAX_VALUE);
+
   private static final long ROUND_INTERVAL_MS = 1_000;
   private static final long SUMMARY_TIMEOUT_MS = 5_000;
 
@@ -48,6 +54,7 @@ public final class Exchange {
   private final ExchangeSource source;
   private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
   private final Map<NodeId, Long> roundStartNanos = new HashMap<>();
+  private boolean isFarBehind;
 
   public Exchange(
       RepairContext context, PartitionSync sync, CatchUp catchUp, Watermarks watermarks) {
@@ -99,13 +106,28 @@ public final class Exchange {
   public long estimateMissingKeys() {
     return context.getOwnedPartitions().stream()
         .filter(index -> isBehind(index) || sync.isRecovering(index) || !catchUp.isCaughtUp(index))
-        .mapToLong(
-            index ->
-                trackers.getOrDefault(index, Map.of()).values().stream()
-                    .mapToLong(BucketTracker::getMissingVersionCount)
-                    .max()
-                    .orElse(0))
+        .mapToLong(index -> findMaximum(index, BucketTracker::getMissingVersionCount))
         .sum();
+  }
+
+  /** Returns whether, in the latest round, this node had more than a few seconds of pulls left. */
+  public boolean isFarBehind() {
+    return isFarBehind;
+  }
+
+  private void updateBacklog() {
+    isFarBehind =
+        context.getOwnedPartitions().stream()
+                .mapToLong(index -> findMaximum(index, BucketTracker::getBacklogVersionCount))
+                .sum()
+            >= context.node().settings().get(FAR_BEHIND_KEY_COUNT);
+  }
+
+  private long findMaximum(int partitionIndex, ToLongFunction<BucketTracker> count) {
+    return trackers.getOrDefault(partitionIndex, Map.of()).values().stream()
+        .mapToLong(count)
+        .max()
+        .orElse(0);
   }
 
   private boolean isBehind(int partitionIndex) {
@@ -136,7 +158,7 @@ public final class Exchange {
                         Futures.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
                         1,
                         chunk -> exchangeSummaries(peer, chunk))
-                    .whenComplete((result, failure) -> roundStartNanos.remove(peer)));
+                    .whenComplete((result, failure) -> { roundStartNanos.remove(peer); updateBacklog(); }));
           }
         });
   }
