@@ -50,7 +50,7 @@ final class DataLossTracker {
           segmentId);
     }
     recordLoss();
-    index.replaceState(key, current, KeyState.EMPTY);
+    index.dropKey(key, current);
     index.getOrCreateSummary(key.partitionIndex()).setWatermarkMs(0);
     listeners.forEach(listener -> listener.accept(key.partitionIndex()));
   }

@@ -298,6 +298,12 @@ final class KeyIndex {
     }
   }
 
+  /** Forgets a key that a peer may still hold. */
+  void dropKey(PartitionKey key, KeyState current) {
+    replaceState(key, current, KeyState.EMPTY);
+    getOrCreateSummary(key.partitionIndex()).recordDroppedKey();
+  }
+
   void pruneState(PartitionKey key, KeyState current, KeyState pruned) {
     if (!pruned.equals(current)) {
       replaceState(key, current, pruned);

@@ -37,7 +37,7 @@ final class KeyRemover {
           if (removalByKey.get(keys.get(i)) == removal
               && !state.isEmpty()
               && state.equals(entries.get(i).state())) {
-            index.replaceState(keys.get(i), state, KeyState.EMPTY);
+            index.dropKey(keys.get(i), state);
             removedCount[0]++;
           }
         };

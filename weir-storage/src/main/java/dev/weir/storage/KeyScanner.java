@@ -8,6 +8,8 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.index.StoredPageReader;
@@ -72,7 +74,7 @@ final class KeyScanner {
             stored ->
                 index.cache.getDurableGeneration() == generation
                     ? CompletableFuture.completedFuture(
-                        addDirtyStates(partitionIndex, range, limit, stored))
+                        addDirtyStates(partitionIndex, range, TimeTags.ALL, limit, stored))
                     : readPage(partitionIndex, range, limit, readers));
   }
 
@@ -83,10 +85,10 @@ final class KeyScanner {
   }
 
   private KeyPage addDirtyStates(
-      int partitionIndex, KeyRange range, PageLimit limit, StoredStates stored) {
+      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, StoredStates stored) {
     NavigableMap<Key, KeyState> states = stored.states();
     Key cutKey =
-        index.cache.copyDirtyStates(partitionIndex, range.endAt(stored.lastKey()), limit, states);
+        index.cache.copyDirtyStates(partitionIndex, range.endAt(stored.lastKey()), tags, limit, states);
     Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
     return limit.cutPage(lastKey == null ? states : states.headMap(lastKey, true), lastKey);
   }
@@ -166,6 +168,7 @@ final class KeyScanner {
           key -> encodeCursor(ALL_KEYS, key.getBytes()));
     }
     byte[] firstRowKey = Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, Rows.getBucket(fromMs));
+    boolean mayHaveRows = fromMs < summary.getCheckpointedEndMs();
     if (cursor != null && cursor[0] == LISTED_KEYS) {
       if (cursor.length <= firstRowKey.length) {
         throw createCursorError(cursor);
@@ -176,18 +179,30 @@ final class KeyScanner {
           addDirtyStates(
               partitionIndex,
               decodeRemainingRange(cursor),
+              TimeTags.ofRange(fromMs, toMs),
               PageLimit.ofKeyCount(limit),
               new StoredStates(new TreeMap<>(), null));
       byte[] nextCursor =
-          page.lastKey() == null
-              ? encodeCursor(LISTED_KEYS, firstRowKey)
-              : encodeCursor(DIRTY_KEYS, page.lastKey().getBytes());
-      return CompletableFuture.completedFuture(toScanPage(page.entries(), filter, nextCursor));
+          page.lastKey() != null
+              ? encodeCursor(DIRTY_KEYS, page.lastKey().getBytes())
+              : mayHaveRows ? encodeCursor(LISTED_KEYS, firstRowKey) : null;
+      List<KeyEntry> entries =
+          page.entries().stream().map(entry -> refreshEntry(partitionIndex, entry)).toList();
+      return CompletableFuture.completedFuture(toScanPage(entries, filter, nextCursor));
+    } else if (!mayHaveRows) {
+      return CompletableFuture.completedFuture(new ScanPage(List.of(), null));
     }
     long[] buckets =
         summary.listLiveBuckets(
             Rows.decodePosition(firstRowKey), Rows.getBucket(toMs - 1), MAX_BUCKETS_PER_PAGE);
     return scanListedKeys(partitionIndex, firstRowKey, buckets, limit, filter);
+  }
+
+  /** A frozen generation lists a key whose later state is outside the scanned time range. */
+  private KeyEntry refreshEntry(int partitionIndex, KeyEntry entry) {
+    return new KeyEntry(
+        entry.key(),
+        index.getCurrentState(new PartitionKey(partitionIndex, entry.key()), entry.state()));
   }
 
   private CompletableFuture<ScanPage> scanListedKeys(

@@ -45,6 +45,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getStartNanos() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public long getNanos() {
     return System.nanoTime();
   }

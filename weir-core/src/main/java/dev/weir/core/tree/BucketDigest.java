@@ -8,8 +8,9 @@ import dev.weir.core.codec.Wire;
  * The width is a power of two that divides {@code startMs}, so two buckets are nested or disjoint.
  *
  * @param hash the sum of the terms of the versions held now
- * @param addedHash the sum of all terms that entered the bucket in this process. An overwrite in
- *     flight changes {@code hash} of an old bucket on one replica first, but never this.
+ * @param addedHash the sum of all terms that entered the bucket. An overwrite in flight changes
+ *     {@code hash} of an old bucket on one replica first, but never this. A rebuild resets it to
+ *     {@code hash}, and so does a restart after the partition has dropped a key.
  * @param changeSequence the tree's change sequence when a term last entered the bucket
  */
 public record BucketDigest(
@@ -44,6 +45,10 @@ public record BucketDigest(
         hash + other.hash,
         addedHash + other.addedHash,
         Math.max(changeSequence, other.changeSequence));
+  }
+
+  BucketDigest withoutHistory() {
+    return new BucketDigest(startMs, endMs, versionCount, hash, hash, changeSequence);
   }
 
   static BucketDigest ofEmptyRange(long startMs, long endMs) {

@@ -10,6 +10,7 @@ import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Additive digests of one partition in two dimensions: leaves by key hash, and buckets by write
@@ -31,7 +32,11 @@ public final class HashTree {
   /** The checkpoint format. It keeps the digests, and none of the per-process change tracking. */
   public static final Codec<HashTree> CODEC = Codec.of(HashTree::writeTo, HashTree::readFrom);
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** It lacks {@link BucketDigest#addedHash}. */
+  private static final int FORMAT_VERSION_WITHOUT_HISTORY = 1;
+
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   /**
@@ -112,9 +117,18 @@ public final class HashTree {
   }
 
   public HashTree copy() {
+    return copyTree(UnaryOperator.identity());
+  }
+
+  /** Returns a copy into whose buckets only their present terms have ever entered. */
+  public HashTree copyWithoutHistory() {
+    return copyTree(BucketDigest::withoutHistory);
+  }
+
+  private HashTree copyTree(UnaryOperator<BucketDigest> mapper) {
     var copy = new HashTree();
     System.arraycopy(leaves, 0, copy.leaves, 0, LEAF_COUNT);
-    listBuckets(0, 0).forEach(copy.buckets::appendBucket);
+    listBuckets(0, 0).stream().map(mapper).forEach(copy.buckets::appendBucket);
     copy.changeSequence = changeSequence;
     return copy;
   }
@@ -135,6 +149,11 @@ public final class HashTree {
   /** Returns a lower bound of all timestamps, or {@link Long#MAX_VALUE} for an empty tree. */
   public long getOldestTimeMs() {
     return buckets.getOldestTimeMs();
+  }
+
+  /** Returns an exclusive upper bound of all timestamps, or 0 for an empty tree. */
+  public long getEndTimeMs() {
+    return buckets.getEndTimeMs();
   }
 
   /** Returns a counter of this object's updates. It is at least 1. */
@@ -190,13 +209,13 @@ public final class HashTree {
       Wire.writeVarLong(output, bucket.startMs());
       Wire.writeVarLong(output, bucket.endMs() - bucket.startMs());
       Wire.writeVarLong(output, bucket.versionCount());
-      output.writeLong(bucket.hash());
+      output.writeLong(bucket.hash()).writeLong(bucket.addedHash());
     }
   }
 
   private static HashTree readFrom(ByteBuf input) {
     int formatVersion = input.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_WITHOUT_HISTORY) {
       throw new IllegalArgumentException("unknown hash tree formatVersion=" + formatVersion);
     }
     var tree = new HashTree();
@@ -206,8 +225,9 @@ public final class HashTree {
       long endMs = startMs + Wire.readVarLong(input);
       long versionCount = Wire.readVarLong(input);
       long hash = input.readLong();
+      long addedHash = formatVersion == FORMAT_VERSION ? input.readLong() : hash;
       tree.buckets.appendBucket(
-          new BucketDigest(startMs, endMs, versionCount, hash, hash, tree.changeSequence));
+          new BucketDigest(startMs, endMs, versionCount, hash, addedHash, tree.changeSequence));
     }
     return tree;
   }

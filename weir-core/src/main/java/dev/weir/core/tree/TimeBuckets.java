@@ -103,6 +103,10 @@ final class TimeBuckets {
     return bucketCount == 0 ? Long.MAX_VALUE : getField(0, START_MS);
   }
 
+  long getEndTimeMs() {
+    return bucketCount == 0 ? 0 : getField(bucketCount - 1, END_MS);
+  }
+
   /** Two trees merge old buckets at different moments, so the wider of both ranges is compared. */
   List<BucketDifference> findDifferences(List<BucketDigest> remoteBuckets) {
     List<BucketDifference> differences = new ArrayList<>();

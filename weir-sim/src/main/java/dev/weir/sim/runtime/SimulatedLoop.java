@@ -60,6 +60,8 @@ public final class SimulatedLoop implements EventLoop {
   /** Monotonic clocks have an arbitrary origin, so comparing those of two processes is a bug. */
   private long originNanos;
 
+  private final long startNanos;
+
   private long suspensionStartNanos;
   private boolean isSuspended;
 
@@ -74,6 +76,12 @@ public final class SimulatedLoop implements EventLoop {
     this.name = name;
     this.random = simulator.getRandom().split();
     this.originNanos = random.nextLong(-1L << 50, 1L << 50);
+    this.startNanos = getNanos();
+  }
+
+  @Override
+  public long getStartNanos() {
+    return startNanos;
   }
 
   @Override

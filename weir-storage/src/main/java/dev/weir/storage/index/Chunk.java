@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * entry = entryBytes:i32 stateBytes:i32 slotHash:i32 partitionIndex:u16 keyBytes:u16 flags:u8
- *         key state unused
+ *         timeTag:u16 key state unused
  * </pre>
  *
  * <p>Written by the event loop until its generation is frozen; after that any thread may read it.
@@ -29,7 +29,8 @@ final class Chunk {
   private static final int PARTITION_OFFSET = 12;
   private static final int KEY_BYTES_OFFSET = 14;
   private static final int FLAGS_OFFSET = 16;
-  private static final int KEY_OFFSET = 17;
+  private static final int TIME_TAG_OFFSET = 17;
+  private static final int KEY_OFFSET = 19;
 
   /** Lets a state whose varints grow stay in its entry. */
   private static final int SLACK_BYTES = 3;
@@ -84,6 +85,7 @@ final class Chunk {
         .putChar(offset + PARTITION_OFFSET, (char) partitionIndex)
         .putChar(offset + KEY_BYTES_OFFSET, (char) key.getBytes().length)
         .put(offset + FLAGS_OFFSET, (byte) 0)
+        .putChar(offset + TIME_TAG_OFFSET, TimeTags.UNKNOWN)
         .put(offset + KEY_OFFSET, key.getBytes());
     return offset;
   }
@@ -110,6 +112,14 @@ final class Chunk {
 
   void setFlags(int offset, int flags) {
     buffer.put(offset + FLAGS_OFFSET, (byte) flags);
+  }
+
+  char getTimeTag(int offset) {
+    return buffer.getChar(offset + TIME_TAG_OFFSET);
+  }
+
+  void setTimeTag(int offset, char tag) {
+    buffer.putChar(offset + TIME_TAG_OFFSET, tag);
   }
 
   boolean hasKey(int offset, int partitionIndex, Key key) {

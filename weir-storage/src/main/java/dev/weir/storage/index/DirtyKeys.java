@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -85,21 +86,25 @@ final class DirtyKeys {
     }
   }
 
-  /** Passes the keys of {@code range} to {@code visitor}, in scan order, until it returns false. */
-  void scanKeys(KeyRange range, Predicate<KeyReference> visitor) {
+  /**
+   * Passes the keys of {@code range} to {@code visitor}, in scan order, until it returns false. It
+   * skips the references that {@code filter} rejects.
+   */
+  void scanKeys(KeyRange range, IntPredicate filter, Predicate<KeyReference> visitor) {
     var cursors =
         new PriorityQueue<RunCursor>(
             Comparator.comparing(cursor -> cursor.head().key(), range.getScanOrder()));
     int tailIndex = items.size() - items.size() % RUN_LENGTH;
     for (int index = 0; index < tailIndex; index += RUN_LENGTH) {
-      openRun(cursors, range, items.elements(), index, index + RUN_LENGTH);
+      openRun(cursors, range, filter, items.elements(), index, index + RUN_LENGTH);
     }
-    long[] tail = copySortedTail(range, tailIndex);
-    openRun(cursors, range, tail, 0, tail.length);
+    long[] tail = copySortedTail(range, filter, tailIndex);
+    openRun(cursors, range, filter, tail, 0, tail.length);
     while (!cursors.isEmpty() && visitor.test(cursors.element().head())) {
       RunCursor cursor = cursors.remove();
       addCursor(
           cursors,
+          filter,
           cursor.items(),
           cursor.index() + (range.isReversed() ? -1 : 1),
           cursor.endIndex());
@@ -107,30 +112,34 @@ final class DirtyKeys {
   }
 
   /** Copies, because the checkpoint thread may be reading the items. */
-  private long[] copySortedTail(KeyRange range, int tailIndex) {
+  private long[] copySortedTail(KeyRange range, IntPredicate filter, int tailIndex) {
     int lowerPrefix = toHashPrefix(range.lower().orderHash());
     int upperPrefix = toHashPrefix(range.upper().orderHash());
     long[] tail =
         Arrays.stream(items.elements(), tailIndex, items.size())
             .filter(
                 item -> getHashPrefix(item) >= lowerPrefix && getHashPrefix(item) <= upperPrefix)
+            .filter(item -> filter.test((int) item))
             .toArray();
     sortByKey(tail, 0, tail.length);
     return tail;
   }
 
   private void openRun(
-      PriorityQueue<RunCursor> cursors, KeyRange range, long[] run, int startIndex, int endIndex) {
+      PriorityQueue<RunCursor> cursors, KeyRange range, IntPredicate filter, long[] run, int startIndex, int endIndex) {
     int lowerIndex = findFirstAbove(range.lower(), run, startIndex, endIndex);
     int upperIndex = findFirstAbove(range.upper(), run, lowerIndex, endIndex);
     if (range.isReversed()) {
-      addCursor(cursors, run, upperIndex - 1, lowerIndex - 1);
+      addCursor(cursors, filter, run, upperIndex - 1, lowerIndex - 1);
     } else {
-      addCursor(cursors, run, lowerIndex, upperIndex);
+      addCursor(cursors, filter, run, lowerIndex, upperIndex);
     }
   }
 
-  private void addCursor(PriorityQueue<RunCursor> cursors, long[] run, int index, int endIndex) {
+  private void addCursor(PriorityQueue<RunCursor> cursors, IntPredicate filter, long[] run, int index, int endIndex) {
+    while (index != endIndex && !filter.test((int) run[index])) {
+      index += Integer.signum(endIndex - index);
+    }
     if (index != endIndex) {
       cursors.add(new RunCursor(readItem(run[index]), run, index, endIndex));
     }

@@ -68,6 +68,7 @@ public final class Generation {
     DirtyList list = dirtyLists.computeIfAbsent(partitionIndex, unused -> new DirtyList());
     int oldFlags = chunk.getFlags(offset);
     chunk.setFlags(offset, oldFlags | flags);
+    chunk.setTimeTag(offset, TimeTags.computeTag(state));
     if (oldFlags == 0) {
       rowBytes += chunk.getEntryBytes(offset) + key.getBytes().length + ROW_OVERHEAD_BYTES;
       repairedBytes += (flags & NEW_REPAIRED_KEY) == 0 ? 0 : chunk.getEntryBytes(offset);
@@ -91,12 +92,13 @@ public final class Generation {
 
   /** As {@link StateCache#copyDirtyStates}, for this generation. */
   @Nullable Key copyStates(
-      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
+      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, Map<Key, KeyState> states) {
     var page = new PageCollector(limit, states::put);
     DirtyList list = dirtyLists.get(partitionIndex);
     if (list != null) {
       list.keys.scanKeys(
           range,
+          reference -> tags.contains(getChunk(reference).getTimeTag(Chunk.getOffset(reference))),
           item -> {
             Chunk chunk = getChunk(item.reference());
             int offset = Chunk.getOffset(item.reference());

@@ -69,6 +69,8 @@ public final class PartitionSummary {
   private long watermarkMs;
   private long durableWatermarkMs;
   private long firstListedBucket;
+  private long checkpointedEndMs;
+  private boolean hasDroppedKeys;
   private boolean isDirty;
 
   static PartitionSummary decode(ByteBuf input) {
@@ -85,6 +87,7 @@ public final class PartitionSummary {
     }
     summary.dueCounts = DueCounts.decode(input);
     summary.tree = HashTree.CODEC.decode(input);
+    summary.checkpointedEndMs = summary.tree.getEndTimeMs();
     return summary;
   }
 
@@ -131,12 +134,23 @@ public final class PartitionSummary {
     return hasNewVersion;
   }
 
+  /** Records that a key was removed, although nothing had replaced or collected it. */
+  public void recordDroppedKey() {
+    hasDroppedKeys = true;
+  }
+
+  /** Returns a time from which every version is dirty, and so in no write-time row. */
+  public long getCheckpointedEndMs() {
+    return checkpointedEndMs;
+  }
+
   public HashTree getTree() {
     return tree;
   }
 
   public void replaceTree(HashTree rebuiltTree) {
     tree = rebuiltTree;
+    checkpointedEndMs = Math.max(checkpointedEndMs, tree.getEndTimeMs());
     isDirty = true;
   }
 
@@ -212,6 +226,7 @@ public final class PartitionSummary {
         rewritten.add(number);
       }
     }
+    checkpointedEndMs = Math.max(checkpointedEndMs, tree.getEndTimeMs());
     isDirty = false;
     return createSnapshot(partitionIndex, deleted, rewritten);
   }
@@ -226,7 +241,7 @@ public final class PartitionSummary {
         keyCount,
         watermarkMs,
         firstListedBucket,
-        tree.copy(),
+        hasDroppedKeys ? tree.copyWithoutHistory() : tree.copy(),
         fields,
         deleted,
         rewritten,

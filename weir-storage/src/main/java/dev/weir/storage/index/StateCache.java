@@ -254,17 +254,23 @@ public final class StateCache {
         .anyMatch(generation -> generation.mayHaveTimestamps(partitionIndex, fromMs, toMs));
   }
 
+  public @Nullable Key copyDirtyStates(
+      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
+    return copyDirtyStates(partitionIndex, range, TimeTags.ALL, limit, states);
+  }
+
   /**
    * Puts into {@code states} the first dirty states of {@code range}, up to {@code limit} from each
-   * generation. Those after the returned key may be outdated.
+   * generation. Those after the returned key may be outdated, and so may those whose current state
+   * is outside {@code tags}.
    *
    * @return the key through which they are complete, or null for the whole range
    */
   public @Nullable Key copyDirtyStates(
-      int partitionIndex, KeyRange range, PageLimit limit, Map<Key, KeyState> states) {
+      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, Map<Key, KeyState> states) {
     Key lastKey = null;
     for (Generation generation : getDirtyGenerations()) {
-      Key cutKey = generation.copyStates(partitionIndex, range.endAt(lastKey), limit, states);
+      Key cutKey = generation.copyStates(partitionIndex, range.endAt(lastKey), tags, limit, states);
       lastKey = cutKey == null ? lastKey : cutKey;
     }
     return lastKey;

@@ -77,7 +77,6 @@ public final class CatchUp {
   private final PositionRegistry registry;
   private final DataLossDetector lossDetector;
   private final BlobWriter<Saved> blob;
-  private final long startNanos;
 
   private final BitSet synced = new BitSet();
 
@@ -97,7 +96,6 @@ public final class CatchUp {
     this.diskCheck = new DiskCheck(context, this::handleNameConflict);
     this.registry = new PositionRegistry(context.node());
     this.lossDetector = new DataLossDetector(context.node());
-    this.startNanos = loop.getNanos();
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -275,7 +273,7 @@ public final class CatchUp {
     long placementEpoch = context.getPlacement(partitionIndex).epoch();
     Attempt attempt = attempts.get(partitionIndex);
     if (attempt == null || attempt.placementEpoch != placementEpoch) {
-      long lossNanos = dataLossTimesNanos.getOrDefault(partitionIndex, startNanos);
+      long lossNanos = dataLossTimesNanos.getOrDefault(partitionIndex, loop.getStartNanos());
       attempt = new Attempt(placementEpoch, lossNanos + IN_FLIGHT_NANOS);
       attempts.put(partitionIndex, attempt);
     }

@@ -79,7 +79,28 @@ final class SyncProtocol {
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
-  private static final Codec<SourceState> STATE = Codec.json(SourceState.class);
+  private static final Codec<SourceState> STATE =
+      Codec.of(
+          (state, output) ->
+              output
+                  .writeLong(state.generation())
+                  .writeLong(state.placementEpoch())
+                  .writeBoolean(state.caughtUp())
+                  .writeBoolean(state.copyLost())
+                  .writeLong(state.watermarkMs())
+                  .writeLong(state.completeTimeMs()),
+          input ->
+              new SourceState(
+                  input.readLong(),
+                  input.readLong(),
+                  input.readBoolean(),
+                  input.readBoolean(),
+                  input.readLong(),
+                  input.readLong()));
+  private static final Codec<OverwriteMark> MARK =
+      Codec.of(
+          (mark, output) -> output.writeLong(mark.treeId()).writeLong(mark.sequence()),
+          input -> new OverwriteMark(input.readLong(), input.readLong()));
   private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
   private static final Codec<List<KeyEntry>> ENTRIES =
@@ -113,7 +134,21 @@ final class SyncProtocol {
       createMethod(
           50,
           "repair.describe",
-          Codec.json(DescribeRequest.class),
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                output.writeByte(request.workClass().ordinal());
+                output.writeLong(request.minPlacementEpoch());
+                output.writeByte(request.dimension().ordinal());
+                output.writeLong(request.fromMs());
+              },
+              input ->
+                  new DescribeRequest(
+                      Wire.readVarInt(input),
+                      Wire.readEnum(input, WORK_CLASSES),
+                      input.readLong(),
+                      Wire.readEnum(input, DIMENSIONS),
+                      input.readLong())),
           Codec.of(SyncProtocol::writeDescription, SyncProtocol::readDescription));
 
   static final RpcMethod<ScanRequest, ScanPage> SCAN =
@@ -132,7 +167,18 @@ final class SyncProtocol {
       createMethod(
           52,
           "repair.finish",
-          Codec.json(FinishRequest.class),
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                OverwriteMark mark = request.mark();
+                output.writeBoolean(mark != null);
+                if (mark != null) {
+                  MARK.encode(mark, output);
+                }
+              },
+              input ->
+                  new FinishRequest(
+                      Wire.readVarInt(input), input.readBoolean() ? MARK.decode(input) : null)),
           Codec.of(
               (response, output) -> {
                 STATE.encode(response.state(), output);
@@ -235,7 +281,7 @@ final class SyncProtocol {
 
   private static void writeDescription(Description description, ByteBuf output) {
     STATE.encode(description.state(), output);
-    output.writeLong(description.mark().treeId()).writeLong(description.mark().sequence());
+    MARK.encode(description.mark(), output);
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
     output.writeBoolean(description.leaves().length > 0);
@@ -244,7 +290,7 @@ final class SyncProtocol {
 
   private static Description readDescription(ByteBuf input) {
     SourceState state = STATE.decode(input);
-    var mark = new OverwriteMark(input.readLong(), input.readLong());
+    OverwriteMark mark = MARK.decode(input);
     long keyCount = Wire.readVarLong(input);
     List<BucketDigest> buckets = BUCKETS.decode(input);
     long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
