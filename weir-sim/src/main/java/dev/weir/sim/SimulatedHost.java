@@ -10,6 +10,7 @@ import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
 import java.util.Objects;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk and a clock that persist, and at most one process with a production node. */
@@ -31,10 +32,19 @@ public final class SimulatedHost {
 
   /** Starts a process on whatever the disk holds, unless one is running. */
   public void start() {
-    if (isRunning()) {
-      return;
+    if (!isRunning()) {
+      startProcess(new SimulatedLoop(cluster.getSimulator(), toString()));
     }
+  }
+
+  /** Runs the cluster while a new process replays its log for {@code replayTime}. */
+  public void startWithReplay(Duration replayTime) {
     var loop = new SimulatedLoop(cluster.getSimulator(), toString());
+    cluster.runFor(replayTime);
+    startProcess(loop);
+  }
+
+  private void startProcess(SimulatedLoop loop) {
     loop.setClockSkewMs(clockSkewMs);
     process =
         SimulatedProcess.start(

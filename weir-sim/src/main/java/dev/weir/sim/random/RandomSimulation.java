@@ -55,6 +55,7 @@ public final class RandomSimulation {
             .setting("transfer.stall_timeout_ms", random.nextBoolean() ? "3000" : "10000")
             .setting("tombstone.grace_ms", String.valueOf(gracePeriod.toMillis()))
             .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
+            .setting("cool_down.far_behind_keys", seed % 3 == 0 ? "1" : "100000")
             .traceOutput(traceOutput)
             .build();
     cluster

@@ -58,6 +58,16 @@ class CatchUpTest {
   }
 
   @Test
+  void replayCountsTowardsWaitForWritesInFlight() {
+    storeAcknowledgedWrite();
+    returning.cutPower();
+
+    returning.startWithReplay(Duration.ofSeconds(2));
+
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(1));
+  }
+
+  @Test
   void intactDiskCountsWhileAnotherReplicaIsDown() {
     storeAcknowledgedWrite();
     holder.cutPower();

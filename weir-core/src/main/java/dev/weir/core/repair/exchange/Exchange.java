@@ -54,7 +54,7 @@ public final class Exchange {
   private final ExchangeSource source;
   private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
   private final Map<NodeId, Long> roundStartNanos = new HashMap<>();
-  private boolean isFarBehind;
+  private boolean hasLargeBacklog;
 
   public Exchange(
       RepairContext context, PartitionSync sync, CatchUp catchUp, Watermarks watermarks) {
@@ -110,13 +110,13 @@ public final class Exchange {
         .sum();
   }
 
-  /** Returns whether, in the latest round, this node had more than a few seconds of pulls left. */
+  /** Returns whether this node is pulling a large backlog, and no pull has failed recently. */
   public boolean isFarBehind() {
-    return isFarBehind;
+    return hasLargeBacklog && !sync.hasRecentInterruption();
   }
 
   private void updateBacklog() {
-    isFarBehind =
+    hasLargeBacklog =
         context.getOwnedPartitions().stream()
                 .mapToLong(index -> findMaximum(index, BucketTracker::getBacklogVersionCount))
                 .sum()
