@@ -90,7 +90,7 @@ public final class DirectService {
     try {
       start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
       if (isCooledDown()) {
-        throw createRefusal("it is cooled down");
+        throw createRefusal("its disk is slow, or it is far behind");
       }
       delta =
           coordinator.deltaFactory.createDelta(

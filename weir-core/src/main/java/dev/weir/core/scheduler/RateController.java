@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
  *   <li>Recovery has a second such limit, which falls only while the delay exceeds the latency
- *       limit. It does not fall on a node that is filling, for which no quorum waits. A slow
- *       disk suspends it. Transfers share it, up to a cap that does not apply to such a node.
+ *       limit. Transfers share it up to a cap, and a slow disk suspends it. A node that is
+ *       filling has neither limit nor cap, because no quorum waits for it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -27,6 +27,9 @@ final class RateController {
 
   /** By default, 6 sources at this rate fill a node at 140 MB/s. */
   private static final double TRANSFER_CAP_FLOOR_FACTOR = 48;
+
+  /** More than any node stores, so that the running steps and the windows set the rate. */
+  private static final double FILL_BYTES_PER_SECOND = 8L << 30;
 
   /** The clients' rate at which routine work gets half of the limit. */
   private static final double HALF_SHARE_BYTES_PER_SECOND = 2 << 20;
@@ -90,14 +93,16 @@ final class RateController {
     last = interval;
     boolean isIdle = interval.clientBytesPerSecond == 0;
     boolean isOverLimit = delayNanos > limitNanos;
-    if (isOverLimit && (isDiskSlow || !isFilling)) {
+    if (isFilling && !isDiskSlow) {
+      recoveryBytesPerSecond = FILL_BYTES_PER_SECOND;
+      transferCapBytesPerSecond = FILL_BYTES_PER_SECOND;
+    } else if (isOverLimit) {
       recoveryBytesPerSecond =
           Math.max(RECOVERY_FLOOR_FACTOR * floorBytesPerSecond, decreaseRate(recoveryBytesPerSecond));
       transferCapBytesPerSecond = 0;
     } else {
       recoveryBytesPerSecond = increaseRate(recoveryBytesPerSecond, isIdle);
-      transferCapBytesPerSecond =
-          isFilling ? Double.POSITIVE_INFINITY : TRANSFER_CAP_FLOOR_FACTOR * floorBytesPerSecond;
+      transferCapBytesPerSecond = TRANSFER_CAP_FLOOR_FACTOR * floorBytesPerSecond;
     }
 
     boolean isNearFloor =

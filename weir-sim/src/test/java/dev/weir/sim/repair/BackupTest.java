@@ -131,7 +131,7 @@ class BackupTest {
     assertThat(target.cluster.readValues(target.first, "siblings"))
         .containsExactly("newer", "older");
     assertThat(readSiblings(target, "siblings").stream().map(Version::writtenAtMs))
-        .containsExactlyElementsOf(siblings.stream().map(Version::timestampMs).toList());
+        .containsExactlyElementsOf(siblings.stream().map(Version::writtenAtMs).toList());
     assertThat(readSiblings(target, "expiring").get(0).expiresAtMs()).isEqualTo(expiresAtMs);
     target.runSeconds(90);
     assertThat(readSiblings(target, "expiring")).isEmpty();

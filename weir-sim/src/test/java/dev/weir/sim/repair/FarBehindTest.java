@@ -26,7 +26,8 @@ class FarBehindTest {
     assertThat(cluster.writeValue(fixture.first, "key", "value")).isEqualTo(WriteOutcome.OK);
     assertThat(returning.getNode().getReplica().getStatus().writeCount()).isZero();
 
-    fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(30));
+    cluster.getNetwork().heal();
+    fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(10));
     fixture.waitUntil(() -> !fixture.getValues(returning, "key").isEmpty(), Duration.ofSeconds(10));
     assertThat(RepairFixture.getStatus(returning).keysRepaired()).isGreaterThanOrEqualTo(3_001);
   }
@@ -49,9 +50,8 @@ class FarBehindTest {
   @Test
   void getsClientWritesWhenQuorumNeedsIt() {
     restartWithBacklog(3_000);
-    cluster.getNetwork().delayFrames(returning.getId(), RepairFixture.SCAN_MESSAGE_ID, 9_000);
 
-    fixture.second.crash();
+    fixture.second.getDisk().setSyncLatency(Duration.ofMillis(100));
     fixture.runSeconds(3);
 
     assertThat(returning.getNode().getRepair().isFarBehind()).isTrue();
