@@ -11,5 +11,10 @@ public enum CoolDownReason {
   /** It reports that its appends fail. */
   DISK_ERROR,
   /** Its connection failed or it has gone silent. */
-  UNREACHABLE
+  UNREACHABLE;
+
+  /** Returns whether only a third of the peers may be cooled down for such reasons. */
+  boolean isCapped() {
+    return this != FAR_BEHIND && this != UNREACHABLE;
+  }
 }

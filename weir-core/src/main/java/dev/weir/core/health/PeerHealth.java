@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -279,7 +280,7 @@ public final class PeerHealth {
       if (peer.getState() != previousState) {
         LOG.info("node {} is {}", peer.getId(), peer.getState());
       }
-    } else if (reason == CoolDownReason.UNREACHABLE
+    } else if (!reason.isCapped()
         || !peer.isUsable()
         || (isEnabled && countCooledPeers() < Math.max(1, peers.size() / 3))) {
       coolDown(peer, reason, nowNanos);
@@ -308,7 +309,7 @@ public final class PeerHealth {
     if (waitNanos > Math.max(MIN_STALL_NANOS, 8 * medianLatencyNanos)) {
       return CoolDownReason.STALLED;
     }
-    if (heartbeat != null && heartbeat.isFarBehind()) {
+    if (isEnabled && heartbeat != null && heartbeat.isFarBehind()) {
       return CoolDownReason.FAR_BEHIND;
     }
     return peer.isSlow() ? CoolDownReason.SLOW : null;
@@ -363,7 +364,9 @@ public final class PeerHealth {
   }
 
   private long countCooledPeers() {
-    return peers.values().stream().filter(peer -> !peer.isUsable() && peer.isReachable()).count();
+    return peers.values().stream()
+        .filter(peer -> !peer.isUsable() && Objects.requireNonNull(peer.getReason()).isCapped())
+        .count();
   }
 
   /** Returns whether {@code peer} sends heartbeats to this node. */
