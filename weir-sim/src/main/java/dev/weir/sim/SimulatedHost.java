@@ -9,8 +9,8 @@ import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
-import java.util.Objects;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: a disk and a clock that persist, and at most one process with a production node. */

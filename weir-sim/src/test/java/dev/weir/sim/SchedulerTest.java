@@ -118,7 +118,8 @@ class SchedulerTest {
     long limitBefore = scheduler.getStatus().recoveryLimitBytesPerSecond();
     scheduler.recordForegroundWrite(0, Duration.ofSeconds(100).toNanos());
     measureFor(Duration.ofMillis(100));
-    assertThat(scheduler.getStatus().recoveryLimitBytesPerSecond()).isGreaterThan(limitBefore * 95 / 100);
+    assertThat(scheduler.getStatus().recoveryLimitBytesPerSecond())
+        .isGreaterThan(limitBefore * 95 / 100);
     measureFor(Duration.ofSeconds(1));
     assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(380 * MIB);
   }
@@ -225,7 +226,10 @@ class SchedulerTest {
     startForegroundWrites();
     measureFor(Duration.ofSeconds(3));
     loop.scheduleRepeating(
-        200, () -> syncLatencyNanos = simulator.getNanos() / 200_000_000 % 2 == 0 ? 1_000_000 : 12_000_000);
+        200,
+        () ->
+            syncLatencyNanos =
+                simulator.getNanos() / 200_000_000 % 2 == 0 ? 1_000_000 : 12_000_000);
     startBackgroundWork(WorkClass.TRANSFER);
     measureFor(Duration.ofSeconds(1));
 

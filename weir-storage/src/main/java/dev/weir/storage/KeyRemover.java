@@ -1,7 +1,6 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import java.util.HashMap;
 import java.util.List;

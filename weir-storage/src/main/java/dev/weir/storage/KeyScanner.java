@@ -9,10 +9,10 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
-import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.index.PartitionSummary;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.index.StoredPageReader;
+import dev.weir.storage.index.TimeTags;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,7 +88,8 @@ final class KeyScanner {
       int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, StoredStates stored) {
     NavigableMap<Key, KeyState> states = stored.states();
     Key cutKey =
-        index.cache.copyDirtyStates(partitionIndex, range.endAt(stored.lastKey()), tags, limit, states);
+        index.cache.copyDirtyStates(
+            partitionIndex, range.endAt(stored.lastKey()), tags, limit, states);
     Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
     return limit.cutPage(lastKey == null ? states : states.headMap(lastKey, true), lastKey);
   }

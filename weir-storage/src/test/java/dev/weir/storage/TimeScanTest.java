@@ -92,7 +92,8 @@ final class TimeScanTest extends StoreTestBase {
   }
 
   private BucketDigest readFirstBucket() {
-    return fixture.loop.call(() -> fixture.store.readTree(0, tree -> tree.listBuckets(0, 0).get(0)));
+    return fixture.loop.call(
+        () -> fixture.store.readTree(0, tree -> tree.listBuckets(0, 0).get(0)));
   }
 
   private static KeyState createPutInBucket(long sequence, int bucketIndex) {

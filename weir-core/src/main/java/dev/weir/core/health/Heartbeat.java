@@ -15,6 +15,6 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, boolean isFarBe
                   output
                       .writeLong(heartbeat.oldestPendingSyncMs)
                       .writeBoolean(heartbeat.hasDiskError)
-.writeBoolean(heartbeat.isFarBehind),
+                      .writeBoolean(heartbeat.isFarBehind),
               input -> new Heartbeat(input.readLong(), input.readBoolean(), input.readBoolean())));
 }

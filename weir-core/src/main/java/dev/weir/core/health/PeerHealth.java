@@ -250,7 +250,9 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null, isFarBehind.getAsBoolean());
+    var heartbeat =
+        new Heartbeat(
+            store.oldestPendingSyncMs(), store.error() != null, isFarBehind.getAsBoolean());
     Peer self = getPeer(context.selfId());
     if (!isHealthy(heartbeat)
         || !isHealthy(self.lastHeartbeat)

@@ -30,7 +30,8 @@ import java.util.function.Predicate;
  * <p>Thread ownership: the event loop.
  */
 public final class Repair {
-  public static final List<Setting<?>> SETTINGS = List.of(StampClock.GRACE, Exchange.FAR_BEHIND_KEY_COUNT);
+  public static final List<Setting<?>> SETTINGS =
+      List.of(StampClock.GRACE, Exchange.FAR_BEHIND_KEY_COUNT);
 
   private final RepairContext context;
   private final PartitionSync sync;

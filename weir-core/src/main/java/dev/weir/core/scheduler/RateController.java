@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
  *       decrease.
  *   <li>Recovery has a second such limit, which falls only while the delay exceeds the latency
- *       limit. Transfers share it up to a cap, and a slow disk suspends it. A node that is
- *       filling has neither limit nor cap, because no quorum waits for it.
+ *       limit. Transfers share it up to a cap, and a slow disk suspends it. A node that is filling
+ *       has neither limit nor cap, because no quorum waits for it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  * </ol>
@@ -76,7 +76,8 @@ final class RateController {
     return switch (priority) {
       case RECOVERY -> Math.max(limitBytesPerSecond, isDiskSlow ? 0 : recoveryBytesPerSecond);
       case TRANSFER ->
-          Math.max(limitBytesPerSecond, Math.min(transferCapBytesPerSecond, recoveryBytesPerSecond));
+          Math.max(
+              limitBytesPerSecond, Math.min(transferCapBytesPerSecond, recoveryBytesPerSecond));
       case MAINTENANCE -> limitBytesPerSecond;
       case ROUTINE ->
           limitBytesPerSecond / (1 + meanClientBytesPerSecond / HALF_SHARE_BYTES_PER_SECOND);
@@ -98,7 +99,8 @@ final class RateController {
       transferCapBytesPerSecond = FILL_BYTES_PER_SECOND;
     } else if (isOverLimit) {
       recoveryBytesPerSecond =
-          Math.max(RECOVERY_FLOOR_FACTOR * floorBytesPerSecond, decreaseRate(recoveryBytesPerSecond));
+          Math.max(
+              RECOVERY_FLOOR_FACTOR * floorBytesPerSecond, decreaseRate(recoveryBytesPerSecond));
       transferCapBytesPerSecond = 0;
     } else {
       recoveryBytesPerSecond = increaseRate(recoveryBytesPerSecond, isIdle);

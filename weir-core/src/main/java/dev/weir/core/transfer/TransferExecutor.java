@@ -1,6 +1,7 @@
 package dev.weir.core.transfer;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import dev.weir.core.net.NodeId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -60,7 +60,8 @@ public final class TransferExecutor {
     }
     List<NodeId> peers = view.getPeers(context.selfId());
     return view.getTransferringPlacements().stream()
-        .noneMatch(placement -> peers.contains(Objects.requireNonNull(placement.transfer()).target()));
+        .noneMatch(
+            placement -> peers.contains(Objects.requireNonNull(placement.transfer()).target()));
   }
 
   private void followView() {

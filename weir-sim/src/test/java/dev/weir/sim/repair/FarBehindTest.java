@@ -2,8 +2,8 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.protocol.WriteOutcome;
 import dev.weir.core.health.PeerState;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
@@ -62,7 +62,9 @@ class FarBehindTest {
   void getsClientWritesWhileItsPullsFail() {
     restartWithBacklog(3_000);
 
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != RepairFixture.SCAN_MESSAGE_ID);
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != RepairFixture.SCAN_MESSAGE_ID);
 
     fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(20));
     assertThat(RepairFixture.getStatus(returning).keysRepaired()).isLessThan(1_000);

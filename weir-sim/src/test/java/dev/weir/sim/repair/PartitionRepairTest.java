@@ -40,7 +40,7 @@ class PartitionRepairTest {
   void spreadsPartitionsOverSourcesAndListsEachOnce() {
     startCluster(16);
 
-    syncFromBothSources();
+    syncFromBothSources(TIMEOUT);
 
     assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
     assertThat(countSentKeys(fixture.first)).isBetween(3_000L, 7_000L);
@@ -51,19 +51,21 @@ class PartitionRepairTest {
     startCluster(16);
     fixture.third.getDisk().setSyncLatency(Duration.ofSeconds(2));
 
-    syncFromBothSources();
+    syncFromBothSources(Duration.ofSeconds(100));
 
     assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
   }
 
-  private void syncFromBothSources() {
+  /** {@code timeout} covers all 32 syncs. */
+  private void syncFromBothSources(Duration timeout) {
     List<CompletableFuture<SyncResult>> goals = new ArrayList<>();
     for (int partitionIndex = 0; partitionIndex < 16; partitionIndex++) {
       goals.add(addGoal(partitionIndex, fixture.first, RECOVERY));
       goals.add(addGoal(partitionIndex, fixture.second, RECOVERY));
     }
 
-    goals.forEach(this::waitForResult);
+    cluster.runUntil(() -> goals.stream().allMatch(CompletableFuture::isDone), timeout);
+    goals.forEach(CompletableFuture::join);
   }
 
   /** The peer stays usable, because only its scans are slow. */

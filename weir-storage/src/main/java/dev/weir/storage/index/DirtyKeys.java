@@ -126,7 +126,12 @@ final class DirtyKeys {
   }
 
   private void openRun(
-      PriorityQueue<RunCursor> cursors, KeyRange range, IntPredicate filter, long[] run, int startIndex, int endIndex) {
+      PriorityQueue<RunCursor> cursors,
+      KeyRange range,
+      IntPredicate filter,
+      long[] run,
+      int startIndex,
+      int endIndex) {
     int lowerIndex = findFirstAbove(range.lower(), run, startIndex, endIndex);
     int upperIndex = findFirstAbove(range.upper(), run, lowerIndex, endIndex);
     if (range.isReversed()) {
@@ -136,7 +141,8 @@ final class DirtyKeys {
     }
   }
 
-  private void addCursor(PriorityQueue<RunCursor> cursors, IntPredicate filter, long[] run, int index, int endIndex) {
+  private void addCursor(
+      PriorityQueue<RunCursor> cursors, IntPredicate filter, long[] run, int index, int endIndex) {
     while (index != endIndex && !filter.test((int) run[index])) {
       index += Integer.signum(endIndex - index);
     }

@@ -92,7 +92,11 @@ public final class Generation {
 
   /** As {@link StateCache#copyDirtyStates}, for this generation. */
   @Nullable Key copyStates(
-      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, Map<Key, KeyState> states) {
+      int partitionIndex,
+      KeyRange range,
+      TimeTags tags,
+      PageLimit limit,
+      Map<Key, KeyState> states) {
     var page = new PageCollector(limit, states::put);
     DirtyList list = dirtyLists.get(partitionIndex);
     if (list != null) {

@@ -267,7 +267,11 @@ public final class StateCache {
    * @return the key through which they are complete, or null for the whole range
    */
   public @Nullable Key copyDirtyStates(
-      int partitionIndex, KeyRange range, TimeTags tags, PageLimit limit, Map<Key, KeyState> states) {
+      int partitionIndex,
+      KeyRange range,
+      TimeTags tags,
+      PageLimit limit,
+      Map<Key, KeyState> states) {
     Key lastKey = null;
     for (Generation generation : getDirtyGenerations()) {
       Key cutKey = generation.copyStates(partitionIndex, range.endAt(lastKey), tags, limit, states);

@@ -11,6 +11,7 @@ import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.watermark.Watermarks;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDifference;
@@ -25,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import dev.weir.core.runtime.Setting;
 
 /**
  * Continuous anti-entropy. Once a second this node asks each peer for the time buckets that gained
@@ -158,7 +158,11 @@ public final class Exchange {
                         Futures.splitList(cursors, MAX_SUMMARY_PARTITION_COUNT),
                         1,
                         chunk -> exchangeSummaries(peer, chunk))
-                    .whenComplete((result, failure) -> { roundStartNanos.remove(peer); updateBacklog(); }));
+                    .whenComplete(
+                        (result, failure) -> {
+                          roundStartNanos.remove(peer);
+                          updateBacklog();
+                        }));
           }
         });
   }
