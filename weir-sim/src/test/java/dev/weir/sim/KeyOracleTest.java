@@ -15,8 +15,7 @@ import org.junit.jupiter.api.Test;
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private long lastLossNanos = -1;
-  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60), () -> lastLossNanos);
+  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60));
   private long nowNanos = 10 * SECOND_NANOS;
 
   @Test
@@ -126,23 +125,33 @@ class KeyOracleTest {
   }
 
   @Test
-  void acceptsUnacknowledgedWriteAfterItsDeleteOnlyFromLateRestore() {
+  void rejectsUnacknowledgedWriteAfterItsDeleteIsForgotten() {
     sendPut("a", "first", 1, Set.of(), 0);
     acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
-    lastLossNanos = nowNanos + 50 * SECOND_NANOS;
     nowNanos += 100 * SECOND_NANOS;
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
-    lastLossNanos = nowNanos;
-    assertThat(checkRead("a")).isEmpty();
   }
 
   @Test
-  void rejectsAcknowledgedWriteAfterItsDeleteDespiteLateRestore() {
-    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.HINTED);
-    acknowledgeWrite(sendDelete(2), WriteOutcome.OK);
-    nowNanos += 100 * SECOND_NANOS;
-    lastLossNanos = nowNanos;
-    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
+  void rejectsStoredContextOfLowerSequenceAfterAnOk() {
+    WriteAttempt higher = sendPut("a", "first", 9, Set.of(), 0);
+    WriteAttempt lower = sendPut("c", "first", 1, Set.of("b"), 0);
+    assertThat(oracle.checkPossiblyStored(lower)).isEmpty();
+    acknowledgeWrite(higher, WriteOutcome.OK);
+    assertThat(oracle.checkPossiblyStored(lower)).isPresent();
+  }
+
+  @Test
+  void requiresLaterSequencesOnceAQuorumReadHasShownARestart() {
+    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 65 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    assertThat(checkRead("a")).isEmpty();
+
+    WriteAttempt next = sendPut("b", "first", 2, Set.of(), 0);
+    assertThat(oracle.checkSuperseded(next)).isPresent();
+    acknowledgeWrite(next, WriteOutcome.OK);
+    assertThat(checkRead()).get().asString().contains("missing: put b");
   }
 
   @Test

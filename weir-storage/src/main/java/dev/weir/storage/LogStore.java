@@ -15,6 +15,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.IndexMigration;
@@ -28,6 +29,8 @@ import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -349,6 +352,21 @@ public final class LogStore implements Store, AutoCloseable {
             index.cache.isFull()
                 ? CompletableFuture.failedFuture(new StoreException(describeFullCache()))
                 : remover.removeIfUnchanged(partitionIndex, entries, awaitAnsweredWrites()));
+  }
+
+  /** It is too rare to need a log record. */
+  @Override
+  public CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey) {
+    List<PartitionKey> keys =
+        KeyIndex.toPartitionKeys(partitionIndex, List.copyOf(dotsByKey.keySet()));
+    List<Set<Dot>> dots = List.copyOf(dotsByKey.values());
+    return runQuery(
+            () ->
+                index.visitStates(
+                    keys,
+                    (i, state) ->
+                        index.replaceState(keys.get(i), state, state.discardVersions(dots.get(i)))))
+        .thenCompose(unused -> writeCheckpoint());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
 import dev.weir.core.repair.sync.Backfill;
+import dev.weir.core.repair.sync.OrphanCheck;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
 import dev.weir.core.repair.sync.RepairContext;
@@ -34,6 +35,7 @@ public final class Repair {
       List.of(StampClock.GRACE, Exchange.FAR_BEHIND_KEY_COUNT);
 
   private final RepairContext context;
+  private final OrphanCheck orphanCheck;
   private final PartitionSync sync;
   private final CatchUp catchUp;
   private final Watermarks watermarks;
@@ -56,7 +58,8 @@ public final class Repair {
             isPeerUsable,
             new PartitionStates(node, topology),
             new RepairCounters());
-    sync = new PartitionSync(context);
+    orphanCheck = new OrphanCheck(context);
+    sync = new PartitionSync(context, orphanCheck);
     catchUp = new CatchUp(context, sync);
     watermarks = new Watermarks(context, sync, catchUp, handoff);
     exchange = new Exchange(context, sync, catchUp, watermarks);
@@ -67,7 +70,10 @@ public final class Repair {
   /** Must run before any component that deletes the data of a partition that the node has left. */
   public void start() {
     context.partitions().start();
-    new SyncSource(context, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced).start();
+    orphanCheck.start(catchUp.getLossDetector()::hasLoss);
+    new SyncSource(
+            context, orphanCheck, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced)
+        .start();
     sync.start();
     catchUp.start();
     watermarks.start();

@@ -1,10 +1,13 @@
 package dev.weir.core.store;
 
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -133,6 +136,9 @@ public interface Store {
    * @return the number of keys removed
    */
   CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries);
+
+  /** Applies {@link KeyState#discardVersions} to each key. Completes when that is durable. */
+  CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey);
 
   /** Returns, in ascending order, the partitions with a key as of the last completed operation. */
   List<Integer> getPartitionsWithData();

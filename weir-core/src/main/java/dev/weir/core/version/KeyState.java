@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import dev.weir.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +143,24 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   /** Returns this state with the other versions marked as replaced. */
   public KeyState retainVersions(Predicate<Version> filter) {
     return new KeyState(vector, versions.stream().filter(filter).toList());
+  }
+
+  /**
+   * Returns this state as if the versions with {@code dots} had not been written. A vector does not
+   * say which write added an entry, so the result covers only its own versions.
+   *
+   * @return this object if it holds none of them
+   */
+  public KeyState discardVersions(Set<Dot> dots) {
+    if (versions.stream().noneMatch(version -> dots.contains(version.dot()))) {
+      return this;
+    }
+    return versions.stream()
+        .filter(version -> !dots.contains(version.dot()))
+        .map(
+            version ->
+                ofWrite(version, StateCollector.getBoundMs(vector, version), VersionVector.EMPTY))
+        .reduce(EMPTY, KeyState::merge);
   }
 
   /** Returns this state with other payloads. {@code mapper} must keep each version's dot. */

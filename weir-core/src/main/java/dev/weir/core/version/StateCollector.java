@@ -97,7 +97,7 @@ final class StateCollector {
     return last;
   }
 
-  private static long getBoundMs(VersionVector vector, Version heldVersion) {
+  static long getBoundMs(VersionVector vector, Version heldVersion) {
     Coverage coverage = Objects.requireNonNull(vector.findCoverage(heldVersion.dot().actor()));
     return coverage instanceof WriterCoverage writer
         ? writer.markers.get(writer.findIndex(heldVersion.dot())).boundMs()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,44 @@ class KeyStateTest {
         .isBetween(900 + Bounds.DEFAULT_GRACE_MS, 900 + Bounds.DEFAULT_GRACE_MS * 17 / 16);
     assertThat(expiring.collect(boundMs)).isSameAs(expiring);
     assertThat(expiring.collect(boundMs + 1)).isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
+  void collectionKeepsADeleteUntilItsBoundAndAValueWithoutTtlForEver() {
+    KeyState tombstone =
+        KeyState.ofWrite(Version.ofTombstone(generateDot(generator), 100), VersionVector.EMPTY);
+    KeyState permanent = createWriterWrite("truck", 1, "a", 100);
+    long boundMs = tombstone.getCollectionTimeMs();
+
+    assertThat(boundMs)
+        .isBetween(100 + Bounds.DEFAULT_GRACE_MS, 100 + Bounds.DEFAULT_GRACE_MS * 17 / 16);
+    assertThat(tombstone.collect(boundMs)).isSameAs(tombstone);
+    assertThat(tombstone.collect(boundMs + 1)).isEqualTo(KeyState.EMPTY);
+    assertThat(permanent.collect(Long.MAX_VALUE)).isSameAs(permanent);
+  }
+
+  @Test
+  void replacedActorIsKeptUntilItsOwnBoundAlthoughALowerSequenceArrives() {
+    KeyState replaced = createExpiringWrite(9, 100, 900);
+    long boundMs = replaced.getCollectionTimeMs();
+    KeyState replacement = createContextWrite(replaced, "new", 200);
+    KeyState lower = createExpiringWrite(5, 300, 400);
+
+    for (KeyState state : List.of(lower.merge(replacement), replacement.merge(lower))) {
+      assertThat(getValues(state.collect(boundMs).merge(replaced))).containsExactly("new");
+      assertThat(state.collect(boundMs + 1).vector().getActorCount()).isOne();
+    }
+  }
+
+  @Test
+  void discardedVersionReplacesNothingAndItsSiblingStays() {
+    KeyState seen = createWriterWrite("truck", 1, "seen", 100);
+    KeyState orphan = createContextWrite(seen, "orphan", 200);
+    KeyState sibling = createWriterWrite("van", 1, "sibling", 300);
+    Set<Dot> dots = Set.of(orphan.versions().get(0).dot());
+
+    assertThat(orphan.merge(sibling).discardVersions(dots)).isEqualTo(sibling);
+    assertThat(seen.discardVersions(dots)).isSameAs(seen);
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -36,17 +35,18 @@ public final class KeyOracle {
   /** How long a healthy cluster may take to agree that a time has passed. */
   private static final long WATERMARK_LAG_NANOS = SECONDS.toNanos(12);
 
+  /** A restarted sequence that got {@code OK}, and the first quorum read that then returned it. */
+  private record ShownWrite(WriteRecord write, RequestInterval read) {}
+
   private final long graceNanos;
-  private final LongSupplier lastLossNanos;
+  private final List<ShownWrite> shownWrites = new ArrayList<>();
   private final List<WriteAttempt> attempts = new ArrayList<>();
   private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
 
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-  /** {@code lastLossNanos} gives the time at which any disk was last lost or restored, or -1. */
-  public KeyOracle(Duration gracePeriod, LongSupplier lastLossNanos) {
-    this.lastLossNanos = lastLossNanos;
+  public KeyOracle(Duration gracePeriod) {
     this.graceNanos = gracePeriod.toNanos();
   }
 
@@ -80,6 +80,14 @@ public final class KeyOracle {
   /** A quorum read also reflects every write that was answered {@code OK} before it started. */
   public Optional<String> checkQuorumRead(Set<String> values, RequestInterval read) {
     Optional<String> violation = checkReflects(values, read, it -> it.isOkBefore(read.startNanos));
+    for (String value : values) {
+      if (violation.isEmpty()
+          && getAttempts(value).stream().anyMatch(it -> it.isOkBefore(read.startNanos))
+          && showsRestartedSequence(Set.of(value))
+          && shownWrites.stream().noneMatch(it -> it.write.name().equals(value))) {
+        shownWrites.add(new ShownWrite(getWrite(value), read));
+      }
+    }
     values.forEach(value -> lastShownNanos.merge(value, read.startNanos, Math::max));
     return violation;
   }
@@ -236,7 +244,6 @@ public final class KeyOracle {
   private boolean mustReplace(WriteAttempt replacer, WriteAttempt attempt, RequestInterval read) {
     WriteRecord write = attempt.write;
     if (replacer.write.followsInSequence(write)
-        && !mayAppearLate(attempt, replacer)
         && (attempt.interval.endNanos < replacer.interval.startNanos
             || mustBeRemembered(replacer.write, attempt, read))) {
       return true;
@@ -267,7 +274,8 @@ public final class KeyOracle {
   private boolean mayReplace(WriteAttempt replacer, WriteAttempt attempt) {
     return ((replacer.write.followsInSequence(attempt.write) || isSameWrite(replacer, attempt))
             && mayBeRemembered(replacer, attempt)
-            && !wasShownAfter(attempt, replacer))
+            && !wasShownAfter(attempt, replacer)
+            && !followsShownRestart(attempt, replacer))
         || (!replacer.isSuperseded && replacer.write.contextValues().contains(attempt.write.name()))
         // A context also covers the deletes that its read saw, which the read does not return.
         || (attempt.write.isDelete()
@@ -280,6 +288,19 @@ public final class KeyOracle {
     String name = attempt.write.name();
     return replacer.isOkBefore(lastShownNanos.getOrDefault(name, 0L))
         && getAttempts(name).size() == 1;
+  }
+
+  /** Once a read has shown a restarted sequence, its successors are as safe as any write. */
+  private boolean followsShownRestart(WriteAttempt attempt, WriteAttempt replacer) {
+    return replacer.write.followsInSequence(attempt.write)
+        && replacer.isOkBefore(attempt.interval.startNanos)
+        && shownWrites.stream()
+            .anyMatch(
+                shown ->
+                    attempt.write.followsInSequence(shown.write)
+                        && replacer.isOkBefore(shown.read.startNanos)
+                        && shown.read.endNanos
+                            < getAttempts(attempt.write.name()).get(0).interval.startNanos);
   }
 
   /** Only a cluster whose members are all healthy has to forget a write in time. */
@@ -334,14 +355,6 @@ public final class KeyOracle {
       }
     }
     return chain.contains(attempt);
-  }
-
-  /** A restored disk may hold the only copy of a write, whose replacer has been forgotten since. */
-  private boolean mayAppearLate(WriteAttempt attempt, WriteAttempt replacer) {
-    return attempt.outcome == null
-        && !replacer.write.isPermanent()
-        && lastLossNanos.getAsLong() - replacer.interval.startNanos
-            > getRetentionNanos(replacer.write);
   }
 
   private static boolean isSameWrite(WriteAttempt left, WriteAttempt right) {

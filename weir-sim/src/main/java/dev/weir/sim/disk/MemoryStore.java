@@ -14,6 +14,7 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -244,6 +246,13 @@ public final class MemoryStore implements Store {
           }
           return previousCount - partition.states.size();
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> discardVersions(int partitionIndex, Map<Key, Set<Dot>> dotsByKey) {
+    dotsByKey.forEach(
+        (key, dots) -> pruneKey(partitionIndex, key, state -> state.discardVersions(dots)));
+    return log.sync();
   }
 
   private void pruneKey(int partitionIndex, Key key, UnaryOperator<KeyState> pruning) {

@@ -30,6 +30,7 @@ final class DataLossFaults {
   private @Nullable SimulatedHost affectedHost;
   private boolean allowsFurtherLoss;
   private boolean hasScheduledLoss;
+  private boolean hasClone;
 
   DataLossFaults(
       SimulatedCluster cluster,
@@ -48,6 +49,7 @@ final class DataLossFaults {
   void startRound() {
     affectedHost = null;
     allowsFurtherLoss = true;
+    hasClone = false;
     cluster.getHosts().forEach(this::takeBackup);
   }
 
@@ -106,7 +108,7 @@ final class DataLossFaults {
           endIsolation.run();
           undos.scheduleUndo(
               "restore backup " + host,
-              random.nextLong(4_000, 20_000),
+              random.nextLong(4_000, 30_000),
               () -> {
                 hasScheduledLoss = false;
                 restoreBackup(host, backup);
@@ -146,6 +148,7 @@ final class DataLossFaults {
         || !tryClaimHost(host)) {
       return false;
     }
+    hasClone = true;
     SimulatedHost clone = cluster.startClone(host, host.getDisk().getImage().copy());
     Runnable separate =
         () ->
@@ -175,7 +178,10 @@ final class DataLossFaults {
   }
 
   private boolean tryClaimHost(SimulatedHost host) {
-    if (!allowsFurtherLoss || hasScheduledLoss || (affectedHost != null && affectedHost != host)) {
+    if (!allowsFurtherLoss
+        || hasScheduledLoss
+        || hasClone
+        || (affectedHost != null && affectedHost != host)) {
       return false;
     }
     affectedHost = host;

@@ -13,11 +13,6 @@ final class DataLossLog {
     lossNanos.put(host.getAddress(), nowNanos);
   }
 
-  /** Returns -1 if no host has lost anything. */
-  long getLastLossNanos() {
-    return lossNanos.values().stream().reduce(-1L, Math::max);
-  }
-
   /** Returns -1 if the host has lost nothing. */
   long getLastLossNanos(SimulatedHost host) {
     return lossNanos.getOrDefault(host.getAddress(), -1L);

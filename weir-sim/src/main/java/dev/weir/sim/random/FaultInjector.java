@@ -185,7 +185,14 @@ final class FaultInjector {
       case CLONED_DISK -> dataLossFaults.tryCloneDisk(host);
       case CORRUPT_KEY -> dataLossFaults.tryCorruptKey(host);
       // injectTransferFaults draws the first at the instant of a fence, and Workload the others.
-      case LATE_COMMIT, LATE_RETRY, OLD_CONTEXT, FALLING_SEQUENCE, NEW_EPOCH, LARGE_VALUE -> false;
+      case LATE_COMMIT,
+          LATE_RETRY,
+          SHORT_LIVED_KEY,
+          OLD_CONTEXT,
+          FALLING_SEQUENCE,
+          NEW_EPOCH,
+          LARGE_VALUE ->
+          false;
       default -> {
         applyUnconditionalFault(fault, host);
         yield true;

@@ -30,7 +30,12 @@ public enum FaultProfile {
   RESTARTED_WRITERS(true, Fault.FALLING_SEQUENCE, Fault.SLOW_LOOKUP, Fault.DELAYED_COLLECTION),
   LATE_CONTEXTS(
       false, Fault.FALLING_SEQUENCE, Fault.OLD_CONTEXT, Fault.ISOLATION, Fault.BLOCKED_REPAIR),
-  RESTORED_WRITES(true, Fault.RESTORED_UNIQUE_WRITES, Fault.LATE_RETRY, Fault.DELAYED_COLLECTION),
+  RESTORED_WRITES(
+      true,
+      Fault.RESTORED_UNIQUE_WRITES,
+      Fault.LATE_RETRY,
+      Fault.SHORT_LIVED_KEY,
+      Fault.DELAYED_COLLECTION),
   LARGE_VALUES(true, Fault.LARGE_VALUE, Fault.DELAYED_COLLECTION);
 
   /** Whether rounds and faults must outlast the short grace period several times. */

@@ -124,6 +124,22 @@ final class KeyClients {
     boolean isDelete = (writer != null || context != null) && random.nextDouble() < deleteShare;
     // An increment of 0 reuses the sequence with other bytes.
     long sequence = writer == null ? 0 : (sequences[writerIndex] += random.nextInt(10));
+    long ttlSeconds = !isDelete && random.nextDouble() < ttlShare ? drawTtlSeconds() : 0;
+    return addWrite(isDelete, writer, sequence, context, ttlSeconds);
+  }
+
+  /** Returns a value without a TTL and its delete, as the first writes of the key. */
+  List<Write> createPutAndDelete() {
+    sequences[0] = 2;
+    return List.of(addWrite(false, "writer0", 1, null, 0), addWrite(true, "writer0", 2, null, 0));
+  }
+
+  private Write addWrite(
+      boolean isDelete,
+      @Nullable String writer,
+      long sequence,
+      @Nullable ReadResult context,
+      long ttlSeconds) {
     var record =
         new WriteRecord(
             key + "." + writes.size(),
@@ -133,7 +149,7 @@ final class KeyClients {
             sequence,
             context != null,
             context == null ? Set.of() : getValueNames(context.siblings()),
-            !isDelete && random.nextDouble() < ttlShare ? drawTtlSeconds() : 0);
+            ttlSeconds);
     var request =
         new WriteRequest(
             key,

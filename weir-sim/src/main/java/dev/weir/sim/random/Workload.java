@@ -166,7 +166,7 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod, dataLosses::getLastLossNanos));
+            new KeyOracle(gracePeriod));
     keys.add(tracked);
     return tracked;
   }
@@ -209,6 +209,13 @@ final class Workload {
     } else if (faults.drawFault(Fault.NEW_EPOCH, 0.06)) {
       tracked.clients.startNewEpoch();
       sendWrite(tracked, tracked.clients.createWrite(), 0);
+    } else if (addsKeys && faults.drawFault(Fault.SHORT_LIVED_KEY, 0.1)) {
+      TrackedKey added = addKey();
+      keys.add(0, keys.remove(keys.size() - 1));
+      for (Write write : added.clients.createPutAndDelete()) {
+        scheduleWhileRunning(
+            random.nextLong(5_000), () -> sendWrite(added, write, MAX_RETRY_COUNT));
+      }
     } else if (faults.drawFault(Fault.LARGE_VALUE, 0.02)) {
       sender.openRequest().ifPresent(request -> sendReadBurst(tracked, request));
     }

@@ -15,6 +15,7 @@ import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
@@ -99,6 +100,33 @@ class OldWriteTest extends SingleKeyScenario {
     first.start();
 
     assertReplicasHold();
+  }
+
+  /** The disk is replaced before it has sent the write, and returns after the key has forgotten. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void oldDiskDoesNotReturnItsOnlyCopyOfAReplacedWrite(boolean isReplica, boolean isDelete) {
+    SimulatedHost restored = isReplica ? first : fallbacks.get(0);
+    writeKey(second, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(second);
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(restored);
+    assertThat(writeKey(restored, "writer", 1, "writer:1", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getDurableValues(restored, KEY)).containsExactly("writer:1");
+    DiskImage oldImage = restored.getDisk().getImage().copy();
+    restored.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    restored.start();
+    writeKey(second, "writer", 2, isDelete ? null : "writer:2", null, isDelete ? 0 : 1).getResult();
+    fixture.waitUntil(
+        () -> getState(second).versions().size() == 1 && getState(third).versions().size() == 1,
+        TIMEOUT);
+
+    restored.replaceDisk(oldImage);
+    restored.start();
+
+    assertReplicasHold("other:1");
   }
 
   @Test

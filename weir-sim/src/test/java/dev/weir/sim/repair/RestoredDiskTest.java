@@ -2,8 +2,11 @@ package dev.weir.sim.repair;
 
 import static dev.weir.sim.repair.RepairFixture.GRACE_MS;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -21,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Restores a backup with writes that no other node has, while the watermark passes them. */
 class RestoredDiskTest {
   private static final int SEED_COUNT = Integer.getInteger("weir.restoredDiskSeedCount", 8);
-  private static final int KEY_COUNT = 150;
+  private static final int KEY_COUNT = 200;
   private static final String TAG = "{tag}";
 
   enum Role {
@@ -29,33 +32,43 @@ class RestoredDiskTest {
     REPLICA
   }
 
-  /** What the write in the backup does, and the values that it leaves. */
+  /** What the write in the backup does, and the values that it may leave. */
   private enum UniqueWrite {
-    INSERT(List.of("writer:2")),
-    OVERWRITE(List.of("writer:2")),
-    DELETE(List.of());
+    INSERT(List.of(List.of("unique"))),
+    OVERWRITE(List.of(List.of("unique"))),
+    DELETE(List.of(List.of())),
+    /** It is discarded as a whole if a replica is complete beyond it. */
+    NEXT_SEQUENCE(List.of(List.of("writer:1"), List.of("writer:2")));
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
-    final List<String> expectedValues;
+    final List<List<String>> validOutcomes;
 
-    UniqueWrite(List<String> expectedValues) {
-      this.expectedValues = expectedValues;
+    UniqueWrite(List<List<String>> validOutcomes) {
+      this.validOutcomes = validOutcomes;
     }
 
     static UniqueWrite selectForKey(int keyIndex) {
       return values()[keyIndex % values().length];
     }
 
-    KeyState createDelta(long timestampMs) {
+    KeyState createDelta(long timestampMs, KeyState acknowledged) {
       KeyState put = createWrite("writer", 2, timestampMs);
       Version tombstone = Version.ofTombstone(put.versions().get(0).dot(), timestampMs);
-      return this == DELETE ? KeyState.ofWrite(tombstone, VersionVector.EMPTY) : put;
+      var dot = new Dot(new Actor(false, new byte[10]), 0, 0);
+      Version value =
+          Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, "unique".getBytes(UTF_8));
+      return switch (this) {
+        case INSERT -> KeyState.ofWrite(value, VersionVector.EMPTY);
+        case OVERWRITE -> KeyState.ofWrite(value, acknowledged.vector());
+        case DELETE -> KeyState.ofWrite(tombstone, VersionVector.EMPTY);
+        case NEXT_SEQUENCE -> put;
+      };
     }
   }
 
   @ParameterizedTest
   @EnumSource(Role.class)
-  void allReplicasApplyEachUniqueWrite(Role role) {
+  void allReplicasAgreeOnEachUniqueWrite(Role role) {
     List<String> failures = new ArrayList<>();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       failures.addAll(restoreBackup(seed, role));
@@ -106,9 +119,9 @@ class RestoredDiskTest {
     List<SimulatedHost> replicas = fixture.cluster.getReplicas(TAG);
     SimulatedHost restored =
         role == Role.REPLICA ? replicas.get(seed % 3) : fixture.cluster.getFallbacks(TAG).get(0);
+    KeyState acknowledged = createWrite("writer", 1, fixture.getNowMs());
     for (int i = 0; i < KEY_COUNT; i++) {
       if (UniqueWrite.selectForKey(i) != UniqueWrite.INSERT) {
-        KeyState acknowledged = createWrite("writer", 1, fixture.getNowMs());
         fixture.storeState(TAG + i, acknowledged, replicas.toArray(new SimulatedHost[0]));
       }
     }
@@ -119,7 +132,8 @@ class RestoredDiskTest {
       backup.mergeState(
           fixture.getPartitionIndex(TAG),
           Key.of(TAG + i),
-          UniqueWrite.selectForKey(i).createDelta(backupMs - GRACE_MS * i / KEY_COUNT));
+          UniqueWrite.selectForKey(i)
+              .createDelta(backupMs - GRACE_MS * i / KEY_COUNT, acknowledged));
     }
     fixture.runSeconds(3 + fixture.cluster.getSimulator().getRandom().nextDouble(20));
     restored.replaceDisk(backup);
@@ -132,7 +146,7 @@ class RestoredDiskTest {
       UniqueWrite write = UniqueWrite.selectForKey(i);
       List<List<String>> copies =
           replicas.stream().map(host -> fixture.getValues(host, key)).distinct().toList();
-      if (copies.size() > 1 || !write.expectedValues.equals(copies.get(0))) {
+      if (copies.size() > 1 || !write.validOutcomes.contains(copies.get(0))) {
         failures.add("seed=%d key=%s write=%s: %s".formatted(seed, key, write, copies));
       }
     }

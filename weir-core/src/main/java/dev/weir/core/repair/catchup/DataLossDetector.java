@@ -59,6 +59,10 @@ public final class DataLossDetector {
     return List.copyOf(losses.values());
   }
 
+  public boolean hasLoss(int partitionIndex) {
+    return losses.containsKey(partitionIndex);
+  }
+
   /** Deletes the records, and returns them. */
   public List<DataLoss> acknowledgeLosses() {
     List<DataLoss> acknowledged = listLosses();

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ public final class PartitionStates {
 
   private record TreeIdentity(HashTree tree, long id) {}
 
+  private static final String HOLD_BLOB_NAME = "complete-time-hold";
+  private static final Codec<Long> HOLD_CODEC = Codec.json(Long.class);
+
   private final NodeContext context;
   private final Store store;
   private final Topology topology;
@@ -49,6 +54,9 @@ public final class PartitionStates {
   private final Map<Integer, Long> backfillRequests = new TreeMap<>();
 
   private long backfillRequestCount;
+
+  private long holdMs;
+  private CompletableFuture<Void> holdWrite = CompletableFuture.completedFuture(null);
 
   /** By partition: the peers that have not been ahead of its current generation at some time. */
   private final Map<Integer, Set<NodeId>> matchedPeers = new HashMap<>();
@@ -68,6 +76,8 @@ public final class PartitionStates {
     this.store = context.store();
     this.topology = topology;
     this.blob = new BlobWriter<>(context, "complete-times", Saved.class, this::createSaved);
+    byte[] hold = context.blobs().get(HOLD_BLOB_NAME);
+    holdMs = hold == null ? 0 : HOLD_CODEC.fromBytes(hold);
     Saved saved = blob.readBlob();
     if (saved != null && saved.position().compareTo(store.getRecoveredPosition()) <= 0) {
       completeTimesMs.putAll(saved.completeTimesMs());
@@ -110,6 +120,26 @@ public final class PartitionStates {
   public long getCompleteTimeMs(int partitionIndex) {
     return Math.max(
         completeTimesMs.getOrDefault(partitionIndex, 0L), store.getWatermarkMs(partitionIndex));
+  }
+
+  /**
+   * Makes the next complete time exceed the current horizon. No member has promised more than that
+   * horizon yet, so the next one includes the directories on which the members run now.
+   */
+  CompletableFuture<Void> holdCompleteTimes() {
+    long horizonMs = context.stamps().getState().horizonMs();
+    if (horizonMs > holdMs || holdWrite.isCompletedExceptionally()) {
+      holdMs = Math.max(holdMs, horizonMs);
+      holdWrite = context.blobs().put(HOLD_BLOB_NAME, HOLD_CODEC.toBytes(holdMs));
+    }
+    return holdWrite;
+  }
+
+  /**
+   * Returns whether a copy must stay at its complete time rather than advance to {@code timeMs}.
+   */
+  public boolean isHeld(long timeMs) {
+    return timeMs <= holdMs;
   }
 
   /** The data must be durable already, and the partition not reset since it was fetched. */
@@ -184,7 +214,7 @@ public final class PartitionStates {
     appliedView = view;
   }
 
-  private void resetPartition(int partitionIndex) {
+  void resetPartition(int partitionIndex) {
     clearTimes(partitionIndex);
     resetPartitions.set(partitionIndex);
     matchedPeers.remove(partitionIndex);

@@ -71,6 +71,7 @@ public final class PartitionSync {
   }
 
   private final RepairContext context;
+  private final OrphanCheck orphanCheck;
   private final Puller recoveryPuller;
   private final Puller routinePuller;
   private final Puller watermarkPuller;
@@ -80,7 +81,8 @@ public final class PartitionSync {
       new EnumMap<>(WorkClass.class);
   private long interruptionExpiryNanos;
 
-  public PartitionSync(RepairContext context) {
+  public PartitionSync(RepairContext context, OrphanCheck orphanCheck) {
+    this.orphanCheck = orphanCheck;
     this.context = context;
     this.recoveryPuller = new Puller(RECOVERY_WINDOW_BYTES);
     this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
@@ -107,9 +109,11 @@ public final class PartitionSync {
       int partitionIndex, NodeId source, SyncOptions options) {
     EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
     Scope scope = options.comparesLeaves() ? Scope.LEAVES : Scope.ALL_BUCKETS;
-    return addGoal(
-        partitionIndex,
-        new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync()));
+    var goal =
+        new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync());
+    return orphanCheck
+        .checkPartition(partitionIndex)
+        .thenCompose(checked -> addGoal(partitionIndex, goal));
   }
 
   /**

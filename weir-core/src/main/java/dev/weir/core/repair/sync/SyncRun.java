@@ -52,9 +52,12 @@ final class SyncRun {
                   .thenApply(
                       result -> {
                         session.checkLocalState();
-                        context
-                            .partitions()
-                            .raiseCompleteTime(partitionIndex, source.completeTimeMs());
+                        if (isBehindWatermark(source)
+                            || !context.partitions().isHeld(source.completeTimeMs())) {
+                          context
+                              .partitions()
+                              .raiseCompleteTime(partitionIndex, source.completeTimeMs());
+                        }
                         context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
                         return createResult(source);
                       });

@@ -42,16 +42,19 @@ public final class SyncSource {
 
   private final RepairContext context;
   private final Store store;
+  private final OrphanCheck orphanCheck;
   private final IntPredicate isCaughtUp;
   private final IntPredicate isCopyLost;
   private final IntPredicate isSynced;
 
   public SyncSource(
       RepairContext context,
+      OrphanCheck orphanCheck,
       IntPredicate isCaughtUp,
       IntPredicate isCopyLost,
       IntPredicate isSynced) {
     this.context = context;
+    this.orphanCheck = orphanCheck;
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
     this.isCopyLost = isCopyLost;
@@ -61,10 +64,20 @@ public final class SyncSource {
   public void start() {
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
-    rpc.registerQuery(SyncProtocol.SCAN, (sender, request) -> scanRange(request));
+    rpc.registerQuery(
+        SyncProtocol.SCAN,
+        (sender, request) ->
+            orphanCheck
+                .checkPartition(request.partitionIndex())
+                .thenCompose(checked -> scanRange(request)));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
     rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
-    rpc.registerQuery(SyncProtocol.FETCH, (sender, request) -> fetchKeys(request));
+    rpc.registerQuery(
+        SyncProtocol.FETCH,
+        (sender, request) ->
+            orphanCheck
+                .checkPartition(request.partitionIndex())
+                .thenCompose(checked -> fetchKeys(request)));
   }
 
   private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {

@@ -140,13 +140,15 @@ public final class Watermarks {
     }
     partitions.raiseWatermark(partitionIndex, watermarkMs);
     long targetMs = getDeliveredMs(view, ownership) / stepMs * stepMs;
-    if (targetMs > completeMs && syncingPartitions.add(partitionIndex)) {
+    if (targetMs > completeMs
+        && !partitions.isHeld(targetMs)
+        && syncingPartitions.add(partitionIndex)) {
       Futures.detachFuture(
           context.loop(),
           syncFromReplicas(ownership)
               .thenRun(
                   () -> {
-                    if (isCurrent(ownership)) {
+                    if (isCurrent(ownership) && !partitions.isHeld(targetMs)) {
                       partitions.raiseCompleteTime(partitionIndex, targetMs);
                     }
                   })

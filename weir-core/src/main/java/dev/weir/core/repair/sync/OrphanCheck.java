@@ -1,0 +1,254 @@
+package dev.weir.core.repair.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
+import dev.weir.core.net.TrafficClass;
+import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.WorkClass;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.Store;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Discards the <i>orphans</i> of a restored directory: writers' values that a replica has never
+ * seen although it is complete beyond their stamps. Such a value was never acknowledged, and its
+ * key may have forgotten the write that replaced it. An intact directory has none.
+ *
+ * <p>Invariant: a process neither syncs a partition nor sends its values before this check. The
+ * replicas that answer {@linkplain PartitionStates#holdCompleteTimes hold their complete times}, so
+ * no value that passes becomes an orphan later.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class OrphanCheck {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OrphanCheck.class);
+  private static final long RETRY_INTERVAL_MS = 250;
+  private static final long HOLD_TIMEOUT_MS = 1_000;
+
+  private static final long DATA_LOSS = -1;
+
+  /** Takes a partition index, and returns its complete time or {@link #DATA_LOSS}. */
+  private static final RpcMethod<Integer, Long> HOLD =
+      RpcMethod.ofJson(62, "repair.hold", TrafficClass.CONTROL, Integer.class, Long.class);
+
+  private final RepairContext context;
+  private final Store store;
+  private final Set<Integer> uncheckedPartitions = new TreeSet<>();
+  private final Map<Integer, CompletableFuture<Void>> runningChecks = new TreeMap<>();
+
+  public OrphanCheck(RepairContext context) {
+    this.context = context;
+    this.store = context.store();
+    uncheckedPartitions.addAll(store.getPartitionsWithData());
+  }
+
+  /** Where {@code hasDataLoss}, an old disk may hold acknowledged writes that this copy lacks. */
+  public void start(IntPredicate hasDataLoss) {
+    context
+        .node()
+        .rpc()
+        .register(HOLD, (sender, index) -> holdPartition(sender, index, hasDataLoss));
+    context.loop().execute(this::checkAllPartitions);
+  }
+
+  /** Completes once the partition has no orphan. Fails if no other replica answers. */
+  CompletableFuture<Void> checkPartition(int partitionIndex) {
+    if (!uncheckedPartitions.contains(partitionIndex)) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> check = runningChecks.get(partitionIndex);
+    if (check == null || check.isDone()) {
+      check =
+          Futures.startAction(() -> runCheck(partitionIndex))
+              .thenRun(() -> uncheckedPartitions.remove(partitionIndex));
+      runningChecks.put(partitionIndex, check);
+    }
+    return check;
+  }
+
+  private void checkAllPartitions() {
+    for (int partitionIndex : List.copyOf(uncheckedPartitions)) {
+      Futures.detachFuture(context.loop(), checkPartition(partitionIndex));
+    }
+    if (!uncheckedPartitions.isEmpty()) {
+      context.loop().scheduleMillis(RETRY_INTERVAL_MS, this::checkAllPartitions);
+    }
+  }
+
+  private CompletableFuture<Long> holdPartition(
+      NodeId sender, int partitionIndex, IntPredicate hasDataLoss) {
+    if (!context.getPlacement(partitionIndex).isReplica(context.node().selfId())) {
+      context.topology().onEpochMismatch(sender);
+      throw new OperationException(
+          "node %s is no replica of partitionIndex=%d"
+              .formatted(context.node().selfId(), partitionIndex));
+    }
+    return context
+        .partitions()
+        .holdCompleteTimes()
+        .thenApply(
+            durable ->
+                hasDataLoss.test(partitionIndex)
+                    ? DATA_LOSS
+                    : context.partitions().getCompleteTimeMs(partitionIndex));
+  }
+
+  private CompletableFuture<Void> runCheck(int partitionIndex) {
+    if (store.getKeyCount(partitionIndex) == 0) {
+      return completedFuture(null);
+    }
+    context.getPlacement(partitionIndex); // Throws until this node has a view.
+    List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
+    return context
+        .node()
+        .rpc()
+        .callAll(replicas, HOLD, partitionIndex, HOLD_TIMEOUT_MS)
+        .thenCompose(
+            timesMs -> {
+              if (timesMs.isEmpty() && !replicas.isEmpty()) {
+                throw new OperationException(
+                    "no other replica of partitionIndex=" + partitionIndex + " answered");
+              }
+              long completeMs = timesMs.values().stream().reduce(0L, Math::max);
+              // A copy that is as complete holds every write that a replica may have forgotten.
+              return timesMs.containsValue(DATA_LOSS)
+                      || completeMs <= context.partitions().getCompleteTimeMs(partitionIndex)
+                  ? completedFuture(null)
+                  : Futures.repeatUntilDone(
+                      context.loop(),
+                      new Search(partitionIndex, List.copyOf(timesMs.keySet()), completeMs)
+                          ::checkNextPage);
+            });
+  }
+
+  /** Compares the versions from this copy's watermark, below which all replicas had them. */
+  private final class Search {
+    private final int partitionIndex;
+    private final List<NodeId> replicas;
+    private final long fromMs;
+    private final long toMs;
+    private final Map<Key, Set<Dot>> orphansByKey = new TreeMap<>();
+    private byte @Nullable [] cursor;
+
+    Search(int partitionIndex, List<NodeId> replicas, long toMs) {
+      this.partitionIndex = partitionIndex;
+      this.replicas = replicas;
+      this.fromMs = store.getWatermarkMs(partitionIndex);
+      this.toMs = toMs;
+    }
+
+    /** Returns whether the page was the last. */
+    CompletableFuture<Boolean> checkNextPage() {
+      return context
+          .scheduler()
+          .submit(
+              WorkClass.CATCH_UP,
+              ScanRange.PAGE_COST_BYTES,
+              () ->
+                  store.scanByTime(
+                      partitionIndex, fromMs, toMs, cursor, ScanRange.MAX_PAGE_KEY_COUNT))
+          .thenCompose(
+              page -> {
+                cursor = page.nextCursor();
+                return findOrphans(page.entries());
+              })
+          .thenCompose(
+              unused ->
+                  cursor == null
+                      ? discardOrphans().thenApply(done -> true)
+                      : completedFuture(false));
+    }
+
+    private CompletableFuture<Void> findOrphans(List<KeyEntry> entries) {
+      if (entries.isEmpty()) {
+        return completedFuture(null);
+      }
+      long costBytes = entries.size() * SyncProtocol.METADATA_COST_BYTES;
+      var request =
+          new KeysRequest(
+              partitionIndex,
+              WorkClass.CATCH_UP,
+              costBytes,
+              entries.stream().map(KeyEntry::key).toList());
+      return Futures.collectResults(
+              replicas.stream()
+                  .map(
+                      replica ->
+                          context
+                              .node()
+                              .rpc()
+                              .call(
+                                  replica,
+                                  SyncProtocol.LOOKUP,
+                                  request,
+                                  SourceWindow.computeTimeoutMs(costBytes)))
+                  .toList())
+          .thenAccept(
+              responses -> {
+                if (responses.stream().anyMatch(it -> it.keyStates().size() != entries.size())) {
+                  throw new OperationException(
+                      "a lookup has the wrong count for keyCount=" + entries.size());
+                }
+                for (int index = 0; index < entries.size(); index++) {
+                  recordOrphans(entries.get(index), index, responses);
+                }
+              });
+    }
+
+    private void recordOrphans(KeyEntry entry, int index, List<LookupResponse> responses) {
+      Set<Dot> dots = new TreeSet<>();
+      for (LookupResponse response : responses) {
+        // The replica may forget a write with a lower bound at any moment.
+        long completeMs = response.state().completeTimeMs();
+        VersionVector vector = response.keyStates().get(index).vector();
+        for (Version version : entry.state().dropPassedVersions(completeMs).versions()) {
+          // A generated dot is replaced only by a context, which lasts as long as its value.
+          if (version.kind() == Version.Kind.VALUE
+              && version.dot().actor().isWriter()
+              && version.timestampMs() < completeMs
+              && !vector.covers(version.withStamp(version.timestampMs(), completeMs))
+              && responses.stream()
+                  .allMatch(it -> it.keyStates().get(index).findVersion(version.dot()) == null)) {
+            dots.add(version.dot());
+          }
+        }
+      }
+      if (!dots.isEmpty()) {
+        orphansByKey.put(entry.key(), dots);
+      }
+    }
+
+    /** The reset makes this copy fetch again what the orphans had replaced. */
+    private CompletableFuture<Void> discardOrphans() {
+      if (orphansByKey.isEmpty()) {
+        return completedFuture(null);
+      }
+      LOGGER.warn(
+          "the data directory is an old one; discarding unacknowledged values of keyCount={} in partitionIndex={}",
+          orphansByKey.size(),
+          partitionIndex);
+      context.partitions().resetPartition(partitionIndex);
+      return store
+          .setWatermarkMs(partitionIndex, 0)
+          .thenCompose(durable -> store.discardVersions(partitionIndex, orphansByKey));
+    }
+  }
+}
