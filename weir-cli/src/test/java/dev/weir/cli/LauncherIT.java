@@ -60,7 +60,21 @@ class LauncherIT {
         .contains("C2 Compiler");
   }
 
-  /** Starts a node, and lists its threads once it listens and one matches {@code awaitedText}. */
+  @Test
+  void givesOnlyForegroundThreadsShortTimeSlice() {
+    List<String> threads = listThreadPolicies("", "a-loop");
+    assumeTrue(threads.contains("has time slices"), "needs JDK 22 and Linux 6.12");
+
+    assertThat(threads)
+        .filteredOn(line -> line.endsWith("slice 300000"))
+        .anyMatch(line -> line.startsWith("a-loop "))
+        .allMatch(line -> line.matches("(a-loop|weir-log|weir-lookup|weir-read) .*"));
+  }
+
+  /**
+   * Starts a node, and lists its threads' policies and time slices once it listens and one matches
+   * {@code awaitedText}.
+   */
   private List<String> listThreadPolicies(String serverOptions, String awaitedText) {
     assumeTrue(Programs.isInstalled("chrt") && Programs.isInstalled("ps"));
     String script =
@@ -71,6 +85,14 @@ class LauncherIT {
           sleep 0.1
         done
         ps -L -o class=,comm= -p $!
+        for task in /proc/$!/task/*; do
+          awk -v name="$(<$task/comm)" '$1 == "se.slice" { print name, "slice", $3 }' $task/sched
+        done
+        java_version=$("$(readlink /proc/$!/exe)" --version | awk 'NR == 1 { print int($2) }')
+        if [ $java_version -ge 22 ] && grep -q se.slice /proc/$!/sched &&
+          printf '6.12\\n%s\\n' "$(uname -r)" | sort -VC; then
+          echo "has time slices"
+        fi
         kill $!
         wait
         """;

@@ -11,6 +11,7 @@ import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.io.ThreadClass;
 import dev.weir.storage.log.CommitWriter;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.PageCache;
@@ -110,12 +111,12 @@ final class StoreResources implements AutoCloseable {
         new PageCache(
             Math.min(MAX_PAGE_BYTES, Integer.highestOneBit(segmentBytes / 8)),
             settings.get(StorageSettings.VALUE_CACHE_MIB) << 20);
-    logWriter = new CommitWriter(files, pages, createExecutor("log", 1), mailbox);
+    logWriter = new CommitWriter(files, pages, createWriteExecutor("log"), mailbox);
     valueThread = createExecutor("values", 1);
     valueWriter = new CommitWriter(files, pages, valueThread, mailbox);
-    lookupThread = createExecutor("lookup", 1);
-    clientReaders = createReadExecutor("read", 4);
-    rangeReaders = createReadExecutor("range", 8);
+    lookupThread = createWriteExecutor("lookup");
+    clientReaders = createReadExecutor("read", 4, ThreadClass.FOREGROUND);
+    rangeReaders = createReadExecutor("range", 8, ThreadClass.NORMAL);
     backgroundReaders = createBackgroundExecutor("scan", 4);
     repairReaders = createBackgroundExecutor("repair", 12);
     checkpointThread = createExecutor("checkpoint", 1);
@@ -130,30 +131,35 @@ final class StoreResources implements AutoCloseable {
   }
 
   private IoExecutor createExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, Thread.NORM_PRIORITY, mailbox, loop::fail);
+    return createExecutor(name, threadCount, ThreadClass.NORMAL, mailbox, loop::fail);
+  }
+
+  private IoExecutor createWriteExecutor(String name) {
+    return createExecutor(name, 1, ThreadClass.FOREGROUND, mailbox, loop::fail);
   }
 
   /** Its tasks change no state, so a bug in one fails that read alone. */
-  private IoExecutor createReadExecutor(String name, int threadCount) {
+  private IoExecutor createReadExecutor(String name, int threadCount, ThreadClass threadClass) {
     return createExecutor(
         name,
         threadCount,
-        Thread.NORM_PRIORITY,
+        threadClass,
         mailbox,
         bug -> loop.reportIfUnexpected("disk " + name, bug));
   }
 
   private IoExecutor createBackgroundExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, Thread.MIN_PRIORITY, backgroundMailbox, loop::fail);
+    return createExecutor(name, threadCount, ThreadClass.BACKGROUND, backgroundMailbox, loop::fail);
   }
 
   private IoExecutor createExecutor(
       String name,
       int threadCount,
-      int priority,
+      ThreadClass threadClass,
       Mailbox completions,
       Consumer<Throwable> bugHandler) {
-    var executor = new IoExecutor("weir-" + name, threadCount, priority, completions, bugHandler);
+    var executor =
+        new IoExecutor("weir-" + name, threadCount, threadClass, completions, bugHandler);
     executors.add(executor);
     return executor;
   }

@@ -5,6 +5,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.logging.DeduplicatingLog;
+import dev.weir.storage.io.ThreadClass;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -88,7 +89,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public NettyEventLoop(String threadName, Settings settings) {
     long maxIntervalNanos = TimeUnit.MICROSECONDS.toNanos(settings.get(BATCH_INTERVAL_US));
     batchingPolicy = new BatchingPolicy(maxIntervalNanos, System.nanoTime());
-    thread = new FastThreadLocalThread(this::runLoop, threadName);
+    thread = new FastThreadLocalThread(ThreadClass.FOREGROUND.wrapTask(this::runLoop), threadName);
     netty = new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory());
     thread.start();
   }

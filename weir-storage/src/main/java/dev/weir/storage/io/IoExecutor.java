@@ -30,18 +30,20 @@ public final class IoExecutor implements AutoCloseable {
   private volatile boolean isClosed;
 
   public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
-    this(name, threadCount, Thread.NORM_PRIORITY, mailbox, bugHandler);
+    this(name, threadCount, ThreadClass.NORMAL, mailbox, bugHandler);
   }
 
   /**
    * Creates an executor whose threads start on demand.
    *
-   * @param priority a {@link Thread} priority, which the launcher maps to a nice value
    * @param bugHandler receives unchecked exceptions of tasks, on the mailbox's owner
    */
-  @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
   public IoExecutor(
-      String name, int threadCount, int priority, Mailbox mailbox, Consumer<Throwable> bugHandler) {
+      String name,
+      int threadCount,
+      ThreadClass threadClass,
+      Mailbox mailbox,
+      Consumer<Throwable> bugHandler) {
     this.mailbox = mailbox;
     this.bugHandler = bugHandler;
     threads =
@@ -52,9 +54,8 @@ public final class IoExecutor implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             task -> {
-              var thread = new Thread(task, name);
+              var thread = new Thread(threadClass.wrapTask(task), name);
               thread.setDaemon(true);
-              thread.setPriority(priority);
               return thread;
             },
             new ThreadPoolExecutor.DiscardPolicy());
