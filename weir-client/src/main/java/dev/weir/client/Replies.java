@@ -68,8 +68,8 @@ final class Replies {
 
   static ClockSample parseClockSample(Reply reply) {
     long[] fields = getElements(reply).stream().mapToLong(Replies::getInteger).toArray();
-    var time = new DirectTime(fields[1], fields[2], fields[3], fields[4]);
-    return new ClockSample(fields[0], time, fields[5] != 0);
+    var time = new DirectTime(fields[1], fields[2], fields[3]);
+    return new ClockSample(fields[0], time, fields[4] != 0);
   }
 
   /** Returns how long the {@code DIRECT.CLOCK} of {@code reply} waited inside the node. */

@@ -160,7 +160,7 @@ final class MockNode {
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
-          output.writeCharSequence("*7\r\n" + ":0\r\n".repeat(7), UTF_8);
+          output.writeCharSequence("*6\r\n" + ":0\r\n".repeat(6), UTF_8);
         } else {
           RespWriter.writeBulkString(output, name);
         }

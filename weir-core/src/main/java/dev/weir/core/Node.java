@@ -8,6 +8,7 @@ import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupReplica;
 import dev.weir.core.context.ExpiryClock;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampTrailer;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.DirectService;
 import dev.weir.core.health.ClockSampler;
@@ -101,6 +102,7 @@ public final class Node {
   }
 
   public void start() {
+    new StampTrailer(context).start();
     topology.start();
     operations.start();
     scheduler.start(this::isFillingBesideQuorum);

@@ -20,7 +20,7 @@ class DirectCommandsTest extends SharedCluster {
   private String createHeader(long sequence, long ttlSeconds) throws IOException {
     long[] sample =
         client.callForList("DIRECT.CLOCK").stream().mapToLong(Long.class::cast).toArray();
-    var time = new DirectTime(sample[1], sample[2], sample[3], sample[4]);
+    var time = new DirectTime(sample[1], sample[2], sample[3]);
     var header = new WriteHeader(0, sequence, ttlSeconds, time, new long[] {sample[0]});
     return new String(header.encode(), ISO_8859_1);
   }

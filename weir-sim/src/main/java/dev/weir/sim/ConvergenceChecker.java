@@ -6,6 +6,7 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +68,7 @@ public final class ConvergenceChecker {
       keys.addAll(heldKeys);
     }
     long nowMs = cluster.getSimulator().getWallClockMillis();
+    ReadTime time = getReadTime(cluster.getHost(placement.replicas().get(0)));
     long watermarkMs =
         placement.replicas().stream()
             .mapToLong(
@@ -77,7 +79,7 @@ public final class ConvergenceChecker {
       List<List<Version>> copies =
           placement.replicas().stream()
               .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
-              .map(state -> listUnexpiredPuts(state.dropPassedVersions(watermarkMs), nowMs))
+              .map(state -> listUnexpiredPuts(state.dropPassedVersions(watermarkMs), nowMs, time))
               .toList();
       if (!copies.stream().allMatch(copies.get(0)::equals)) {
         return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
@@ -86,15 +88,22 @@ public final class ConvergenceChecker {
     return Optional.empty();
   }
 
-  /** Includes a value that was written and freed under fast clocks. */
-  private static List<Version> listUnexpiredPuts(KeyState state, long nowMs) {
+  /** Includes a value that was written under fast or slow clocks. */
+  private static List<Version> listUnexpiredPuts(KeyState state, long nowMs, ReadTime time) {
     return state.versions().stream()
-        .filter(it -> it.kind() != Version.Kind.TOMBSTONE && it.expiresAtMs() > nowMs)
+        .filter(
+            it ->
+                it.kind() != Version.Kind.TOMBSTONE
+                    && (it.expiresAtMs() > nowMs || time.isLive(it)))
         .toList();
   }
 
   /** Replicas collect tombstones and expired versions at different times, so those may differ. */
-  public static List<Version> getLiveVersions(KeyState state, long nowMs) {
-    return state.versions().stream().filter(version -> version.isLive(nowMs)).toList();
+  public static List<Version> getLiveVersions(SimulatedHost host, KeyState state) {
+    return state.versions().stream().filter(getReadTime(host)::isLive).toList();
+  }
+
+  private static ReadTime getReadTime(SimulatedHost host) {
+    return host.getNode().getContext().stamps().getReadTime();
   }
 }

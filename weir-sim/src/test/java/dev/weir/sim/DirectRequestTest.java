@@ -59,36 +59,28 @@ class DirectRequestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1,0,0,0",
-    "-501,0,0,0",
-    "0,1,0,0",
-    "0,0,501,0",
-    "0,0,-501,0",
-    "0,0,0,501",
-    "0,0,0,-501"
-  })
-  void refusesOutlyingTimes(long stampMs, long horizonMs, long maxStampMs, long wallMs) {
+  @CsvSource({"1,0,0", "-501,0,0", "0,1,0", "0,0,501", "0,0,-501"})
+  void refusesOutlyingTimes(long stampMs, long horizonMs, long wallMs) {
     WriteTime now = first.getNode().getContext().stamps().getWriteTime();
 
-    Response<Long> vote = writeWithTimeErrors(stampMs, horizonMs, maxStampMs, wallMs);
+    Response<Long> vote = writeWithTimeErrors(stampMs, horizonMs, wallMs);
 
     assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(first.getNode().getContext().stamps().getWriteTime()).isEqualTo(now);
     cluster.runFor(Duration.ofMillis(20));
     assertThat(getState(first).isEmpty()).isTrue();
-    assertThat(cluster.waitForResponse(writeWithTimeErrors(0, 0, 0, 0)).getResult()).isNotZero();
+    assertThat(cluster.waitForResponse(writeWithTimeErrors(0, 0, 0)).getResult()).isNotZero();
   }
 
   @Test
   void stalledDiskAnswersWithinTwoThirdsOfTheTimeout() {
     first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
 
-    Response<Long> vote = writeWithTimeErrors(0, 0, 0, 0);
+    Response<Long> vote = writeWithTimeErrors(0, 0, 0);
     cluster.runFor(Duration.ofMillis(1_010));
 
     assertThat(vote.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(writeWithTimeErrors(0, 0, 0, 0).getErrorMessage()).contains("disk is slow");
+    assertThat(writeWithTimeErrors(0, 0, 0).getErrorMessage()).contains("disk is slow");
   }
 
   @Test
@@ -174,15 +166,10 @@ class DirectRequestTest {
     return new WriteRequest(Key.of(KEY), value, "w".getBytes(UTF_8), sequence, null, 3_600);
   }
 
-  private Response<Long> writeWithTimeErrors(
-      long stampMs, long horizonMs, long maxStampMs, long wallMs) {
+  private Response<Long> writeWithTimeErrors(long stampMs, long horizonMs, long wallMs) {
     WriteTime now = first.getNode().getContext().stamps().getWriteTime();
     var time =
-        new DirectTime(
-            now.stampMs() + stampMs,
-            now.horizonMs() + horizonMs,
-            now.maxStampMs() + maxStampMs,
-            now.wallMs() + wallMs);
+        new DirectTime(now.stampMs() + stampMs, now.horizonMs() + horizonMs, now.wallMs() + wallMs);
     var vote = new Response<Long>();
     long nowNanos = first.getLoop().getNanos();
     first.getNode().getDirect().write(createRequest(1), time, new long[0], nowNanos, vote);

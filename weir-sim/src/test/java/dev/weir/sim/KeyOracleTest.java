@@ -164,10 +164,12 @@ class KeyOracleTest {
   }
 
   @Test
-  void requiresExpiringValueAgainAfterReadWithWrongClock() {
+  void excusesMissingValueOnlyIfWrongClocksMeasuredAnOutage() {
     acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
     RequestInterval skewedRead = RequestInterval.ofInstant(++nowNanos);
-    skewedRead.recordWallClockError();
+    skewedRead.recordClockFault(RequestInterval.ClockFault.EARLIER_WRONG_WALL_TIME);
+    assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isPresent();
+    skewedRead.recordDowntime(nowNanos);
     assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isEmpty();
     assertThat(checkRead()).get().asString().contains("missing: put a");
   }

@@ -63,7 +63,7 @@ public final class BackupCoordinator {
     }
     WriteTime time = context.stamps().getWriteTime();
     // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordDiscontinuity(time.stampMs() + 1);
+    context.stamps().recordImport();
     long graceMs = context.settings().get(StampClock.GRACE);
     List<KeyEntry> stamped =
         entries.stream()

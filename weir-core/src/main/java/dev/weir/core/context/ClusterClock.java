@@ -39,6 +39,7 @@ public final class ClusterClock {
   /** The newest sample of each host. */
   private long[] sortedOffsetsMs = new long[0];
 
+  private Runnable stepListener = () -> {};
   private long localOffsetMs;
   private long firstSampleMonotonicMs;
 
@@ -55,13 +56,13 @@ public final class ClusterClock {
    * Returns the time from which a write's TTL counts. An unconfirmed clock takes the latest of the
    * known times, so that the write does not expire early.
    */
-  long getWriteMillis(long estimateMs) {
+  long getWriteMillis() {
     long localMs = readHostClock();
     if (hasConfirmingSamples()) {
       return localMs + computeCorrectionMs();
     }
     long peerLeadMs = sortedOffsetsMs.length == 0 ? 0 : sortedOffsetsMs[0] - localOffsetMs;
-    return Math.max(estimateMs, localMs + Math.max(0, peerLeadMs));
+    return localMs + Math.max(0, peerLeadMs);
   }
 
   /** Returns the time up to which a read hides expired values, or 0 with an unconfirmed clock. */
@@ -124,6 +125,15 @@ public final class ClusterClock {
     sortOffsets();
   }
 
+  /** {@code listener} runs at a forward step of the host's clock, which may be a suspension. */
+  void setStepListener(Runnable listener) {
+    stepListener = listener;
+  }
+
+  void detectStep() {
+    readHostClock();
+  }
+
   void suspectSuspension() {
     peerOffsetsMs.clear();
     stalePeers.clear();
@@ -136,6 +146,7 @@ public final class ClusterClock {
     localOffsetMs = localMs - getMonotonicMillis();
     if (localOffsetMs - previousOffsetMs >= MIN_STEP_MS) {
       suspectSuspension();
+      stepListener.run();
     } else if (previousOffsetMs - localOffsetMs >= MIN_STEP_MS) {
       sortOffsets();
     }

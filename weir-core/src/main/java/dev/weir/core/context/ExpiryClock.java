@@ -1,26 +1,22 @@
 package dev.weir.core.context;
 
 import dev.weir.core.store.ExpiryTime;
+import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Tells the store up to which time it may free values. That cannot be undone, so it needs a wall
- * clock that the peers agree with, and follows a forward step only slowly: the stamp clock does not
- * protect a value whose coordinator lagged.
+ * Tells the store up to which time it may free values. That cannot be undone, so the stamp clock
+ * alone must prove it. A wrong wall clock can only delay it.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class ExpiryClock {
   private static final long INTERVAL_MS = 1_000;
-  private static final double MAX_RATE = 1.05;
 
   private final NodeContext context;
 
-  /** Advances at least with monotonic time, so a corrected backward step delays nothing. */
-  private long maxWallMs;
-
-  private long updateNanos;
+  /** The latest wall time that the peers agreed with. */
+  private long wallMs;
 
   public ExpiryClock(NodeContext context) {
     this.context = context;
@@ -28,25 +24,28 @@ public final class ExpiryClock {
 
   public void start() {
     context.loop().scheduleRepeating(INTERVAL_MS, this::updateExpiryTime);
+    context.stamps().setLagListener(this::updateExpiryTime);
   }
 
   private void updateExpiryTime() {
-    if (!context.clock().isVerified() || context.clock().isSkewed()) {
-      return;
+    if (context.clock().isVerified() && !context.clock().isSkewed()) {
+      wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
-    long nowNanos = context.loop().getNanos();
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - updateNanos);
-    long wallMs = context.clock().getMillis();
-    if (maxWallMs == 0) {
-      maxWallMs = wallMs;
-    } else {
-      wallMs = Math.min(wallMs, maxWallMs + (long) (elapsedMs * MAX_RATE));
-      maxWallMs = Math.max(wallMs, maxWallMs + elapsedMs);
+    context.store().setExpiryTime(computeExpiryTime(context.stamps().getLag()));
+  }
+
+  /**
+   * Limiting either time protects the lagging writes, so it limits the one that delays the other
+   * values less. Under correct wall clocks that delays nothing.
+   */
+  private ExpiryTime computeExpiryTime(StampLag lag) {
+    long stampMs = context.stamps().getMillis();
+    if (lag.lagMs() == 0) {
+      return new ExpiryTime(wallMs, stampMs);
     }
-    updateNanos = nowNanos;
-    context
-        .store()
-        .setExpiryTime(
-            new ExpiryTime(wallMs - Version.MAX_CLOCK_SKEW_MS, context.stamps().getMillis()));
+    long maxWallMs = stampMs - lag.lagMs() - lag.writes().maxOffsetMs();
+    return wallMs - maxWallMs < lag.lagMs()
+        ? new ExpiryTime(Math.min(wallMs, maxWallMs), stampMs)
+        : new ExpiryTime(wallMs, stampMs - lag.lagMs());
   }
 }

@@ -42,7 +42,7 @@ public record NodeContext(
         settings,
         loop,
         clock,
-        new StampClock(loop, clock, blobs),
+        new StampClock(loop, settings, clock, blobs),
         network,
         messenger,
         rpc,

@@ -2,15 +2,24 @@ package dev.weir.core.context;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.Bounds;
+import dev.weir.core.version.Downtime;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stamps writes, and decides which stamps this node accepts. The clock advances with monotonic
@@ -28,52 +37,64 @@ public final class StampClock {
   public static final Setting<Long> GRACE =
       Setting.ofLong("tombstone.grace_ms", Bounds.DEFAULT_GRACE_MS, 5_000, 365L * 24 * 3_600_000);
 
+  /**
+   * Whether reads count the {@link Downtime}. Without it no wall-clock error hides a live value,
+   * but every outage of all nodes prolongs the TTLs (journal/ttl-invariant.md).
+   */
+  public static final Setting<Boolean> COUNT_DOWNTIME =
+      Setting.ofBoolean("ttl.count_downtime", true);
+
   /** Exceeds a write's deadline, so that a floor refuses no write that is merely in flight. */
   public static final long FLOOR_LAG_MS = 2_500;
 
-  /** Exceeds the interval between two saves, by which a restart can set the clock back. */
-  private static final long MAX_UNSAVED_MS = 15_000;
-
   private static final String BLOB_NAME = "stamp-clock";
+  private static final int RANDOM_ID_BITS = 20;
 
   private final EventLoop loop;
   private final ClusterClock wallClock;
   private final BlobStore blobs;
+  private final long graceMs;
+  private final boolean countsDowntime;
+  private final LagTracker lags;
+  private final DowntimeTracker downtimes;
+  private Runnable lagListener = () -> {};
 
   /** The clock's value at {@link #baseNanos}, or 0 until it starts. */
   private long baseMs;
 
   private long baseNanos;
   private long horizonMs;
-  private long stampFloorMs;
   private long horizonFloorMs;
-  private long wallOffsetMs;
-  private long continuousSinceMs;
-  private long discontinuityOffsetMs;
+  private boolean hasHeardFromPeer;
 
-  /**
-   * Whether the clock resumed from disk, here or on a peer, and has not been compared with all
-   * members since.
-   */
-  private boolean mayHaveStopped;
+  /** The clock after it last started, resumed or jumped. Only all members together pass it. */
+  private long timelineStartMs;
 
-  /** The clock after this process first heard from a peer. Only all members together pass it. */
-  private long firstContactMs = Long.MAX_VALUE;
+  /** The nodes whose clocks have been sampled since then. */
+  private final Set<NodeId> sampledNodes = new HashSet<>();
 
-  StampClock(EventLoop loop, ClusterClock wallClock, BlobStore blobs) {
+  private Timeline savedTimeline;
+
+  /** The first save that has the present unconfirmed writes and lag. */
+  private CompletableFuture<?> timelineSave = CompletableFuture.completedFuture(null);
+
+  StampClock(EventLoop loop, Settings settings, ClusterClock wallClock, BlobStore blobs) {
     this.loop = loop;
     this.wallClock = wallClock;
     this.blobs = blobs;
+    graceMs = settings.get(GRACE);
+    countsDowntime = settings.get(COUNT_DOWNTIME);
     byte[] bytes = blobs.get(BLOB_NAME);
-    StampState saved = bytes == null ? StampState.NOT_STARTED : StampState.CODEC.fromBytes(bytes);
+    StampState saved =
+        bytes == null ? StampState.NOT_STARTED : StampState.BLOB_CODEC.fromBytes(bytes);
     setMillis(saved.stampMs());
-    stampFloorMs = saved.stampMs() - FLOOR_LAG_MS;
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
-    wallOffsetMs = saved.wallOffsetMs();
-    continuousSinceMs = saved.continuousSinceMs();
-    discontinuityOffsetMs = saved.discontinuityOffsetMs();
-    mayHaveStopped = isStarted();
+    savedTimeline = saved.timeline();
+    lags = new LagTracker(savedTimeline);
+    downtimes = new DowntimeTracker(wallClock, saved.downtime());
+    lags.startTimeline(createTimelineId());
+    wallClock.setStepListener(() -> lags.startTimeline(createTimelineId()));
   }
 
   public boolean isStarted() {
@@ -82,19 +103,14 @@ public final class StampClock {
 
   /** Returns whether this process has adopted a peer's state, which replaces an old disk's. */
   public boolean hasHeardFromPeer() {
-    return firstContactMs != Long.MAX_VALUE;
+    return hasHeardFromPeer;
   }
 
-  public boolean mayHaveStopped() {
-    return mayHaveStopped;
-  }
-
-  /**
-   * Records that a peer's clock {@link #mayHaveStopped()}. A process that started with an empty
-   * disk adopts that clock's lag, so it must detect the outage too.
-   */
-  public void suspectOutage() {
-    mayHaveStopped |= horizonMs <= firstContactMs;
+  /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
+  public boolean isTimelineNew() {
+    return isStarted()
+        && !lags.isConfirmed()
+        && getMillis() - timelineStartMs < LagTracker.TOLERANCE_MS;
   }
 
   /** Returns 0 until the clock has started. */
@@ -102,96 +118,149 @@ public final class StampClock {
     return isStarted() ? baseMs + NANOSECONDS.toMillis(loop.getNanos() - baseNanos) : 0;
   }
 
-  /**
-   * A clock that resumed without contact to the others lags by the outage; wall time does not. The
-   * offset between them may date from fast wall clocks, so when it no longer fits, the cluster's
-   * initial offset of 0 counts too. A bound that is too low would shorten the TTL.
-   */
+  public StampLag getLag() {
+    return lags.getLag();
+  }
+
+  /** {@code listener} runs when the lag has grown, before any write that it covers arrives. */
+  void setLagListener(Runnable listener) {
+    lagListener = listener;
+  }
+
   public WriteTime getWriteTime() {
-    long stampMs = getMillis();
-    long wallMs = wallClock.getWriteMillis(stampMs - wallOffsetMs);
-    boolean isOffsetCurrent =
-        Math.abs(wallMs + wallOffsetMs - stampMs) <= Version.MAX_CLOCK_SKEW_MS;
-    long offsetMs = isOffsetCurrent ? wallOffsetMs : Math.max(0, wallOffsetMs);
-    return new WriteTime(stampMs, horizonMs, Math.max(stampMs, wallMs + offsetMs), wallMs);
+    return new WriteTime(getMillis(), horizonMs, wallClock.getWriteMillis());
   }
 
-  /** With an unconfirmed wall clock, no value counts as expired. */
+  /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
-    detectOutage();
-    long wallMs = wallClock.getExpiryCutoffMillis();
-    return hasHeardFromPeer()
-        ? new ReadTime(wallMs, getMillis(), continuousSinceMs, getMillis() - discontinuityOffsetMs)
-        : ReadTime.ofWallTime(wallMs);
+    long stampMs = getMillis();
+    return new ReadTime(
+        wallClock.getExpiryCutoffMillis(),
+        stampMs,
+        lags.getLag(),
+        countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE);
   }
 
-  /** Records that a version stamped below {@code stampMs} may be older than its stamp says. */
-  public void recordDiscontinuity(long stampMs) {
-    recordDiscontinuity(Math.max(stampMs, continuousSinceMs), getMillis() - wallClock.getMillis());
-  }
-
-  /** Of two records of one discontinuity, that with the later wall time counts. */
-  private void recordDiscontinuity(long stampMs, long offsetMs) {
-    if (stampMs > continuousSinceMs
-        || (stampMs == continuousSinceMs && offsetMs < discontinuityOffsetMs)) {
-      continuousSinceMs = stampMs;
-      discontinuityOffsetMs = offsetMs;
-    }
+  /** Records that the versions stamped so far may be restored, and so older than their stamps. */
+  public void recordImport() {
+    downtimes.recordImport(getMillis());
   }
 
   public StampState getState() {
+    wallClock.detectStep();
     return new StampState(
         getMillis(),
         horizonMs,
         horizonFloorMs,
-        wallOffsetMs,
-        continuousSinceMs,
-        discontinuityOffsetMs);
+        lags.getTimeline(),
+        downtimes.getRecorded(),
+        downtimes.mayHaveStopped());
+  }
+
+  /** Returns the state if it must precede every message, because stamps may lag; or else null. */
+  @Nullable StampState getStateIfLagging() {
+    return isStarted() && (!lags.isConfirmed() || lags.getLag().lagMs() != 0) ? getState() : null;
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
   public boolean tryAcceptWrite(long writeStampMs, long writeHorizonMs) {
-    if (writeStampMs < Math.max(stampFloorMs, horizonMs) || writeHorizonMs < horizonFloorMs) {
+    long leadMs = writeStampMs - getMillis();
+    if (leadMs < -FLOOR_LAG_MS || writeStampMs < horizonMs || writeHorizonMs < horizonFloorMs) {
       return false;
     }
-    if (isStarted()) {
-      raiseClock(writeStampMs);
+    // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
+    if (isStarted() && (leadMs <= LagTracker.TOLERANCE_MS || !lags.hasUnconfirmedWrites())) {
+      raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id());
       raiseHorizon(writeHorizonMs);
     }
     return true;
   }
 
-  /** Starts the clock if necessary. No time falls. */
-  public void adoptState(StampState state) {
+  /** Returns what must complete before an accepted write is acknowledged, or null. */
+  public @Nullable CompletableFuture<?> trackWrite(Version version) {
+    // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
+    if (!lags.tracksWrites() || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
+      return null;
+    }
+    long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
+    if (boundMs == Bounds.PERMANENT) {
+      return null;
+    }
+    lags.recordWrite(version, boundMs);
+    return hasUnsavedWrites() || timelineSave.isCompletedExceptionally()
+        ? saveState()
+        : timelineSave;
+  }
+
+  /**
+   * Starts the clock if necessary. No time falls.
+   *
+   * @return false if the sender's versions must not be used yet, because their lag is unknown
+   */
+  public boolean adoptState(StampState state) {
+    if (state.stampMs() == 0) {
+      return true;
+    }
+    wallClock.detectStep();
+    StampLag previousLag = lags.getLag();
+    long leadMs = state.stampMs() - getMillis();
+    if (state.horizonMs() > getMillis()) {
+      lags.dropUnconfirmedWrites();
+    }
+    raiseClock(state.stampMs(), leadMs, state.timeline().id());
+    raiseHorizon(state.horizonMs());
+    raiseHorizonFloor(state.horizonFloorMs());
+    downtimes.adoptState(state);
+    boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, horizonMs);
+    if (!lags.getLag().equals(previousLag)) {
+      lagListener.run();
+    }
+    // The process may end before its first periodic save. A restart of all nodes would then start
+    // from wall time again, or set the clock back by more than the interval between two saves.
+    if (!hasHeardFromPeer) {
+      hasHeardFromPeer = true;
+      Futures.detachFuture(loop, saveState());
+    }
+    saveIfChanged();
+    return isLagKnown;
+  }
+
+  /**
+   * Compares the clock with the adopted {@code state} of {@code peer}, which is at most one round
+   * trip old. A confirmed peer confirms it, and so do all other members together.
+   */
+  public void recordSample(NodeId peer, StampState state, Predicate<Set<NodeId>> coversMembers) {
     if (state.stampMs() == 0) {
       return;
     }
-    boolean isFirstContact = !hasHeardFromPeer();
-    if (!isStarted()) {
-      setMillis(state.stampMs());
-      wallOffsetMs = state.wallOffsetMs();
+    downtimes.measureOutage(getMillis());
+    if (getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS) {
+      lags.joinTimeline(state.timeline());
     }
-    raiseClock(state.stampMs());
-    firstContactMs = Math.min(firstContactMs, getMillis());
-    recordDiscontinuity(state.continuousSinceMs(), state.discontinuityOffsetMs());
-    raiseHorizon(state.horizonMs());
-    raiseHorizonFloor(state.horizonFloorMs());
-    if (isFirstContact) {
-      // The process may end before its first periodic save. A restart of all nodes would then start
-      // from wall time again, or set the clock back by more than MAX_UNSAVED_MS.
+    sampledNodes.add(peer);
+    if (coversMembers.test(sampledNodes)) {
+      confirmClock();
+    }
+    saveIfChanged();
+  }
+
+  private void confirmClock() {
+    lags.confirmClock();
+    downtimes.confirmOutage();
+  }
+
+  private void saveIfChanged() {
+    if (hasUnsavedWrites()) {
       Futures.detachFuture(loop, saveState());
     }
   }
 
-  /** {@code timeMs} is at most the stamp floor that each member has saved. */
-  public void raiseHorizon(long timeMs) {
-    if (timeMs > horizonMs) {
-      horizonMs = timeMs;
-      if (timeMs > firstContactMs && wallClock.isConfirmed()) {
-        detectOutage();
-        mayHaveStopped = false;
-        wallOffsetMs = getMillis() - wallClock.getMillis();
-      }
+  /** {@code timeMs} is at most the stamp floor that each member has saved and reported. */
+  public void recordClusterFloor(long timeMs) {
+    wallClock.detectStep();
+    raiseHorizon(Math.min(timeMs, getMillis()));
+    if (timeMs > timelineStartMs) {
+      confirmClock();
     }
   }
 
@@ -200,31 +269,49 @@ public final class StampClock {
     horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, horizonMs));
   }
 
-  /** Raises the stamp floor to {@link #FLOOR_LAG_MS} ago, and returns the state once durable. */
+  /** Returns the state once it is durable. */
   public CompletableFuture<StampState> saveState() {
     StampState state = getState();
-    stampFloorMs = state.stampMs() - FLOOR_LAG_MS;
-    return blobs.put(BLOB_NAME, StampState.CODEC.toBytes(state)).thenApply(durable -> state);
+    CompletableFuture<Void> save = blobs.put(BLOB_NAME, StampState.BLOB_CODEC.toBytes(state));
+    if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
+      timelineSave = save;
+    }
+    savedTimeline = state.timeline();
+    return save.thenApply(durable -> state);
   }
 
-  /** The clock has missed time if it still lags although it has adopted a peer's. */
-  private void detectOutage() {
-    if (mayHaveStopped
-        && hasHeardFromPeer()
-        && wallClock.isConfirmed()
-        && wallClock.getMillis() + wallOffsetMs - getMillis() > Version.MAX_CLOCK_SKEW_MS) {
-      recordDiscontinuity(firstContactMs + MAX_UNSAVED_MS);
+  private boolean hasUnsavedWrites() {
+    Timeline timeline = lags.getTimeline();
+    return !timeline.lag().equals(savedTimeline.lag())
+        || ((timeline.hasUnconfirmedWrites() || savedTimeline.hasUnconfirmedWrites())
+            && !Objects.equals(timeline.unconfirmed(), savedTimeline.unconfirmed()));
+  }
+
+  private void raiseHorizon(long timeMs) {
+    if (timeMs > horizonMs) {
+      horizonMs = timeMs;
+      lags.dropPassedLag(timeMs);
     }
   }
 
-  private void raiseClock(long timeMs) {
-    long lagMs = timeMs - getMillis();
-    if (lagMs > 0) {
+  private void raiseClock(long timeMs, long leadMs, long peerTimelineId) {
+    if (leadMs > 0) {
       setMillis(timeMs);
     }
-    if (lagMs > Version.MAX_CLOCK_SKEW_MS) {
+    if (leadMs > LagTracker.TOLERANCE_MS) {
+      lags.recordJump(leadMs, peerTimelineId, createTimelineId());
+      downtimes.discardMeasurement();
+    }
+    if (leadMs > Version.MAX_CLOCK_SKEW_MS) {
       wallClock.suspectSuspension();
     }
+  }
+
+  /** An older timeline has a lower id. */
+  private long createTimelineId() {
+    timelineStartMs = getMillis();
+    sampledNodes.clear();
+    return (timelineStartMs << RANDOM_ID_BITS) + 1 + loop.getRandom().nextInt(1 << RANDOM_ID_BITS);
   }
 
   private void setMillis(long timeMs) {

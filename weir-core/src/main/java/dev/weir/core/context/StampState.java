@@ -1,23 +1,77 @@
 package dev.weir.core.context;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.version.Downtime;
+import java.util.Objects;
 
 /**
- * What one node's {@link StampClock} tells another's. It stays true however late it arrives.
+ * What one node's {@link StampClock} tells another's. Its times stay true however late it arrives.
  *
  * @param stampMs 0 if the clock has not started
  * @param horizonFloorMs the least horizon of a write that the node accepts
- * @param wallOffsetMs stamp minus wall time, when the clock was last known to be the cluster's
- * @param continuousSinceMs see {@link dev.weir.core.version.ReadTime}
- * @param discontinuityOffsetMs stamp minus wall time, when that discontinuity was recorded
+ * @param mayHaveStopped whether all nodes may have been down, for a time not yet in {@code
+ *     downtime}
  */
 public record StampState(
     long stampMs,
     long horizonMs,
     long horizonFloorMs,
-    long wallOffsetMs,
-    long continuousSinceMs,
-    long discontinuityOffsetMs) {
-  public static final StampState NOT_STARTED = new StampState(0, 0, 0, 0, 0, 0);
-  public static final Codec<StampState> CODEC = Codec.json(StampState.class);
+    Timeline timeline,
+    Downtime downtime,
+    boolean mayHaveStopped) {
+  public static final StampState NOT_STARTED =
+      new StampState(0, 0, 0, Timeline.INITIAL, Downtime.NONE, true);
+
+  public static final Codec<StampState> CODEC =
+      Codec.of(
+          (state, output) -> {
+            output.writeLong(state.stampMs).writeLong(state.horizonMs);
+            Timeline.CODEC.encode(state.timeline, output.writeLong(state.horizonFloorMs));
+            Downtime.CODEC.encode(state.downtime, output);
+            output.writeBoolean(state.mayHaveStopped);
+          },
+          input ->
+              new StampState(
+                  input.readLong(),
+                  input.readLong(),
+                  input.readLong(),
+                  Timeline.CODEC.decode(input),
+                  Downtime.CODEC.decode(input),
+                  input.readBoolean()));
+
+  /** The form on disk. */
+  public static final Codec<StampState> BLOB_CODEC =
+      Codec.json(
+          JsonMapper.builder()
+              .disable(MapperFeature.USE_ANNOTATIONS)
+              .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .build(),
+          StampState.class);
+
+  /** A blob may omit both records. */
+  public StampState {
+    timeline = Objects.requireNonNullElse(timeline, Timeline.INITIAL);
+    downtime = Objects.requireNonNullElse(downtime, Downtime.NONE);
+  }
+
+  /** Returns the state from which a cluster's first clock starts. */
+  public static StampState createInitial(long stampMs, long horizonMs, Downtime downtime) {
+    return new StampState(stampMs, horizonMs, horizonMs, Timeline.INITIAL, downtime, false);
+  }
+
+  /** The form inside JSON messages, which is a quarter of the size. */
+  @JsonValue
+  byte[] encode() {
+    return CODEC.toBytes(this);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static StampState decode(byte[] bytes) {
+    return CODEC.fromBytes(bytes);
+  }
 }

@@ -96,7 +96,7 @@ final class DeltaFactory {
     }
     KeyState delta =
         KeyState.ofWrite(
-            version, Bounds.computeBoundMs(version, time.maxStampMs(), graceMs), replaced);
+            version, Bounds.computeBoundMs(version, time.stampMs(), graceMs), replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {
       throw createContextRefusal();

@@ -66,7 +66,7 @@ public final class DirectService {
       return;
     }
     WriteTime now = context.stamps().getWriteTime();
-    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.maxStampMs(), now.wallMs());
+    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
     callback.onSuccess(new ClockSample(hashNode(context.selfId()), time, isCooledDown()));
   }
 
@@ -159,13 +159,12 @@ public final class DirectService {
         time.stampMs() <= now.stampMs()
             && time.horizonMs() <= now.horizonMs()
             && isNear(time.stampMs(), now.stampMs())
-            && isNear(time.maxStampMs(), now.maxStampMs())
             && isNear(time.wallMs(), now.wallMs())
             && context.stamps().tryAcceptWrite(time.stampMs(), time.horizonMs());
     if (!isAccepted) {
       throw createRefusal("the write has " + time + ", and the node has " + now);
     }
-    return new WriteTime(time.stampMs(), time.horizonMs(), time.maxStampMs(), time.wallMs());
+    return new WriteTime(time.stampMs(), time.horizonMs(), time.wallMs());
   }
 
   private static boolean isNear(long timeMs, long ownTimeMs) {

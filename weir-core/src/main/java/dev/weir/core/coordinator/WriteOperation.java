@@ -109,7 +109,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     long horizonMs = delta.versions().get(0).horizonMs();
     if (possibleCopyCount > 0
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
-      time = new WriteTime(time.stampMs(), horizonMs, time.maxStampMs(), time.wallMs());
+      time = new WriteTime(time.stampMs(), horizonMs, time.wallMs());
     } else if (possibleCopyCount > 0 && Objects.requireNonNull(request).writer() == null) {
       // It would need a new dot, which a context that saw a stored copy does not replace.
       if (!hasPendingAttempt()) {

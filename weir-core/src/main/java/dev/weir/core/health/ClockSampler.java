@@ -16,6 +16,8 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Downtime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,14 +31,14 @@ import java.util.concurrent.CompletableFuture;
  * Feeds {@link ClusterClock} with other nodes' wall clocks. It asks for them, because only a round
  * trip bounds a sample's age: a one-way message may have waited in a queue for any time.
  *
- * <p>The answers also carry the peers' {@link StampClock}. That clock starts from wall time only if
- * two replicas find that neither has one, as in a new cluster or after an upgrade from format 1.
+ * <p>The answers also carry the peers' {@link StampClock}. That clock is started only if two
+ * replicas find that neither has one: from wall time in a new cluster, and from the latest
+ * timestamp after an upgrade from format 1.
  *
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  record Sample(
-      long wallClockMs, StampState stamps, boolean mayHaveStopped, long format1WatermarkMs) {}
+  record Sample(long wallClockMs, StampState stamps, long format1WatermarkMs, long format1TimeMs) {}
 
   /** The request's value is unused. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
@@ -49,6 +51,9 @@ public final class ClockSampler {
   /** A node with few or no partitions still needs enough samples for a median. */
   private static final int MIN_SOURCE_COUNT = 8;
 
+  /** How far the timestamps of format 1 can exceed the start of their latest time bucket. */
+  private static final long MAX_FORMAT_1_LEAD_MS = HashTree.BUCKET_WIDTH_MS;
+
   private final NodeContext context;
   private final EventLoop loop;
   private final Topology topology;
@@ -60,6 +65,9 @@ public final class ClockSampler {
 
   /** The sources whose latest request, sent with a view, has ended; true if it was answered. */
   private final Map<NodeId, Boolean> answersBySource = new HashMap<>();
+
+  /** The latest timestamp known to be in a directory without a stamp clock, or 0. */
+  private long format1TimeMs;
 
   private long tickCount;
 
@@ -76,6 +84,18 @@ public final class ClockSampler {
   }
 
   public void start() {
+    Futures.detachFuture(
+        loop,
+        format1Guard
+            .readLatestTimestamp(topology.getView())
+            .thenAccept(
+                timeMs -> {
+                  format1TimeMs = timeMs;
+                  startSampling();
+                }));
+  }
+
+  private void startSampling() {
     context
         .rpc()
         .register(
@@ -101,8 +121,8 @@ public final class ClockSampler {
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getState() : StampState.NOT_STARTED,
-        context.stamps().mayHaveStopped(),
-        format1Guard.getClusterWatermarkMs());
+        format1Guard.getClusterWatermarkMs(),
+        format1TimeMs);
   }
 
   private void handlePeerIdentified(NodeId peer) {
@@ -124,6 +144,7 @@ public final class ClockSampler {
 
   private void sampleIfUnverified() {
     if (!context.clock().isVerified()
+        || context.stamps().isTimelineNew()
         || (topology.getView() != null && !context.stamps().isStarted())) {
       sampleSources();
     }
@@ -197,15 +218,21 @@ public final class ClockSampler {
 
   private void recordSample(NodeId source, Sample sample, long sentNanos, long sentWallClockMs) {
     context.stamps().adoptState(sample.stamps());
-    if (sample.mayHaveStopped()) {
-      context.stamps().suspectOutage();
-    }
+    format1TimeMs = Math.max(format1TimeMs, sample.format1TimeMs());
     // After a pause, a response can run before its overdue timeout. Only wall time shows a
     // suspension.
     long roundTripMs = NANOSECONDS.toMillis(loop.getNanos() - sentNanos);
     if (Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
+      context.stamps().recordSample(source, sample.stamps(), this::includesOtherMembers);
     }
+  }
+
+  private boolean includesOtherMembers(Set<NodeId> nodes) {
+    ClusterView view = topology.getView();
+    return view != null
+        && view.getMemberList().getSortedUnbannedIds().stream()
+            .allMatch(member -> member.equals(context.selfId()) || nodes.contains(member));
   }
 
   private void startFirstStampClock() {
@@ -220,13 +247,17 @@ public final class ClockSampler {
     long watermarkMs = format1Guard.getClusterWatermarkMs();
     // In format 1, every watermark was at least the grace period behind the timestamps.
     long graceMs = context.settings().get(StampClock.GRACE);
-    long stampMs = Math.max(wallMs, watermarkMs + graceMs);
-    long horizonMs = watermarkMs == 0 ? 0 : stampMs - graceMs;
+    long dataTimeMs = Math.max(format1TimeMs, watermarkMs == 0 ? 0 : watermarkMs + graceMs);
+    // Starting from a fast wall clock would end the TTLs of format 1 early.
+    long stampMs =
+        dataTimeMs == 0 ? wallMs : Math.max(Math.min(wallMs, dataTimeMs), watermarkMs + graceMs);
+    long importEndMs = stampMs + MAX_FORMAT_1_LEAD_MS;
+    Downtime downtime =
+        dataTimeMs == 0 ? Downtime.NONE : new Downtime(importEndMs, stampMs - wallMs, importEndMs);
     context
         .stamps()
         .adoptState(
-            new StampState(
-                stampMs, horizonMs, horizonMs, stampMs - wallMs, stampMs, stampMs - wallMs));
+            StampState.createInitial(stampMs, watermarkMs == 0 ? 0 : stampMs - graceMs, downtime));
   }
 
   private boolean isReplica(NodeId node) {

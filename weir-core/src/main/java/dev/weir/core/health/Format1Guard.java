@@ -5,6 +5,9 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.tree.HashTree;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,27 @@ final class Format1Guard {
   /** Returns the highest watermark that any node is known to have reached in format 1. */
   long getClusterWatermarkMs() {
     return clusterWatermarkMs;
+  }
+
+  /** Returns a time just below the latest timestamp in a directory without a stamp clock, or 0. */
+  CompletableFuture<Long> readLatestTimestamp(@Nullable ClusterView view) {
+    if (view == null || context.stamps().isStarted()) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    List<CompletableFuture<Long>> reads =
+        view.getOwnedPartitions(context.selfId()).stream()
+            .map(index -> context.store().readTree(index, Format1Guard::findLatestTimestamp))
+            .toList();
+    return Futures.collectResults(reads)
+        .thenApply(timesMs -> timesMs.stream().reduce(0L, Math::max));
+  }
+
+  private static long findLatestTimestamp(HashTree tree) {
+    return tree.listBuckets(0, -1).stream()
+        .filter(bucket -> bucket.versionCount() > 0)
+        .mapToLong(BucketDigest::startMs)
+        .max()
+        .orElse(0);
   }
 
   /** Returns false if it has stopped the node. */

@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends typed messages and dispatches received ones to their handlers.
  *
- * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body,
- * CRC-32C of all that (4 bytes). The TCP checksum misses some damage, and handlers trust what they
- * receive.
+ * <p>Frame layout: type id (1 byte), cluster id (8 bytes, 0 before the sender has joined), body, an
+ * optional {@link FrameTrailer}, CRC-32C of all that (4 bytes). The TCP checksum misses some
+ * damage, and handlers trust what they receive.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -40,6 +40,7 @@ public final class Messenger {
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private IntPredicate sendFilter = id -> true;
   private IntPredicate receiveFilter = id -> true;
+  private @Nullable FrameTrailer trailer;
   private long clusterId;
   private long foreignFrameCount;
   private long malformedFrameCount;
@@ -64,6 +65,10 @@ public final class Messenger {
   public void setFilters(IntPredicate sendFilter, IntPredicate receiveFilter) {
     this.sendFilter = sendFilter;
     this.receiveFilter = receiveFilter;
+  }
+
+  public void setTrailer(FrameTrailer trailer) {
+    this.trailer = trailer;
   }
 
   public <M> void register(MessageType<M> type, BiConsumer<NodeId, M> handler) {
@@ -96,6 +101,9 @@ public final class Messenger {
             output -> {
               int startIndex = output.writerIndex();
               type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
+              if (trailer != null) {
+                trailer.writeTrailer(output);
+              }
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });
   }
@@ -165,6 +173,9 @@ public final class Messenger {
     M message;
     try {
       message = route.type().codec().decode(body);
+      if (body.isReadable() && trailer != null && !trailer.handleTrailer(sender, body)) {
+        return;
+      }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       recordMalformedFrame(sender, "message id=" + route.type().id() + ": " + e.getClass());
       return;

@@ -86,6 +86,10 @@ final class RangeOperation {
   }
 
   private CompletableFuture<RangeResult> addScan(QuorumScan.Result scan) {
+    if (!time.lag().merge(context.stamps().getLag()).equals(time.lag())) {
+      throw new RangeException(
+          ErrorCode.UNAVAILABLE, "a replica reported a lag of its stamp clock; retry the request");
+    }
     for (KeyEntry entry : scan.page().entries()) {
       if (counter.isFull()) {
         return finishAt(entries.get(entries.size() - 1).key());

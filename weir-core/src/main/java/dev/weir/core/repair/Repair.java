@@ -32,7 +32,7 @@ import java.util.function.Predicate;
  */
 public final class Repair {
   public static final List<Setting<?>> SETTINGS =
-      List.of(StampClock.GRACE, Exchange.FAR_BEHIND_KEY_COUNT);
+      List.of(StampClock.GRACE, StampClock.COUNT_DOWNTIME, Exchange.FAR_BEHIND_KEY_COUNT);
 
   private final RepairContext context;
   private final OrphanCheck orphanCheck;

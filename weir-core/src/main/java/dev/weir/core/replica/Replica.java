@@ -13,6 +13,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
@@ -142,6 +143,7 @@ public final class Replica {
     hintWriteCount += isOwner ? 0 : 1;
     long valueBytes = delta.getValueBytes();
     long startNanos = context.loop().getNanos();
+    CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
     context
         .store()
         .apply(
@@ -152,7 +154,15 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              callback.accept(result);
+              if (clockSave == null) {
+                callback.accept(result);
+              } else {
+                Futures.handleOutcome(
+                    context.loop(),
+                    clockSave,
+                    saved -> callback.accept(result),
+                    failure -> callback.accept(ApplyResult.FAILED));
+              }
             });
   }
 

@@ -20,21 +20,15 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
   public static final Codec<PageLimit> CODEC =
       Codec.of(
           (limit, output) ->
-              output
-                  .writeInt(limit.keyCount)
-                  .writeInt(limit.liveKeyCount)
-                  .writeInt(limit.byteCount)
-                  .writeLong(limit.time.wallMs())
-                  .writeLong(limit.time.stampMs())
-                  .writeLong(limit.time.continuousSinceMs())
-                  .writeLong(limit.time.projectedWallMs()),
+              ReadTime.CODEC.encode(
+                  limit.time,
+                  output
+                      .writeInt(limit.keyCount)
+                      .writeInt(limit.liveKeyCount)
+                      .writeInt(limit.byteCount)),
           input ->
               new PageLimit(
-                  input.readInt(),
-                  input.readInt(),
-                  input.readInt(),
-                  new ReadTime(
-                      input.readLong(), input.readLong(), input.readLong(), input.readLong())));
+                  input.readInt(), input.readInt(), input.readInt(), ReadTime.CODEC.decode(input)));
 
   private static final int METADATA_BYTES_PER_ACTOR = 64;
   private static final int MAX_METADATA_PAGE_BYTES = 2 << 20;

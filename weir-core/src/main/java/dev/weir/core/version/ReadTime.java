@@ -1,23 +1,43 @@
 package dev.weir.core.version;
 
+import dev.weir.core.codec.Codec;
+
 /**
- * Decides which values a read shows. A value expires when both clocks agree, so a step of the wall
- * clocks hides none early.
- *
- * @param continuousSinceMs the stamp clock understates the age of a version with a lower stamp
- * @param projectedWallMs the wall time of that discontinuity, plus the stamp clock's advance since
+ * Decides which values a read shows. A value expires when the stamp clock proves that its TTL has
+ * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime}.
  */
-public record ReadTime(long wallMs, long stampMs, long continuousSinceMs, long projectedWallMs) {
+public record ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
+  public static final Codec<ReadTime> CODEC =
+      Codec.of(
+          (time, output) -> {
+            output.writeLong(time.wallMs).writeLong(time.stampMs);
+            StampLag.CODEC.encode(time.lag, output);
+            Downtime.CODEC.encode(time.downtime, output);
+          },
+          input ->
+              new ReadTime(
+                  input.readLong(),
+                  input.readLong(),
+                  StampLag.CODEC.decode(input),
+                  Downtime.CODEC.decode(input)));
+
+  /** A monotonic clock runs fast while its host is slewed, which chrony limits to a twelfth. */
+  private static final int TTL_PER_MAX_DELAY = 8;
+
   public static ReadTime ofWallTime(long wallMs) {
-    return new ReadTime(wallMs, 0, Long.MAX_VALUE, wallMs);
+    return new ReadTime(
+        wallMs, 0, StampLag.NONE, new Downtime(Long.MAX_VALUE, -wallMs, Long.MAX_VALUE));
   }
 
   public boolean isLive(Version version) {
-    return version.isLive(wallMs)
-        || (version.kind() == Version.Kind.VALUE
-            && (version.timestampMs() >= continuousSinceMs
-                || version.expiresAtMs() - Version.MAX_CLOCK_SKEW_MS > projectedWallMs)
-            && version.getExpiryStampMs() > stampMs + Version.MAX_CLOCK_SKEW_MS);
+    if (version.kind() != Version.Kind.VALUE) {
+      return false;
+    }
+    long countedMs = stampMs - lag.getLagMs(version);
+    long overdueMs = countedMs - version.getExpiryStampMs();
+    return version.expiresAtMs() > wallMs
+        ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
+        : overdueMs < 0 && !downtime.hasExpired(version, countedMs);
   }
 
   public boolean hasLiveVersion(KeyState state) {

@@ -59,7 +59,7 @@ public final class RestoredState {
         .mapToLong(
             version ->
                 Bounds.computeBoundMs(
-                    version, time.maxStampMs() - (time.wallMs() - version.writtenAtMs()), graceMs))
+                    version, time.stampMs() - (time.wallMs() - version.writtenAtMs()), graceMs))
         .max()
         .orElse(Math.min(boundMs, time.stampMs() + graceMs));
   }

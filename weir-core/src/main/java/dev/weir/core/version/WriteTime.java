@@ -5,7 +5,6 @@ package dev.weir.core.version;
  *
  * @param stampMs the coordinator's stamp clock
  * @param horizonMs the cluster horizon that the coordinator knows; at most {@code stampMs}
- * @param maxStampMs an estimate of the highest stamp clock in the cluster; at least {@code stampMs}
  * @param wallMs wall time, for display and expiry
  */
-public record WriteTime(long stampMs, long horizonMs, long maxStampMs, long wallMs) {}
+public record WriteTime(long stampMs, long horizonMs, long wallMs) {}

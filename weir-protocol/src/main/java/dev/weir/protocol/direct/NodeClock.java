@@ -64,25 +64,22 @@ public final class NodeClock {
 
   /**
    * Returns the times for a write to two or three nodes whose {@code clocks} are current. The stamp
-   * and the horizon exceed those of no node. The other two are the median of the nodes' or the
-   * later of two, so that one wrong clock shortens no lifetime.
+   * and the horizon exceed those of no node. The wall time is the median of the nodes' or the later
+   * of two, so that one wrong clock shortens no lifetime.
    */
   public static DirectTime computeWriteTime(List<NodeClock> clocks, long nowNanos) {
     long stampMs = Long.MAX_VALUE;
     long horizonMs = Long.MAX_VALUE;
-    long[] maxStampsMs = new long[clocks.size()];
     long[] wallTimesMs = new long[clocks.size()];
     for (int index = 0; index < clocks.size(); index++) {
       NodeClock clock = clocks.get(index);
       DirectTime time = Objects.requireNonNull(clock.sample).time();
       long minElapsedMs = NANOSECONDS.toMillis(nowNanos - clock.receivedNanos) - MAX_DRIFT_MS;
-      long maxElapsedMs = NANOSECONDS.toMillis(nowNanos - clock.sentNanos) + MAX_DRIFT_MS;
       stampMs = Math.min(stampMs, time.stampMs() + minElapsedMs);
       horizonMs = Math.min(horizonMs, time.horizonMs());
-      maxStampsMs[index] = time.maxStampMs() + maxElapsedMs;
       wallTimesMs[index] = (clock.wallOffsetMicros + NANOSECONDS.toMicros(nowNanos)) / 1_000;
     }
-    return new DirectTime(stampMs, horizonMs, findMedian(maxStampsMs), findMedian(wallTimesMs));
+    return new DirectTime(stampMs, horizonMs, findMedian(wallTimesMs));
   }
 
   private static long findMedian(long[] values) {

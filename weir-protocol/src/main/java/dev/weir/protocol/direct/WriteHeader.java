@@ -13,14 +13,14 @@ import java.nio.LongBuffer;
  */
 public record WriteHeader(
     long epoch, long sequence, long ttlSeconds, DirectTime time, long[] recipientHashes) {
-  private static final int MIN_SIZE_BYTES = 7 * Long.BYTES;
+  private static final int MIN_SIZE_BYTES = 6 * Long.BYTES;
   private static final int MAX_SIZE_BYTES = MIN_SIZE_BYTES + 3 * Long.BYTES;
 
   public byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(MIN_SIZE_BYTES + recipientHashes.length * Long.BYTES);
     output.putLong(epoch).putLong(sequence).putLong(ttlSeconds);
     output.putLong(time.stampMs()).putLong(time.horizonMs());
-    output.putLong(time.maxStampMs()).putLong(time.wallMs());
+    output.putLong(time.wallMs());
     for (long hash : recipientHashes) {
       output.putLong(hash);
     }
@@ -33,7 +33,7 @@ public record WriteHeader(
         || bytes.length > MAX_SIZE_BYTES
         || bytes.length % Long.BYTES != 0) {
       throw new IllegalArgumentException(
-          "the header has " + bytes.length + " bytes; expected 7 to 10 integers of 8 bytes");
+          "the header has " + bytes.length + " bytes; expected 6 to 9 integers of 8 bytes");
     }
     LongBuffer input = ByteBuffer.wrap(bytes).asLongBuffer();
     var header =
@@ -41,7 +41,7 @@ public record WriteHeader(
             input.get(),
             input.get(),
             input.get(),
-            new DirectTime(input.get(), input.get(), input.get(), input.get()),
+            new DirectTime(input.get(), input.get(), input.get()),
             new long[input.remaining()]);
     input.get(header.recipientHashes);
     return header;

@@ -100,7 +100,6 @@ record DirectCommands(DataCommands data, DataService service) {
         ReplyWriter.ofInteger(sample.nodeHash()),
         ReplyWriter.ofInteger(sample.time().stampMs()),
         ReplyWriter.ofInteger(sample.time().horizonMs()),
-        ReplyWriter.ofInteger(sample.time().maxStampMs()),
         ReplyWriter.ofInteger(sample.time().wallMs()),
         ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0),
         ReplyWriter.ofInteger(waitMicros));

@@ -1,5 +1,8 @@
 package dev.weir.sim.check;
 
+import static dev.weir.sim.check.RequestInterval.ClockFault.EARLIER_WRONG_WALL_TIME;
+import static dev.weir.sim.check.RequestInterval.ClockFault.REPEATED_INTERRUPTION;
+import static dev.weir.sim.check.RequestInterval.ClockFault.UNDETECTABLE_STOP;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -168,12 +171,7 @@ public final class KeyOracle {
   /** Returns whether every put has expired {@code maxTtlSeconds} after its send. */
   public boolean expiresWithin(long maxTtlSeconds) {
     return attempts.stream()
-        .allMatch(
-            it ->
-                !it.write.isPermanent()
-                    && it.write.ttlSeconds() <= maxTtlSeconds
-                    && !it.interval.hasWallClockError()
-                    && !it.interval.hasUnverifiedClock());
+        .allMatch(it -> !it.write.isPermanent() && it.write.ttlSeconds() <= maxTtlSeconds);
   }
 
   private Optional<String> checkReflects(
@@ -266,7 +264,10 @@ public final class KeyOracle {
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
-                    latestNanos - (it.interval.hasUnverifiedClock() ? 0 : it.interval.startNanos)
+                    latestNanos
+                            - (it.interval.hasClockFault(UNDETECTABLE_STOP)
+                                ? 0
+                                : it.interval.startNanos)
                         <= getRetentionNanos(write));
   }
 
@@ -305,34 +306,43 @@ public final class KeyOracle {
 
   /** Only a cluster whose members are all healthy has to forget a write in time. */
   private boolean mayBeRemembered(WriteAttempt replacer, WriteAttempt attempt) {
-    long maxAgeNanos = getRetentionNanos(replacer.write) * 9 / 8 + WATERMARK_LAG_NANOS;
+    long maxAgeNanos =
+        getRetentionNanos(replacer.write) * 9 / 8
+            + WATERMARK_LAG_NANOS
+            + attempt.interval.maxLagNanos;
     return replacer.write.isPermanent()
         || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos
         || attempt.interval.clusterHealthySinceNanos
-            > replacer.interval.startNanos - 2 * CLOCK_TOLERANCE_NANOS
-        || replacer.interval.hasWallClockError();
+            > replacer.interval.startNanos - 2 * CLOCK_TOLERANCE_NANOS;
   }
 
   private long getRetentionNanos(WriteRecord write) {
     return SECONDS.toNanos(write.ttlSeconds()) + graceNanos;
   }
 
+  /** Wrong wall time delays an expiry by at most an eighth of the TTL and any lag. */
   private static boolean mustHaveExpired(WriteAttempt attempt, RequestInterval read) {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
+    boolean hadWrongWallTime = read.hasClockFault(EARLIER_WRONG_WALL_TIME);
+    long maxDelayNanos =
+        (hadWrongWallTime ? ttlNanos / 8 : 0)
+            + (hadWrongWallTime || read.hasClockFault(REPEATED_INTERRUPTION)
+                ? read.maxLagNanos
+                : 0);
     return ttlNanos > 0
-        && !attempt.interval.hasWallClockError()
-        && !attempt.interval.hasUnverifiedClock()
-        && !read.hasWallClockError()
         && read.standstillEndNanos < attempt.interval.startNanos
-        && read.startNanos - attempt.interval.endNanos >= ttlNanos + EXPIRY_TOLERANCE_NANOS;
+        && read.startNanos - attempt.interval.endNanos
+            >= ttlNanos + maxDelayNanos + EXPIRY_TOLERANCE_NANOS;
   }
 
+  /** Wrong wall time ends no TTL early, unless it measured an outage of all nodes. */
   private static boolean mayHaveExpired(WriteAttempt attempt, RequestInterval read) {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
     return ttlNanos > 0
-        && (attempt.interval.hasWallClockError()
-            || read.hasWallClockError()
-            || read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS);
+        && (read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS
+            || attempt.interval.hasClockFault(UNDETECTABLE_STOP)
+            || (read.hasClockFault(EARLIER_WRONG_WALL_TIME)
+                && attempt.interval.startNanos <= read.downtimeEndNanos));
   }
 
   /**

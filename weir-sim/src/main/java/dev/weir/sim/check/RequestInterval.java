@@ -1,16 +1,38 @@
 package dev.weir.sim.check;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** When one client request ran, in true simulated time, and which clock faults it may have met. */
 public final class RequestInterval {
+  public enum ClockFault {
+    /** The wall time that the coordinator uses may be wrong now. */
+    WRONG_WALL_TIME,
+    /** It may have been wrong on some node, now or earlier. */
+    EARLIER_WRONG_WALL_TIME,
+    /** One of two resumed clocks stopped again, so its second lag may count as the first. */
+    REPEATED_INTERRUPTION,
+    /** Two hosts may lag, and one cannot detect it because both its clocks stopped together. */
+    UNDETECTABLE_STOP
+  }
+
   final long startNanos;
 
   /** Since when all members had been healthy at the start, or a later time if they were not. */
   final long clusterHealthySinceNanos;
 
   long endNanos = Long.MAX_VALUE;
+
+  /** Until when the coordinator's clocks may have missed time for good. */
   long standstillEndNanos = -1;
-  private boolean hasWallClockError;
-  private boolean hasUnverifiedClock;
+
+  /** Until when the coordinator may have measured an outage of all nodes by wall time. */
+  long downtimeEndNanos = -1;
+
+  /** How far the clocks of two hosts that acknowledged a write may have lagged. */
+  long maxLagNanos;
+
+  private final Set<ClockFault> clockFaults = EnumSet.noneOf(ClockFault.class);
 
   public RequestInterval(long startNanos, long clusterHealthySinceNanos) {
     this.startNanos = startNanos;
@@ -29,26 +51,24 @@ public final class RequestInterval {
     endNanos = nowNanos;
   }
 
-  public void recordWallClockError() {
-    hasWallClockError = true;
+  public void recordClockFault(ClockFault fault) {
+    clockFaults.add(fault);
   }
 
-  /** Records that wall time has been wrong, and the coordinator has stopped or is cut off. */
-  public void recordUnverifiedClock() {
-    hasUnverifiedClock = true;
-  }
-
-  /** Records a suspension, until {@code endNanos}, whose length the coordinator may not know. */
   public void recordStandstill(long endNanos) {
     standstillEndNanos = endNanos;
   }
 
-  boolean hasWallClockError() {
-    return hasWallClockError;
+  public void recordDowntime(long endNanos) {
+    downtimeEndNanos = endNanos;
   }
 
-  boolean hasUnverifiedClock() {
-    return hasUnverifiedClock;
+  public void recordLag(long lagNanos) {
+    maxLagNanos = lagNanos;
+  }
+
+  boolean hasClockFault(ClockFault fault) {
+    return clockFaults.contains(fault);
   }
 
   @Override

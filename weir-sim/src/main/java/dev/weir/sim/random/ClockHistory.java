@@ -3,6 +3,7 @@ package dev.weir.sim.random;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.RequestInterval;
+import dev.weir.sim.check.RequestInterval.ClockFault;
 import dev.weir.sim.runtime.Simulator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,31 +23,54 @@ final class ClockHistory {
   /** How long the samples of a wrong wall clock may outlive its correction. */
   private static final long SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** A starting node counts the writes of this period as older than its start. */
+  private static final long DOWNTIME_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private static final long UNCORRECTED = Long.MAX_VALUE;
 
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final HealthHistory health;
+  private final boolean countsDowntime;
   private final Map<SimulatedHost, Long> correctionNanos = new LinkedHashMap<>();
   private final Map<RequestInterval, List<SimulatedHost>> openIntervals = new LinkedHashMap<>();
 
   /** The hosts whose monotonic clocks have run since the cluster was formed. */
   private final Set<SimulatedHost> uninterruptedHosts;
 
-  private boolean hadWallClockError;
-  private long suspensionEndNanos = -1;
+  /** The hosts whose wall clocks hid a suspension, until they have met all the others again. */
+  private final Set<SimulatedHost> unawareHosts = new HashSet<>();
 
-  ClockHistory(SimulatedCluster cluster, HealthHistory health) {
+  private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
+
+  /** The hosts that have started or resumed since the cluster was last healthy. */
+  private final Set<SimulatedHost> resumedHosts = new HashSet<>();
+
+  /** A clock stopped again before its comparison with the others, which hides when it lagged. */
+  private boolean hadRepeatedInterruption;
+
+  private boolean hadWallClockError;
+  private boolean hadWrongWallTime;
+  private long suspensionEndNanos = -1;
+  private long outageEndNanos = -1;
+
+  /** Since when a monotonic clock may have missed time that it had not saved. */
+  private final long formationNanos;
+
+  ClockHistory(SimulatedCluster cluster, HealthHistory health, boolean countsDowntime) {
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.health = health;
+    this.countsDowntime = countsDowntime;
     this.uninterruptedHosts = new HashSet<>(cluster.getHosts());
+    this.formationNanos = simulator.getNanos();
   }
 
   /** Must run whenever a fault begins or ends, after {@link HealthHistory#recordState}. */
   void recordState() {
-    uninterruptedHosts.removeIf(host -> !host.isRunning() || host.getLoop().isSuspended());
-    for (SimulatedHost host : cluster.getHosts()) {
+    List<SimulatedHost> hosts = cluster.getHosts();
+    for (SimulatedHost host : hosts) {
+      recordInterruption(host);
       if (Math.abs(host.getClockSkewMs()) >= MIN_ERROR_MS) {
         correctionNanos.put(host, UNCORRECTED);
         hadWallClockError = true;
@@ -54,12 +78,45 @@ final class ClockHistory {
         correctionNanos.replace(host, UNCORRECTED, simulator.getNanos());
       }
     }
-    boolean hasSuspendedHost =
-        cluster.getHosts().stream()
-            .anyMatch(host -> host.isRunning() && host.getLoop().isSuspended());
+    hadWrongWallTime |= countWrongClocks() > 1;
     suspensionEndNanos =
-        hasSuspendedHost ? Long.MAX_VALUE : Math.min(suspensionEndNanos, simulator.getNanos());
+        updateEnd(
+            suspensionEndNanos,
+            hosts.stream().anyMatch(host -> host.isRunning() && host.getLoop().isSuspended()));
+    outageEndNanos = updateEnd(outageEndNanos, !hosts.stream().allMatch(SimulatedHost::isRunning));
     openIntervals.forEach(this::recordAllClockFaults);
+  }
+
+  private void recordInterruption(SimulatedHost host) {
+    boolean isSuspended = host.isRunning() && host.getLoop().isSuspended();
+    if (host.isRunning() && !isSuspended) {
+      if (interruptedHosts.remove(host)) {
+        resumedHosts.add(host);
+      }
+      return;
+    }
+    uninterruptedHosts.remove(host);
+    interruptedHosts.add(host);
+    // A suspended host later reads the frames that were sent meanwhile.
+    hadRepeatedInterruption |=
+        (isSuspended || resumedHosts.contains(host))
+            && resumedHosts.stream().anyMatch(other -> other != host);
+  }
+
+  /** Records that the wall clock of {@code host} did not step forward at its resumption. */
+  void recordHiddenSuspension(SimulatedHost host) {
+    unawareHosts.add(host);
+  }
+
+  private long updateEnd(long endNanos, boolean isActive) {
+    return isActive ? Long.MAX_VALUE : Math.min(endNanos, simulator.getNanos());
+  }
+
+  private int countWrongClocks() {
+    correctionNanos
+        .values()
+        .removeIf(nanos -> simulator.getNanos() - nanos > SAMPLE_LIFETIME_NANOS);
+    return correctionNanos.size();
   }
 
   RequestInterval openInterval(SimulatedHost coordinator) {
@@ -69,6 +126,10 @@ final class ClockHistory {
             HealthHistory.isMember(coordinator, cluster.getView())
                 ? health.getClusterHealthySinceNanos()
                 : Long.MAX_VALUE);
+    if (simulator.getNanos() - health.getClusterHealthySinceNanos() > SAMPLE_LIFETIME_NANOS) {
+      unawareHosts.clear();
+      resumedHosts.clear();
+    }
     setClockHosts(interval, List.of(coordinator));
     return interval;
   }
@@ -90,24 +151,37 @@ final class ClockHistory {
 
   /** A single wrong clock must affect only its own host, and not while two peers overrule it. */
   private void recordClockFaults(RequestInterval interval, SimulatedHost coordinator) {
-    correctionNanos
-        .values()
-        .removeIf(nanos -> simulator.getNanos() - nanos > SAMPLE_LIFETIME_NANOS);
-    if (!hadWallClockError && suspensionEndNanos < 0) {
+    long interruptionEndNanos = Math.max(suspensionEndNanos, outageEndNanos);
+    if (!hadWallClockError && interruptionEndNanos < 0) {
       return;
     }
     List<SimulatedHost> members = health.listConnectedMembers(coordinator);
-    boolean lacksTwoPeers = members.size() < 3;
-    boolean wasInterrupted = !uninterruptedHosts.contains(coordinator);
-    if (correctionNanos.size() > 1 || (correctionNanos.containsKey(coordinator) && lacksTwoPeers)) {
-      interval.recordWallClockError();
+    if (countWrongClocks() > 1
+        || (correctionNanos.containsKey(coordinator) && members.size() < 3)) {
+      hadWrongWallTime = true;
+      interval.recordClockFault(ClockFault.WRONG_WALL_TIME);
     }
-    if (hadWallClockError && (wasInterrupted || lacksTwoPeers)) {
-      interval.recordUnverifiedClock();
+    if (hadWrongWallTime) {
+      interval.recordClockFault(ClockFault.EARLIER_WRONG_WALL_TIME);
     }
-    // Only a peer that kept running can tell a suspension from a forward step of the wall clocks.
-    if (wasInterrupted && members.stream().noneMatch(uninterruptedHosts::contains)) {
-      interval.recordStandstill(suspensionEndNanos);
+    if (cluster.getHosts().size() - uninterruptedHosts.size() > 1) {
+      interval.recordLag(Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos);
+      if (hadRepeatedInterruption) {
+        interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
+      }
+      if (!unawareHosts.isEmpty()) {
+        interval.recordClockFault(ClockFault.UNDETECTABLE_STOP);
+      }
+    }
+    // Only a peer that kept running can tell how long the coordinator's clock has stopped.
+    if (!uninterruptedHosts.contains(coordinator)
+        && members.stream().noneMatch(uninterruptedHosts::contains)) {
+      boolean isOutageMeasured = countsDowntime && !hadWrongWallTime;
+      interval.recordStandstill(isOutageMeasured ? suspensionEndNanos : interruptionEndNanos);
+      if (countsDowntime && outageEndNanos >= 0) {
+        interval.recordDowntime(
+            Math.min(outageEndNanos, simulator.getNanos()) + DOWNTIME_MARGIN_NANOS);
+      }
     }
   }
 }

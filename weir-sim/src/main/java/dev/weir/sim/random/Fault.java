@@ -9,6 +9,8 @@ public enum Fault {
   PAUSE,
   /** A pause of one or more hosts in which their monotonic clocks stop too. */
   SUSPENSION,
+  /** Two hosts stop, and resume cut off from the others, often with wrong wall clocks. */
+  LAGGING_PAIR,
   /** All replicas of a partition are cut off or have full disks, so that its writes are hints. */
   REPLICA_SET_OUTAGE,
   ISOLATION,

@@ -51,7 +51,11 @@ final class FaultInjector {
   private boolean hasRemovedNode;
   private long outageEndNanos;
 
-  FaultInjector(SimulatedCluster cluster, EnabledFaults faults, boolean hasLongRounds) {
+  FaultInjector(
+      SimulatedCluster cluster,
+      EnabledFaults faults,
+      boolean hasLongRounds,
+      boolean countsDowntime) {
     this.cluster = cluster;
     this.faults = faults;
     simulator = cluster.getSimulator();
@@ -59,10 +63,10 @@ final class FaultInjector {
     undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
     operator = new Operator(cluster, faults.counters());
     networkFaults = new NetworkFaults(cluster);
-    hostFaults = new HostFaults(cluster, undos, faults.counters());
-    dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     health = new HealthHistory(cluster, networkFaults);
-    clocks = new ClockHistory(cluster, health);
+    clocks = new ClockHistory(cluster, health, countsDowntime);
+    hostFaults = new HostFaults(cluster, undos, faults.counters(), clocks);
+    dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     chainsFaults = random.nextBoolean();
     cluster.addViewListener(this::injectTransferFaults);
     cluster.getHosts().forEach(dataLossFaults::takeBackup);
@@ -209,6 +213,7 @@ final class FaultInjector {
           cluster.getHosts().forEach(each -> hostFaults.stopTemporarily(each, each::cutPower));
       case PAUSE -> hostFaults.pauseHost(host);
       case SUSPENSION -> drawHosts(host, 0.15).forEach(hostFaults::suspendHost);
+      case LAGGING_PAIR -> interruptPair(List.of(host, pickRandom(random, cluster.getHosts())));
       case ISOLATION -> undos.scheduleUndo(end, networkFaults.isolateNodes(List.of(host.getId())));
       case TWO_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(true));
       case ONE_WAY_PARTITION -> undos.scheduleUndo(end, networkFaults.splitCluster(false));
@@ -237,6 +242,22 @@ final class FaultInjector {
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
       default -> throw new IllegalArgumentException("fault=" + fault + " has a precondition");
     }
+  }
+
+  private void interruptPair(List<SimulatedHost> pair) {
+    Runnable reconnect =
+        networkFaults.isolateNodes(pair.stream().map(SimulatedHost::getId).toList());
+    List<Runnable> resumptions = pair.stream().map(hostFaults::interruptHost).toList();
+    undos.scheduleUndo(
+        "resume pair " + pair,
+        random.nextLong(20_000),
+        () -> {
+          resumptions.forEach(Runnable::run);
+          if (random.nextBoolean()) {
+            hostFaults.skewClocks(pair, drawMaxSkewMs());
+          }
+          undos.scheduleUndo("reconnect pair " + pair, random.nextLong(10_000), reconnect);
+        });
   }
 
   private long drawMaxSkewMs() {

@@ -22,9 +22,11 @@ final class HostFaults {
   private final SplittableRandom random;
   private final UndoSchedule undos;
   private final Counters counters;
+  private final ClockHistory clocks;
   private final Set<NodeId> destroyedNodes = new HashSet<>();
 
-  HostFaults(SimulatedCluster cluster, UndoSchedule undos, Counters counters) {
+  HostFaults(SimulatedCluster cluster, UndoSchedule undos, Counters counters, ClockHistory clocks) {
+    this.clocks = clocks;
     this.cluster = cluster;
     this.simulator = cluster.getSimulator();
     this.random = simulator.getRandom().split();
@@ -61,22 +63,43 @@ final class HostFaults {
     }
   }
 
-  /** Sometimes the wall clock stops too, as in a paused virtual machine, and is corrected later. */
   void suspendHost(SimulatedHost host) {
-    if (!host.isResponsive()) {
-      return;
+    if (host.isResponsive()) {
+      undos.scheduleUndo("resume " + host, startSuspension(host));
     }
+  }
+
+  /** Stops the monotonic clock of {@code host} in any way, and returns what ends that. */
+  Runnable interruptHost(SimulatedHost host) {
+    if (host.isResponsive() && random.nextInt(3) == 0) {
+      return startSuspension(host);
+    }
+    if (random.nextBoolean()) {
+      host.crash();
+    } else {
+      host.cutPower();
+    }
+    return () -> startUnlessDestroyed(host);
+  }
+
+  /** Sometimes the wall clock stops too, as in a paused virtual machine, and is corrected later. */
+  private Runnable startSuspension(SimulatedHost host) {
     SimulatedLoop loop = host.getLoop();
     long wallClockMs = loop.getWallClockMillis();
     loop.suspend();
-    undos.scheduleUndo(
-        "resume " + host,
-        () -> {
-          loop.resume();
-          if (random.nextInt(3) == 0) {
-            setClockSkew(List.of(host), wallClockMs - simulator.getWallClockMillis());
-          }
-        });
+    return () -> {
+      loop.resume();
+      if (random.nextInt(3) == 0) {
+        setClockSkew(List.of(host), wallClockMs - simulator.getWallClockMillis());
+      }
+      simulator.schedule(
+          0,
+          () -> {
+            if (loop.getWallClockMillis() - wallClockMs < ClockHistory.MIN_ERROR_MS) {
+              clocks.recordHiddenSuspension(host);
+            }
+          });
+    };
   }
 
   void slowDownDisk(SimulatedHost host) {

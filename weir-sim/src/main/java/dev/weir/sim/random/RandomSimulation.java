@@ -47,6 +47,7 @@ public final class RandomSimulation {
         hasShortGracePeriod
             ? Duration.ofSeconds(hasLongRounds && random.nextInt(3) == 0 ? 12 : 5)
             : DEFAULT_GRACE_PERIOD;
+    boolean countsDowntime = random.nextBoolean();
     cluster =
         SimulatedCluster.builder()
             .seed(random.nextLong())
@@ -56,16 +57,21 @@ public final class RandomSimulation {
             .setting("tombstone.grace_ms", String.valueOf(gracePeriod.toMillis()))
             .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
             .setting("cool_down.far_behind_keys", seed % 3 == 0 ? "1" : "100000")
+            .setting("ttl.count_downtime", String.valueOf(countsDowntime))
             .traceOutput(traceOutput)
             .build();
     cluster
         .getSimulator()
         .trace(
             () ->
-                "profile %s, grace period %s, faults %s on %s"
+                "profile %s, grace period %s, countsDowntime=%s, faults %s on %s"
                     .formatted(
-                        profile, gracePeriod, faults.faults(), cluster.getView().getPlacements()));
-    injector = new FaultInjector(cluster, faults, hasLongRounds);
+                        profile,
+                        gracePeriod,
+                        countsDowntime,
+                        faults.faults(),
+                        cluster.getView().getPlacements()));
+    injector = new FaultInjector(cluster, faults, hasLongRounds, countsDowntime);
     var sender = new RequestSender(cluster, counters, injector.health, injector.clocks);
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
     healingWorkload =

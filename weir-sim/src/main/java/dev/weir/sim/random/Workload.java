@@ -114,8 +114,7 @@ final class Workload {
             tracked,
             replica,
             "converged replica " + replica + " holds ",
-            getValueNames(
-                ConvergenceChecker.getLiveVersions(state, simulator.getWallClockMillis())));
+            getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
       }
       var read = cluster.waitForResponse(cluster.submitRead(replicas.get(0), name, false));
       checkConvergedValues(

@@ -13,6 +13,7 @@ import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
@@ -34,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
@@ -54,7 +56,10 @@ class BackupTest {
         .setFrameFilter((from, to, id) -> id != SingleKeyScenario.GET_TIME_MESSAGE_ID);
     long nowMs = target.getNowMs();
     for (SimulatedHost host : List.of(target.second, target.third)) {
-      host.getNode().getContext().stamps().adoptState(new StampState(nowMs, nowMs, nowMs, 0, 0, 0));
+      host.getNode()
+          .getContext()
+          .stamps()
+          .adoptState(StampState.createInitial(nowMs, nowMs, Downtime.NONE));
     }
     var entries = List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1)));
     int partitionIndex = target.getPartitionIndex("key");
@@ -149,6 +154,26 @@ class BackupTest {
     restoreBackup(cluster, backup, () -> {});
 
     assertThat(readBackup(cluster, () -> {})).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void restoreUnderFastClocksCanBeRepeatedAfterTheirCorrection(int delaySeconds) {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "expiring", "value", "a", 1, 600).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    var target = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(SingleKeyScenario.HOUR_MS));
+    target.runSeconds(3);
+    restoreBackup(target, backup, () -> {});
+    target.runSeconds(delaySeconds);
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    target.runSeconds(3);
+
+    restoreBackup(target, backup, () -> {});
+
+    target.runSeconds(60);
+    assertThat(target.cluster.readValues(target.first, "expiring")).containsExactly("value");
   }
 
   @Test

@@ -64,6 +64,7 @@ class FrameFuzzTest {
     SimulatedHost first = cluster.getHost(0);
     runOutage(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
+    runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
@@ -142,6 +143,24 @@ class FrameFuzzTest {
       fixture.runSeconds(0.05);
       fixture.storeState("hot", createWrite("writer", sequence, fixture.getNowMs()), replicas);
     }
+  }
+
+  /** Causes the reply to a node that does not know the lag of its writes. */
+  private void runLaggingPair(RepairFixture fixture) {
+    List<SimulatedHost> pair = List.of(fixture.first, fixture.second);
+    pair.forEach(SimulatedHost::crash);
+    fixture.runSeconds(5);
+    fixture.cluster.isolateHost(fixture.third);
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    fixture.deleteKey(fixture.first, "key", 1);
+    fixture.cluster.getNetwork().heal();
+    fixture
+        .cluster
+        .getNetwork()
+        .setFrameFilter((from, to, id) -> id % 128 != SingleKeyScenario.GET_TIME_MESSAGE_ID);
+    fixture.cluster.getNetwork().setFrameListener(this::recordFrame);
+    fixture.runSeconds(3);
   }
 
   private void recordFrame(byte[] frame) {

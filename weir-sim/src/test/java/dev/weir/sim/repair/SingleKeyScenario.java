@@ -86,10 +86,16 @@ abstract class SingleKeyScenario {
   }
 
   void separateFallbacks() {
-    for (SimulatedHost replica : replicas) {
-      for (SimulatedHost fallback : fallbacks) {
-        cluster.getNetwork().blockLink(replica.getId(), fallback.getId());
-        cluster.getNetwork().blockLink(fallback.getId(), replica.getId());
+    separateHosts(fallbacks);
+  }
+
+  void separateHosts(List<SimulatedHost> hosts) {
+    for (SimulatedHost host : hosts) {
+      for (SimulatedHost other : cluster.getHosts()) {
+        if (!hosts.contains(other)) {
+          cluster.getNetwork().blockLink(host.getId(), other.getId());
+          cluster.getNetwork().blockLink(other.getId(), host.getId());
+        }
       }
     }
   }

@@ -6,7 +6,6 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -60,6 +59,18 @@ class StampClockTest extends SingleKeyScenario {
     assertThat(cluster.readValues(second, KEY)).isEmpty();
   }
 
+  @Test
+  void valueWrittenUnderFastClocksEndsAnEighthLateWhileTheWatermarkIsStalled() {
+    fallbacks.get(0).crash();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    fixture.runSeconds(5);
+    putSequence(first, 1, 40).getResult();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(40 + 5 + 2.1);
+
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
   void valueExpiresWhileAllNodesAreDown(int restartedHostCount) {
@@ -97,8 +108,8 @@ class StampClockTest extends SingleKeyScenario {
     separateFallbacks();
     fallbacks.forEach(SimulatedHost::start);
     fixture.runSeconds(3);
-    WriteTime time = getStamps(fallbacks.get(0)).getWriteTime();
-    assertThat(time.maxStampMs() - time.stampMs()).isBetween(59_000L, 62_000L);
+    assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
+        .isBetween(59_000L, 62_000L);
     fixture.deleteKey(fallbacks.get(0), KEY, 9);
     cluster.getNetwork().heal();
 
@@ -123,6 +134,22 @@ class StampClockTest extends SingleKeyScenario {
   }
 
   @Test
+  void valueWrittenUnderSlowClocksOutlastsAnOutageOfAllHosts() {
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(-HOUR_MS));
+    fixture.runSeconds(10);
+    putSequence(first, 1, 60).getResult();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(20);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(30);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+
+    fixture.runSeconds(13);
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
   void clockResumesAboveTheHorizonAfterPowerLossOnAllHosts() {
     long horizonMs = getStamps(first).getWriteTime().horizonMs();
     long stampMs = getStamps(first).getMillis();
@@ -134,8 +161,9 @@ class StampClockTest extends SingleKeyScenario {
         .allSatisfy(
             host -> assertThat(getStamps(host).getMillis()).isBetween(horizonMs, stampMs + 10));
     fixture.runSeconds(15);
-    WriteTime time = getStamps(first).getWriteTime();
-    assertThat(time.maxStampMs() - time.stampMs()).isLessThan(10);
+    fixture.deleteKey(first, KEY, 1);
+    assertThat(getState(first).getCollectionTimeMs() - getStamps(first).getMillis())
+        .isLessThan(RepairFixture.GRACE_MS * 17 / 16);
   }
 
   @ParameterizedTest

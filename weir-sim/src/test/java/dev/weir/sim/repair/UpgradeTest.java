@@ -33,6 +33,33 @@ class UpgradeTest extends SingleKeyScenario {
   }
 
   @Test
+  void fastClocksAtTheFirstStartEndNoValueEarly() {
+    putSequence(first, 2, 100).getResult();
+    cluster.getHosts().forEach(this::stopInFormat1);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(40);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(50);
+    assertReplicasHold("writer:2");
+
+    fixture.runSeconds(10);
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+    waitUntilWatermarkPassesNow();
+  }
+
+  @Test
+  void valueExpiresDuringTheUpgrade() {
+    putSequence(first, 2, 100).getResult();
+    cluster.getHosts().forEach(this::stopInFormat1);
+    fixture.runSeconds(103);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
   void directoryFromLongBeforeTheUpgradeStopsItsNode() {
     stopInFormat1(first);
     DiskImage oldImage = first.getDisk().getImage().copy();
@@ -52,7 +79,8 @@ class UpgradeTest extends SingleKeyScenario {
     BlobStore blobs = host.getNode().getContext().blobs();
     cluster.callNode(host, node -> blobs.put("repair-times", new byte[0]));
     cluster.callNode(
-        host, node -> blobs.put("stamp-clock", StampState.CODEC.toBytes(StampState.NOT_STARTED)));
+        host,
+        node -> blobs.put("stamp-clock", StampState.BLOB_CODEC.toBytes(StampState.NOT_STARTED)));
     host.cutPower();
   }
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HorizonAggregator {
   /** {@code subtree} is null until every node of the subtree has reported. */
-  record Report(long membershipHash, @Nullable Floors subtree) {}
+  record Report(long membershipHash, @Nullable Floors subtree, StampState stamps) {}
 
   record Answer(@Nullable Floors cluster, StampState stamps) {}
 
@@ -72,6 +72,9 @@ final class HorizonAggregator {
             REPORT,
             (sender, report) -> {
               childReports.put(sender, report);
+              if (stamps.isStarted()) {
+                stamps.adoptState(report.stamps());
+              }
               return CompletableFuture.completedFuture(
                   new Answer(clusterFloors, stamps.getState()));
             });
@@ -81,6 +84,7 @@ final class HorizonAggregator {
     return clusterFloors;
   }
 
+  /** A lag holds the horizon back, so that it passes no bound of a lagging write early. */
   void reportFloors() {
     ClusterView view = context.topology().getDurableView();
     if (view == null || savedState == null || isReporting) {
@@ -89,7 +93,7 @@ final class HorizonAggregator {
     isReporting = true;
     var local =
         new Floors(
-            savedState.stampMs() - StampClock.FLOOR_LAG_MS,
+            savedState.stampMs() - StampClock.FLOOR_LAG_MS - stamps.getLag().lagMs(),
             savedState.horizonMs(),
             delivery.timeMs(),
             delivery.minViewEpoch(),
@@ -165,7 +169,7 @@ final class HorizonAggregator {
     return context
         .node()
         .rpc()
-        .call(parent, REPORT, new Report(membershipHash, subtree), TIMEOUT_MS)
+        .call(parent, REPORT, new Report(membershipHash, subtree, stamps.getState()), TIMEOUT_MS)
         .thenAccept(
             answer -> {
               stamps.adoptState(answer.stamps());
@@ -190,7 +194,7 @@ final class HorizonAggregator {
   private void acceptClusterFloors(@Nullable Floors floors) {
     if (floors != null) {
       clusterFloors = floors;
-      stamps.raiseHorizon(Math.min(floors.stampFloorMs(), stamps.getMillis()));
+      stamps.recordClusterFloor(floors.stampFloorMs());
       context
           .loop()
           .scheduleMillis(

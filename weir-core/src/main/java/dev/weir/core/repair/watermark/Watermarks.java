@@ -107,7 +107,8 @@ public final class Watermarks {
   /** Returns the age of {@code watermarkMs} on the stamp clock; for 0, that of its ownership. */
   public long getLagMs(long watermarkMs) {
     if (watermarkMs != 0) {
-      return Math.max(0, context.node().stamps().getMillis() - watermarkMs);
+      StampClock stamps = context.node().stamps();
+      return Math.max(0, stamps.getMillis() - stamps.getLag().lagMs() - watermarkMs);
     }
     long nowNanos = context.loop().getNanos();
     return ownerships.values().stream()

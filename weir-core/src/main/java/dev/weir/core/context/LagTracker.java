@@ -1,0 +1,155 @@
+package dev.weir.core.context;
+
+import dev.weir.core.context.Timeline.Unconfirmed;
+import dev.weir.core.version.StampLag;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a jump of the stamp clock from counting as the age of a write (journal/ttl-invariant.md).
+ *
+ * <p>After a start or a suspension the clock is <i>unconfirmed</i>: it may lag. Invariant: a write
+ * that is acknowledged with such a stamp is durably among the {@link Unconfirmed} writes, which a
+ * jump turns into a {@link StampLag}, and which a confirmation drops.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class LagTracker {
+  /** Clocks this close count as equal, because one round trip cannot compare them better. */
+  static final long TOLERANCE_MS = ClusterClock.MAX_ROUND_TRIP_MS;
+
+  /** A range extends this far beyond its last write, so that few writes wait for a save. */
+  private static final long RESERVED_MS = 30_000;
+
+  private static final long RESERVED_OFFSET_MS = TOLERANCE_MS / 2;
+
+  private long timelineId;
+  private @Nullable Unconfirmed unconfirmed;
+  private StampLag lag;
+
+  /** A lagging stamp is acknowledged only among unconfirmed clocks: any other refuses it. */
+  private boolean hasUnconfirmedPeer;
+
+  LagTracker(Timeline saved) {
+    unconfirmed = saved.unconfirmed();
+    lag = saved.lag();
+  }
+
+  Timeline getTimeline() {
+    return new Timeline(timelineId, unconfirmed, lag);
+  }
+
+  StampLag getLag() {
+    return lag;
+  }
+
+  boolean isConfirmed() {
+    return unconfirmed == null;
+  }
+
+  boolean hasUnconfirmedWrites() {
+    return unconfirmed != null && unconfirmed.hasWrites();
+  }
+
+  /** Records that the clock may have stopped. */
+  void startTimeline(long newTimelineId) {
+    timelineId = newTimelineId;
+    hasUnconfirmedPeer = false;
+    if (unconfirmed == null) {
+      unconfirmed = Unconfirmed.EMPTY;
+    }
+  }
+
+  void confirmClock() {
+    unconfirmed = null;
+    hasUnconfirmedPeer = false;
+  }
+
+  /** Forgets the writes of an old disk. A later process on the newer disk accounted for them. */
+  void dropUnconfirmedWrites() {
+    unconfirmed = unconfirmed == null ? null : Unconfirmed.EMPTY;
+  }
+
+  void recordJump(long jumpMs, long peerTimelineId, long newTimelineId) {
+    timelineId = newTimelineId;
+    if (unconfirmed != null
+        && unconfirmed.hasWrites()
+        && unconfirmed.timelineId() != peerTimelineId) {
+      long lagMs = unconfirmed.earlierLagMs() + jumpMs;
+      lag = lag.merge(new StampLag(unconfirmed.writes(), lagMs));
+      unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
+    }
+  }
+
+  /** A round trip has shown that the clock equals that of {@code peer}. The older id wins. */
+  void joinTimeline(Timeline peer) {
+    long newId = Math.min(timelineId, peer.id());
+    Unconfirmed other = peer.unconfirmed();
+    if (other == null) {
+      confirmClock();
+    } else if (unconfirmed != null
+        && (unconfirmed.timelineId() == timelineId || other.timelineId() == peer.id())) {
+      unconfirmed = new Unconfirmed(newId, unconfirmed.writes(), unconfirmed.earlierLagMs());
+    }
+    timelineId = newId;
+  }
+
+  /**
+   * Merges what a peer knows, whose clock appears to be {@code peerLagMs} behind.
+   *
+   * @return false if the peer may hold writes whose lag it has not recorded yet
+   */
+  boolean mergeTimeline(Timeline peer, long peerLagMs, long horizonMs) {
+    lag = lag.merge(peer.lag().dropIfPassed(horizonMs));
+    Unconfirmed other = peer.unconfirmed();
+    hasUnconfirmedPeer |= other != null && unconfirmed != null;
+    if (other == null || !other.hasWrites()) {
+      return true;
+    }
+    if (peerLagMs > TOLERANCE_MS && other.timelineId() != timelineId) {
+      return false;
+    }
+    addUnconfirmed(other);
+    return true;
+  }
+
+  /** Returns whether the acknowledgement of a write needs {@link #recordWrite} and a save. */
+  boolean tracksWrites() {
+    return hasUnconfirmedPeer;
+  }
+
+  void recordWrite(Version version, long boundMs) {
+    if (unconfirmed != null
+        && unconfirmed.timelineId() == timelineId
+        && unconfirmed.writes().contains(version)
+        && unconfirmed.writes().maxBoundMs() >= boundMs) {
+      return;
+    }
+    long stampMs = version.timestampMs();
+    var range =
+        new WriteRange(
+            stampMs - StampClock.FLOOR_LAG_MS,
+            stampMs + RESERVED_MS,
+            stampMs - version.writtenAtMs() + RESERVED_OFFSET_MS,
+            boundMs + RESERVED_MS);
+    addUnconfirmed(new Unconfirmed(timelineId, range, 0));
+  }
+
+  void dropPassedLag(long horizonMs) {
+    lag = lag.dropIfPassed(horizonMs);
+  }
+
+  /** Writes of two timelines get the current one, whose clock is ahead of neither. */
+  private void addUnconfirmed(Unconfirmed other) {
+    if (unconfirmed != null) {
+      boolean isOneTimeline =
+          !unconfirmed.hasWrites() || unconfirmed.timelineId() == other.timelineId();
+      unconfirmed =
+          new Unconfirmed(
+              isOneTimeline ? other.timelineId() : timelineId,
+              unconfirmed.writes().merge(other.writes()),
+              Math.max(unconfirmed.earlierLagMs(), other.earlierLagMs()));
+    }
+  }
+}

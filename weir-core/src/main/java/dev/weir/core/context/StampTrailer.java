@@ -1,0 +1,52 @@
+package dev.weir.core.context;
+
+import dev.weir.core.net.FrameTrailer;
+import dev.weir.core.net.MessageType;
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.net.TrafficClass;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Adds the {@link StampState} to every frame while stamps may lag. Invariant: no node gets a
+ * version before the lag of its stamp. A sender that does not know its lag yet has its message
+ * dropped, and gets this node's state instead.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+public final class StampTrailer implements FrameTrailer {
+  private static final MessageType<StampState> STATE =
+      new MessageType<>(18, TrafficClass.FOREGROUND, StampState.CODEC);
+
+  private final StampClock stamps;
+  private final Messenger messenger;
+
+  public StampTrailer(NodeContext context) {
+    stamps = context.stamps();
+    messenger = context.messenger();
+  }
+
+  public void start() {
+    messenger.register(STATE, (sender, state) -> stamps.adoptState(state));
+    messenger.setTrailer(this);
+  }
+
+  @Override
+  public void writeTrailer(ByteBuf output) {
+    StampState state = stamps.getStateIfLagging();
+    if (state != null) {
+      StampState.CODEC.encode(state, output);
+    }
+  }
+
+  /** Only a sample starts a clock, because its sender checks that this node is a member. */
+  @Override
+  public boolean handleTrailer(NodeId sender, ByteBuf input) {
+    StampState state = StampState.CODEC.decode(input);
+    if (!stamps.isStarted() || stamps.adoptState(state)) {
+      return true;
+    }
+    messenger.send(sender, STATE, stamps.getState());
+    return false;
+  }
+}

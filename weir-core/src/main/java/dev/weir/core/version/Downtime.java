@@ -1,0 +1,47 @@
+package dev.weir.core.version;
+
+import dev.weir.core.codec.Codec;
+
+/**
+ * Time that no stamp clock has counted: an outage of all nodes, or the time before a restore or the
+ * upgrade from format 1. Only wall clocks measure it, so it hides values but frees none.
+ *
+ * @param endStampMs versions with a lower stamp may be older than their stamps say
+ * @param offsetMs stamp minus wall time when the downtime ended. A later step of the wall clocks
+ *     therefore does not lengthen it.
+ * @param importEndStampMs versions with a lower stamp may have been stamped after their TTL began
+ */
+public record Downtime(long endStampMs, long offsetMs, long importEndStampMs) {
+  public static final Downtime NONE = new Downtime(0, 0, 0);
+
+  public static final Codec<Downtime> CODEC =
+      Codec.of(
+          (downtime, output) ->
+              output
+                  .writeLong(downtime.endStampMs)
+                  .writeLong(downtime.offsetMs)
+                  .writeLong(downtime.importEndStampMs),
+          input -> new Downtime(input.readLong(), input.readLong(), input.readLong()));
+
+  /** The later downtime includes the earlier. Of two records of one, the longer counts. */
+  public Downtime merge(Downtime other) {
+    boolean isOtherLater =
+        other.endStampMs > endStampMs
+            || (other.endStampMs == endStampMs && other.offsetMs < offsetMs);
+    Downtime later = isOtherLater ? other : this;
+    return new Downtime(
+        later.endStampMs, later.offsetMs, Math.max(importEndStampMs, other.importEndStampMs));
+  }
+
+  /**
+   * Returns whether the TTL has ended at {@code stampMs} if the downtime counts. The stamp clock
+   * never runs ahead of real time, so a wall time below the version's stamp was slow.
+   */
+  boolean hasExpired(Version version, long stampMs) {
+    long expiresAtMs =
+        version.timestampMs() < importEndStampMs
+            ? version.expiresAtMs()
+            : Math.max(version.expiresAtMs(), version.getExpiryStampMs());
+    return version.timestampMs() < endStampMs && expiresAtMs <= stampMs - offsetMs;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.weir.sim.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only wall clocks can measure an outage of all nodes, so it hides values but frees none. */
+class DowntimeTest {
+  private static final String KEY = "key";
+  private static final int TTL_SECONDS = 80;
+
+  private SimulatedCluster cluster;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClocksAtTheRestartDestroyNoValue(boolean countsDowntime) {
+    writeValueAndCutPower(countsDowntime);
+    setClockSkews(SingleKeyScenario.HOUR_MS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(40));
+    assertThat(readValues()).hasSize(countsDowntime ? 0 : 1);
+
+    setClockSkews(0);
+    cluster.runFor(Duration.ofSeconds(35));
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outageCountsOnlyWithTheSetting(boolean countsDowntime) {
+    writeValueAndCutPower(countsDowntime);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 5));
+    assertThat(readValues()).hasSize(countsDowntime ? 0 : 1);
+
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(readValues()).isEmpty();
+  }
+
+  private void writeValueAndCutPower(boolean countsDowntime) {
+    cluster =
+        SimulatedCluster.builder()
+            .nodeCount(3)
+            .setting("tombstone.grace_ms", "5000")
+            .setting("ttl.count_downtime", String.valueOf(countsDowntime))
+            .build();
+    cluster.runFor(Duration.ofSeconds(2));
+    var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, TTL_SECONDS);
+    cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+  }
+
+  private void setClockSkews(long skewMs) {
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(skewMs));
+  }
+
+  private List<String> readValues() {
+    return cluster.readValues(cluster.getHost(0), KEY);
+  }
+}

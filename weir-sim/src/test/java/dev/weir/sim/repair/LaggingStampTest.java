@@ -1,0 +1,162 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
+class LaggingStampTest extends SingleKeyScenario {
+  private static final int OUTAGE_SECONDS = 100;
+  private static final int TTL_SECONDS = 60;
+
+  private final List<SimulatedHost> pair = List.of(first, second);
+
+  LaggingStampTest() {
+    super(5);
+    fixture.runSeconds(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -OUTAGE_SECONDS * 1_000, -HOUR_MS})
+  void valueLastsForItsTtlAndLeavesNothing(long skewMs) {
+    restartInIsolation(pair, skewMs);
+    assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
+    healFaults();
+
+    long expiryMs = fixture.getNowMs() + TTL_SECONDS * 1_000;
+    while (fixture.getNowMs() < expiryMs - 2_000) {
+      assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+      fixture.runSeconds(1);
+    }
+    fixture.runSeconds(3);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+    waitUntilCollected(replicas);
+  }
+
+  @Test
+  void lagSurvivesPowerLossOfBothNodesBeforeTheyRejoin() {
+    restartInIsolation(pair, -HOUR_MS);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    pair.forEach(SimulatedHost::cutPower);
+    healFaults();
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(TTL_SECONDS - 10);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void laggingWriteIsNotAcknowledgedBeforeItsRangeIsSaved() {
+    restartInIsolation(pair, 0);
+    second.getDisk().setStalledBlobPrefix("stamp-clock");
+
+    assertThat(putSequence(first, 1, TTL_SECONDS).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
+  }
+
+  @Test
+  void lagArrivesBeforeTheHintWhenClockSamplesAreLost() {
+    restartInIsolation(fallbacks, -HOUR_MS);
+    assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    healFaults();
+    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID);
+    fixture.runSeconds(30);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void valueOfSuspendedNodesLastsForItsTtl() {
+    pair.forEach(host -> host.getLoop().suspend());
+    separateHosts(pair);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    pair.forEach(host -> host.getLoop().resume());
+    fixture.runSeconds(2);
+    pair.forEach(host -> host.setClockSkewMs(-HOUR_MS));
+    fixture.runSeconds(5);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 10);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void laterStartUnderFastClocksFreesNothingEarly() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(5);
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    for (SimulatedHost replica : replicas) {
+      replica.crash();
+      replica.start();
+      fixture.runSeconds(10);
+    }
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void lagProlongsNoValueOfTheOtherNodesUnderCorrectClocks() {
+    pair.forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(2);
+    writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 20).getResult();
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+    fixture.runSeconds(10);
+    assertThat(cluster.getDurableValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void downtimeOfOneNodeProlongsNoValueWhileAnotherStaysDownAfterAnOutage() {
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    replicas.forEach(SimulatedHost::start);
+    fixture.runSeconds(5);
+    putSequence(first, 1, 30).getResult();
+    first.cutPower();
+    fixture.runSeconds(30);
+    first.start();
+    fixture.runSeconds(5);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
+  void forwardStepWhileOneMemberIsDownProlongsNoMarker() {
+    fallbacks.get(0).crash();
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
+    fixture.runSeconds(5);
+    fixture.deleteKey(first, KEY, 9);
+    fallbacks.get(0).start();
+
+    waitUntilCollected(replicas);
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  private void restartInIsolation(List<SimulatedHost> hosts, long skewMs) {
+    hosts.forEach(SimulatedHost::crash);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    separateHosts(hosts);
+    hosts.forEach(host -> host.setClockSkewMs(skewMs));
+    hosts.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+  }
+
+  private void healFaults() {
+    cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    cluster.getNetwork().heal();
+  }
+}
