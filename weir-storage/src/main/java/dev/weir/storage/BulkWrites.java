@@ -96,7 +96,9 @@ final class BulkWrites {
     queue.add(page);
     unforwardedPages.addOperation(page);
     queuedBytes += page.costBytes;
-    scheduleTask();
+    if (!isTaskQueued && unsyncedBytes < MAX_UNSYNCED_BYTES) {
+      runTask(); // The values that the caller has just decoded are still in the CPU's cache.
+    }
   }
 
   private void scheduleTask() {
@@ -226,7 +228,7 @@ final class BulkWrites {
   }
 
   private void forwardPage(Page page) {
-    repairWrites.applyPage(page.partitionIndex, page.deltas, page.callback);
+    repairWrites.applyPage(page.partitionIndex, page.deltas, page.costBytes, page.callback);
     unforwardedPages.finishOperation(page);
   }
 

@@ -23,7 +23,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import dev.weir.core.store.KeyEntry;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,14 @@ final class KeyIndex {
     return keys.stream().map(key -> new PartitionKey(partitionIndex, key)).toList();
   }
 
+  static List<PartitionKey> listPartitionKeys(int partitionIndex, List<KeyEntry> entries) {
+    var keys = new ArrayList<PartitionKey>(entries.size());
+    for (int i = 0; i < entries.size(); i++) {
+      keys.add(new PartitionKey(partitionIndex, entries.get(i).key()));
+    }
+    return keys;
+  }
+
   PartitionSummary getOrCreateSummary(int partitionIndex) {
     return summaries.computeIfAbsent(partitionIndex, unused -> new PartitionSummary());
   }
@@ -144,6 +154,18 @@ final class KeyIndex {
       sum += summary == null ? 0 : summary.getTree().touchTerms(keys.get(i).key());
     }
     prefetchSum = sum;
+  }
+
+  /** Returns the indexes of the keys that are neither cached nor in their filter. */
+  BitSet findAbsentKeys(List<PartitionKey> keys) {
+    var absentIndexes = new BitSet(keys.size());
+    for (int first = 0; first < keys.size(); first += StateCache.PREFETCH_COUNT) {
+      for (int mask = cache.prefetchEntries(keys, first); mask != 0; mask &= mask - 1) {
+        int keyIndex = first + Integer.numberOfTrailingZeros(mask);
+        absentIndexes.set(keyIndex, isAbsentFromDatabase(keys.get(keyIndex)));
+      }
+    }
+    return absentIndexes;
   }
 
   /** Returns the key's state if that takes no lookup, or else null. */

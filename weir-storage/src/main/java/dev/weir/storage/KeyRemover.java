@@ -26,7 +26,7 @@ final class KeyRemover {
   CompletableFuture<Integer> removeIfUnchanged(
       int partitionIndex, List<KeyEntry> entries, CompletableFuture<Void> barrier) {
     List<PartitionKey> keys =
-        KeyIndex.toPartitionKeys(partitionIndex, entries.stream().map(KeyEntry::key).toList());
+        KeyIndex.listPartitionKeys(partitionIndex, entries);
     var removal = new OperationQueue.Operation();
     removals.addOperation(removal);
     keys.forEach(key -> removalByKey.put(key, removal));

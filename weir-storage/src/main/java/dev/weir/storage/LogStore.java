@@ -28,6 +28,7 @@ import dev.weir.storage.log.DirectIo;
 import dev.weir.storage.log.SegmentFiles.ChannelOpener;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -240,9 +241,7 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void applyRepairs(
       int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
-    for (KeyEntry delta : deltas) {
-      remover.cancelRemoval(new PartitionKey(partitionIndex, delta.key()));
-    }
+    KeyIndex.listPartitionKeys(partitionIndex, deltas).forEach(remover::cancelRemoval);
     repairWrites.applyPage(partitionIndex, deltas, callback);
   }
 
@@ -293,6 +292,13 @@ public final class LogStore implements Store, AutoCloseable {
             index
                 .loadStates(owners, resources.backgroundReaders)
                 .thenApply(states -> states.stream().map(index::markFreedValues).toList()));
+  }
+
+  @Override
+  public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
+    return clientWrites.hasUnmergedAnswers()
+        ? new BitSet()
+        : index.findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, entries));
   }
 
   @Override

@@ -39,11 +39,11 @@ final class RepairWrites {
     final long costBytes;
     boolean isRefused;
 
-    Page(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+    Page(int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
       this.partitionIndex = partitionIndex;
       this.deltas = deltas;
       this.callback = callback;
-      this.costBytes = computeCostBytes(deltas);
+      this.costBytes = costBytes;
     }
   }
 
@@ -80,12 +80,12 @@ final class RepairWrites {
   }
 
   /** A value that is not loaded must be durable at its location. */
-  void applyPage(int partitionIndex, List<KeyEntry> deltas, Consumer<ApplyResult> callback) {
+  void applyPage(int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;
     }
-    var page = new Page(partitionIndex, deltas, callback);
+    var page = new Page(partitionIndex, deltas, costBytes, callback);
     queue.add(page);
     unfinishedPages.addOperation(page);
     queuedBytes += page.costBytes;
@@ -128,19 +128,13 @@ final class RepairWrites {
 
   /** Adds the other deltas of {@code page} to {@code lookups}. */
   private void applyKnownKeys(Page page, List<Lookup> lookups) {
-    var keys = new ArrayList<PartitionKey>(StateCache.PREFETCH_COUNT);
-    for (int first = 0; first < page.deltas.size(); first += StateCache.PREFETCH_COUNT) {
-      keys.clear();
-      for (int i = first;
-          i < Math.min(page.deltas.size(), first + StateCache.PREFETCH_COUNT);
-          i++) {
-        keys.add(new PartitionKey(page.partitionIndex, page.deltas.get(i).key()));
-      }
+    for (List<KeyEntry> deltas : Futures.splitList(page.deltas, StateCache.PREFETCH_COUNT)) {
+      List<PartitionKey> keys = KeyIndex.listPartitionKeys(page.partitionIndex, deltas);
       index.prefetchWrites(keys);
       boolean acceptsAll = writer.acceptsAnyRepair();
       for (int i = 0; i < keys.size(); i++) {
         PartitionKey key = keys.get(i);
-        KeyState delta = page.deltas.get(first + i).state();
+        KeyState delta = deltas.get(i).state();
         KeyState cached = index.getCachedState(key);
         if (cached != null) {
           mergeDelta(page, key, cached, delta);

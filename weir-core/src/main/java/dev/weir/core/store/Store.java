@@ -5,6 +5,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,6 +94,9 @@ public interface Store {
 
   /** As {@link #readStates}, without loading the values. */
   CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
+
+  /** Returns the indexes of those {@code entries} whose keys are absent, as far as memory shows. */
+  BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries);
 
   /**
    * Completes when every apply called before it has finished and is durable. It always performs at

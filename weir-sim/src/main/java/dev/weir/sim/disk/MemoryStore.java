@@ -20,6 +20,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -166,6 +167,18 @@ public final class MemoryStore implements Store {
   @Override
   public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
     return readKeys(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
+  }
+
+  /** Misses a sixteenth of them, as a key filter's false positives do. */
+  @Override
+  public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
+    var absentIndexes = new BitSet();
+    for (int i = 0; i < entries.size(); i++) {
+      Key key = entries.get(i).key();
+      absentIndexes.set(
+          i, key.getHash() % 16 != 0 && getPartition(partitionIndex).getState(key).isEmpty());
+    }
+    return absentIndexes;
   }
 
   @Override

@@ -122,11 +122,11 @@ public final class KeyFilters implements AutoCloseable {
     return partitions.values().stream().anyMatch(partition -> partition.needsRebuild);
   }
 
-  private KeyFilter createFilter(Partition partition, long replacedBytes) {
+  private KeyFilter createFilter(Partition partition, long replacedBytes, long bytesPerKey) {
     double share = (double) partition.keyCount / Math.max(1, totalKeyCount);
     long byteCount =
         Math.min(
-            Math.min(MAX_BYTES_PER_KEY * partition.keyCount, (long) (share * budgetBytes)),
+            Math.min(bytesPerKey * partition.keyCount, (long) (share * budgetBytes)),
             Math.min(MAX_FILTER_BYTES, budgetBytes - allocatedBytes + replacedBytes));
     var filter = new KeyFilter((int) (Math.max(MIN_FILTER_BYTES, byteCount) / Long.BYTES));
     allocatedBytes += filter.getByteCount();
@@ -146,7 +146,8 @@ public final class KeyFilters implements AutoCloseable {
         && keyCount > Math.max(2 * partition.keyCount, filter.getByteCount())) {
       setKeyCount(partition, keyCount);
       partition.needsRebuild = true;
-      scanKeys(startRebuild(partitionIndex, partition), Long.MAX_VALUE, pacer);
+      // Such growth is a fill, which usually continues.
+      scanKeys(startRebuild(partitionIndex, partition, 3 * MAX_BYTES_PER_KEY), Long.MAX_VALUE, pacer);
     }
   }
 
@@ -159,7 +160,7 @@ public final class KeyFilters implements AutoCloseable {
     if (partition == null) {
       partition = new Partition(partitionIndex);
       setKeyCount(partition, keyCount);
-      partition.filter = createFilter(partition, 0);
+      partition.filter = createFilter(partition, 0, MAX_BYTES_PER_KEY);
       partitions.put(partitionIndex, partition);
     }
     setKeyCount(partition, keyCount);
@@ -266,15 +267,15 @@ public final class KeyFilters implements AutoCloseable {
   private @Nullable Rebuild startNextRebuild() {
     for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
       if (entry.getValue().needsRebuild) {
-        return startRebuild(entry.getKey(), entry.getValue());
+        return startRebuild(entry.getKey(), entry.getValue(), MAX_BYTES_PER_KEY);
       }
     }
     return null;
   }
 
-  private Rebuild startRebuild(int partitionIndex, Partition partition) {
+  private Rebuild startRebuild(int partitionIndex, Partition partition, long bytesPerKey) {
     KeyFilter old = partition.filter;
-    KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
+    KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount(), bytesPerKey);
     rebuild = new Rebuild(partitionIndex, partition, filter);
     nextRowKey = Rows.encodePrefix(Rows.STATE, partitionIndex);
     return rebuild;

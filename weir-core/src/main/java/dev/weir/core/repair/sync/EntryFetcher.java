@@ -217,9 +217,11 @@ final class EntryFetcher {
     }
     long costBytes = computeCost(deltas);
     unstoredBytes += costBytes;
+    // The values have arrived, so the rate limit delays the next request and not their storage.
+    CompletableFuture<Void> durable = storeDeltas(target, deltas);
     return context
         .scheduler()
-        .submit(target.workClass(), costBytes, () -> storeDeltas(target, deltas))
+        .submit(target.workClass(), costBytes, () -> durable)
         .whenComplete((result, failure) -> unstoredBytes -= costBytes)
         .thenRun(() -> recordRepair(target.partitionIndex(), deltas));
   }
@@ -228,11 +230,9 @@ final class EntryFetcher {
   private void recordRepair(int partitionIndex, List<KeyEntry> deltas) {
     context.counters().keysRepaired += deltas.size();
     long watermarkMs = store.getWatermarkMs(partitionIndex);
-    for (KeyEntry delta : deltas) {
-      if (watermarkMs > 0
-          && delta.state().versions().stream().allMatch(it -> it.timestampMs() < watermarkMs)) {
-        context.partitions().requestBackfill(partitionIndex);
-      }
+    if (deltas.stream()
+        .anyMatch(delta -> SyncProtocol.getLatestTimestampMs(delta.state()) < watermarkMs)) {
+      context.partitions().requestBackfill(partitionIndex);
     }
   }
 

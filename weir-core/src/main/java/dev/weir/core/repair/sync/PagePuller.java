@@ -5,6 +5,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -63,29 +64,61 @@ final class PagePuller {
         .thenCompose(page -> fetcher.fetchEntries(target, unloaded).thenApply(stored -> page));
   }
 
-  /** Adds the missing entries that came without their values to {@code unloaded}. */
+  /**
+   * Adds the missing entries that came without their values to {@code unloaded}. The values of keys
+   * that need no lookup are stored in this task.
+   */
   private CompletableFuture<Void> storeLoadedEntries(
       List<KeyEntry> entries, List<KeyEntry> unloaded) {
     session.checkLocalState();
-    return fetcher
-        .readLocalStates(target, entries)
-        .thenCompose(
-            localStates -> {
-              List<KeyEntry> loaded = new ArrayList<>();
-              long oldestPresentMs = Long.MAX_VALUE;
-              for (int i = 0; i < entries.size(); i++) {
-                KeyEntry entry = entries.get(i);
-                observer.accept(entry, localStates.get(i));
-                if (fetcher.isMissing(target, entry, localStates.get(i))) {
-                  (SyncProtocol.isLoaded(entry.state()) ? loaded : unloaded).add(entry);
-                } else {
-                  oldestPresentMs =
-                      Math.min(oldestPresentMs, SyncProtocol.getLatestTimestampMs(entry.state()));
-                }
-              }
-              predictMissingKeys(entries, oldestPresentMs);
-              return fetcher.applyEntries(target, loaded);
-            });
+    BitSet absentIndexes =
+        valuesBeforeMs > 0
+            ? session.context.store().findAbsentKeys(target.partitionIndex(), entries)
+            : new BitSet();
+    var absent = new Comparison(unloaded);
+    List<KeyEntry> unknown = new ArrayList<>();
+    for (int i = 0; i < entries.size(); i++) {
+      if (absentIndexes.get(i)) {
+        absent.compareEntry(entries.get(i), KeyState.EMPTY);
+      } else {
+        unknown.add(entries.get(i));
+      }
+    }
+    return CompletableFuture.allOf(
+        fetcher.applyEntries(target, absent.loaded),
+        fetcher
+            .readLocalStates(target, unknown)
+            .thenCompose(
+                localStates -> {
+                  var others = new Comparison(unloaded);
+                  for (int i = 0; i < unknown.size(); i++) {
+                    others.compareEntry(unknown.get(i), localStates.get(i));
+                  }
+                  predictMissingKeys(
+                      entries, Math.min(absent.oldestPresentMs, others.oldestPresentMs));
+                  return fetcher.applyEntries(target, others.loaded);
+                }));
+  }
+
+  /** Sorts listed entries into the missing ones with and without values, and the present ones. */
+  private final class Comparison {
+    final List<KeyEntry> loaded = new ArrayList<>();
+    final List<KeyEntry> unloaded;
+    long oldestPresentMs = Long.MAX_VALUE;
+
+    Comparison(List<KeyEntry> unloaded) {
+      this.unloaded = unloaded;
+    }
+
+    void compareEntry(KeyEntry entry, KeyState local) {
+      observer.accept(entry, local);
+      if (fetcher.isMissing(target, entry, local)) {
+        (SyncProtocol.isLoaded(entry.state()) ? loaded : unloaded).add(entry);
+      } else {
+        oldestPresentMs =
+            Math.min(oldestPresentMs, SyncProtocol.getLatestTimestampMs(entry.state()));
+      }
+    }
   }
 
   private void predictMissingKeys(List<KeyEntry> entries, long oldestPresentMs) {
@@ -93,6 +126,7 @@ final class PagePuller {
       long olderCount =
           entries.stream()
               .filter(entry -> SyncProtocol.getLatestTimestampMs(entry.state()) < oldestPresentMs)
+              .limit(MIN_SAMPLE_KEY_COUNT)
               .count();
       valuesBeforeMs = olderCount >= MIN_SAMPLE_KEY_COUNT ? oldestPresentMs : 0;
     }
