@@ -295,6 +295,12 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void prepareFill(int partitionIndex, long keyCount, long watermarkMs) {
+    resources.filters.setExpectedKeyCount(partitionIndex, keyCount);
+    index.getOrCreateSummary(partitionIndex).stopListingBefore(watermarkMs);
+  }
+
+  @Override
   public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
     return clientWrites.hasUnmergedAnswers()
         ? new BitSet()

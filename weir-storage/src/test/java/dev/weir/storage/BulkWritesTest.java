@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import dev.weir.storage.index.Rows;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -207,6 +209,49 @@ class BulkWritesTest extends StoreTestBase {
         .hasSameSizeAs(listed)
         .allMatch(state -> state.getValueBytes() == 1000)
         .allSatisfy(StoreFixture::verifyValues);
+  }
+
+  @Test
+  void announcedFillListsOldKeysByTimeWithoutWriteTimeRows() throws IOException {
+    fixture.loop.execute(() -> fixture.store.prepareFill(0, 400, NOW_MS + HOUR_MS));
+    assertResults(startRepair(0, 400, BulkWritesTest::createMixedPut), ApplyResult.DURABLE);
+    fixture.writeCheckpoint();
+    fixture.restartAfterPowerLoss();
+
+    var rows = new ArrayList<Rows.Row>();
+    fixture.store.resources.database.scanRows(
+        Rows.encodePrefix(Rows.WRITE_TIME, 0), Rows.encodePrefix(Rows.WRITE_TIME, 1), rows::add);
+    assertThat(rows).isEmpty();
+    assertThat(fixture.scanByTime(0, NOW_MS, NOW_MS + 1)).hasSize(400);
+  }
+
+  @Test
+  void findsOnlyKeysThatAreNeitherCachedNorStored() throws IOException {
+    fixture.writeKeys(0, 100, StoreTestBase::createFirstPut);
+    emptyCaches();
+    fixture.writeKeys(100, 200, StoreTestBase::createFirstPut);
+    List<KeyEntry> entries =
+        IntStream.range(0, 300).mapToObj(i -> new KeyEntry(getKey(i), KeyState.EMPTY)).toList();
+    waitUntil(() -> !fixture.store.resources.filters.needsRebuild());
+
+    BitSet absentIndexes = fixture.loop.get(() -> fixture.store.findAbsentKeys(0, entries));
+
+    assertThat(absentIndexes.stream()).hasSizeGreaterThan(90).allMatch(index -> index >= 200);
+  }
+
+  @Test
+  void mergesClientWriteThatOvertakesRepairOfItsKey() throws IOException {
+    var release = blockThreads(fixture.store.resources.valueThread);
+    var results = startRepair(0, 100, StoreTestBase::createFirstPut);
+    KeyState sibling = Writes.createPut("other", 1);
+    assertThat(fixture.apply(KEY, sibling)).isEqualTo(ApplyResult.DURABLE);
+    release.complete(null);
+    assertResults(results, ApplyResult.DURABLE);
+
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(
+        0, 100, number -> createFirstPut(number).merge(number == 0 ? sibling : KeyState.EMPTY));
+    fixture.verifySummary(0);
   }
 
   @Test

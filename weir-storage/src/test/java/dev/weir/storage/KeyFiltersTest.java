@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyFiltersTest extends StoreTestBase {
   private static final int ABSENT_KEY_COUNT = 10_000;
@@ -98,11 +100,10 @@ class KeyFiltersTest extends StoreTestBase {
     fixture.settings.put("storage.state_cache_mib", "128");
     fixture.settings.put("storage.segment_kib", "16384");
     fixture.restart();
-    writeKeys(0, 15_000);
+    writeKeys(0, 100);
     fixture.writeCheckpoint();
-    writeKeys(15_000, 55_000);
-    fixture.writeCheckpoint();
-    writeKeys(55_000, keyCount);
+    writeKeys(100, keyCount / 2);
+    writeKeys(keyCount / 2, keyCount);
     // The replay leaves several times that threshold to one checkpoint, which fills the filter.
     fixture.settings.put("storage.checkpoint_kib", "1024");
     fixture.restart();
@@ -118,25 +119,26 @@ class KeyFiltersTest extends StoreTestBase {
     assertThat(remainingKeyCount).isBetween(keyCount / 4L, keyCount / 2L);
   }
 
-  @Test
-  void growsFilterBeforeCheckpointThatWouldOverfillIt() throws IOException {
-    writeKeys(0, 100);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void filterOfAnnouncedFillNeedsNoRebuild(int storedKeyCount) throws IOException {
+    writeKeys(0, storedKeyCount);
     fixture.writeCheckpoint();
-    writeKeys(100, 5000);
-    StoreResources resources = fixture.store.resources;
+    LogStore store = fixture.store;
+    fixture.loop.execute(() -> store.prepareFill(0, 20_000, 0));
 
-    boolean needsRebuild =
-        fixture.loop.call(
-            () ->
-                fixture
-                    .store
-                    .checkpointer
-                    .forceCheckpoint()
-                    .thenApply(unused -> resources.filters.needsRebuild()));
+    int first = storedKeyCount;
+    for (int end : new int[] {200, 3000, 20_000}) {
+      writeKeys(first, end);
+      first = end;
+      fixture.writeCheckpoint();
+      assertThat(fixture.loop.get(store.resources.filters::needsRebuild)).isFalse();
+    }
 
-    assertThat(needsRebuild).isFalse();
     fixture.restartAfterPowerLoss();
-    verifyFilter(5000);
+    assertThat(fixture.countFilterMatches(0, 20_000)).isEqualTo(20_000);
+    assertThat(fixture.countFilterMatches(20_000, 20_000 + ABSENT_KEY_COUNT))
+        .isLessThan(ABSENT_KEY_COUNT / 200);
   }
 
   @Test

@@ -95,6 +95,12 @@ public interface Store {
   /** As {@link #readStates}, without loading the values. */
   CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
 
+  /**
+   * Announces that repair will bring the partition to about {@code keyCount} keys, and its watermark
+   * to {@code watermarkMs}. It changes the cost of operations, and none of their results.
+   */
+  default void prepareFill(int partitionIndex, long keyCount, long watermarkMs) {}
+
   /** Returns the indexes of those {@code entries} whose keys are absent, as far as memory shows. */
   BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries);
 

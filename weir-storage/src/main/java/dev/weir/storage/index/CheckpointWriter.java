@@ -8,7 +8,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import dev.weir.core.version.KeyStateCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,8 @@ import org.rocksdb.SstFileWriter;
 public final class CheckpointWriter {
   /** One key list is one unit of work for a scan. */
   private static final int MAX_KEYS_PER_ROW = 256;
+
+  private static final byte[] EMPTY_STATE = KeyStateCodec.WITH_LOCATIONS.toBytes(KeyState.EMPTY);
 
   /** The content of a checkpoint. {@code partitions} includes each one with a dirty entry. */
   public record Checkpoint(Generation generation, List<Snapshot> partitions, Manifest manifest) {}
@@ -54,7 +58,9 @@ public final class CheckpointWriter {
     database.openIfClosed();
     for (Snapshot partition : checkpoint.partitions()) {
       removeObsoleteRows(partition);
-      filters.growFilter(partition.partitionIndex(), partition.keyCount(), pacer);
+      if (partition.keyCount() > 0) {
+        filters.growFilter(partition.partitionIndex(), pacer);
+      }
     }
     laterRows.putEncoded(Rows.MANIFEST_KEY, checkpoint.manifest()::encode);
     laterRows.put(Rows.FORMAT_KEY, Rows.FORMAT_VALUE);
@@ -124,15 +130,14 @@ public final class CheckpointWriter {
             entry -> {
               pacer.run();
               byte[] key = Rows.encodeStateKey(partitionIndex, entry.key());
-              KeyState state = Rows.decodeState(entry.state());
-              if (state.isEmpty()) {
+              if (Arrays.equals(entry.state(), EMPTY_STATE)) {
                 writer.delete(key);
                 return;
               }
               hashes.add(entry.key().getHash());
               database.putRow(writer, key, entry.state());
               if ((entry.flags() & Generation.NEW_VERSION) != 0) {
-                for (Version version : state.versions()) {
+                for (Version version : Rows.decodeState(entry.state()).versions()) {
                   long bucket = Rows.getBucket(version.timestampMs());
                   if (bucket >= partition.firstListedBucket()) {
                     writeTimes.addKey(bucket, entry.key());

@@ -19,7 +19,7 @@ import org.rocksdb.SstFileWriter;
  *
  * <p>Invariant: a filter holds every key of its partition in the database, because a checkpoint
  * adds its keys before the cache may evict them. Only the checkpoint thread changes filters, and
- * only the event loop probes them.
+ * only the event loop probes them and sets their expected sizes.
  */
 public final class KeyFilters implements AutoCloseable {
   /** Within the budget, a partition grows almost fivefold between rebuilds. */
@@ -46,11 +46,18 @@ public final class KeyFilters implements AutoCloseable {
     volatile boolean needsRebuild;
     long keyCount;
 
+    /** The size that a fill is about to reach; 0 once the partition has shrunk. */
+    long expectedKeyCount;
+
     /** Whether the running checkpoint, or else the next, must write the filter's rows. */
     boolean isDirty;
 
     Partition(int partitionIndex) {
       rows = new FilterRows(partitionIndex);
+    }
+
+    long getPlannedKeyCount() {
+      return Math.max(keyCount, expectedKeyCount);
     }
   }
 
@@ -63,6 +70,7 @@ public final class KeyFilters implements AutoCloseable {
   /** A partition without an entry has no key in the database. */
   private final Map<Integer, Partition> partitions = new ConcurrentHashMap<>();
 
+  private final Map<Integer, Long> expectedKeyCounts = new ConcurrentHashMap<>();
   private long allocatedBytes;
   private long totalKeyCount;
   private @Nullable Rebuild rebuild;
@@ -105,6 +113,7 @@ public final class KeyFilters implements AutoCloseable {
 
   private void setKeyCount(Partition partition, long keyCount) {
     totalKeyCount += keyCount - partition.keyCount;
+    partition.expectedKeyCount = keyCount < partition.keyCount ? 0 : partition.expectedKeyCount;
     partition.keyCount = keyCount;
   }
 
@@ -122,32 +131,37 @@ public final class KeyFilters implements AutoCloseable {
     return partitions.values().stream().anyMatch(partition -> partition.needsRebuild);
   }
 
-  private KeyFilter createFilter(Partition partition, long replacedBytes, long bytesPerKey) {
-    double share = (double) partition.keyCount / Math.max(1, totalKeyCount);
+  private KeyFilter createFilter(Partition partition, long replacedBytes) {
+    long keyCount = partition.getPlannedKeyCount();
+    double share = (double) keyCount / Math.max(1, totalKeyCount - partition.keyCount + keyCount);
     long byteCount =
         Math.min(
-            Math.min(bytesPerKey * partition.keyCount, (long) (share * budgetBytes)),
+            Math.min(MAX_BYTES_PER_KEY * keyCount, (long) (share * budgetBytes)),
             Math.min(MAX_FILTER_BYTES, budgetBytes - allocatedBytes + replacedBytes));
     var filter = new KeyFilter((int) (Math.max(MIN_FILTER_BYTES, byteCount) / Long.BYTES));
     allocatedBytes += filter.getByteCount();
     return filter;
   }
 
+  /** Sizes the partition's filter for {@code keyCount} keys from the next checkpoint on. */
+  public void setExpectedKeyCount(int partitionIndex, long keyCount) {
+    expectedKeyCounts.put(partitionIndex, keyCount);
+  }
+
   /**
-   * Rebuilds a filter before a checkpoint that would overfill it by at least doubling its keys. The
-   * scan is shorter than the checkpoint, and than the same scan afterwards.
+   * Replaces a filter that is too small for the expected keys, before a checkpoint adds them. That
+   * scan is short, because most of them are still missing.
    */
-  void growFilter(int partitionIndex, long keyCount, Runnable pacer) throws IOException {
-    Partition partition = partitions.get(partitionIndex);
-    KeyFilter filter = partition == null ? null : partition.filter;
-    if (partition != null
-        && filter != null
-        && rebuild == null
-        && keyCount > Math.max(2 * partition.keyCount, filter.getByteCount())) {
-      setKeyCount(partition, keyCount);
+  void growFilter(int partitionIndex, Runnable pacer) throws IOException {
+    Long expectedKeyCount = rebuild == null ? expectedKeyCounts.remove(partitionIndex) : null;
+    if (expectedKeyCount == null) {
+      return;
+    }
+    Partition partition = partitions.computeIfAbsent(partitionIndex, Partition::new);
+    if (partition.filter == null || expectedKeyCount > 2 * partition.keyCount) {
+      partition.expectedKeyCount = expectedKeyCount;
       partition.needsRebuild = true;
-      // Such growth is a fill, which usually continues.
-      scanKeys(startRebuild(partitionIndex, partition, 3 * MAX_BYTES_PER_KEY), Long.MAX_VALUE, pacer);
+      scanKeys(startRebuild(partitionIndex, partition), Long.MAX_VALUE, pacer);
     }
   }
 
@@ -160,7 +174,7 @@ public final class KeyFilters implements AutoCloseable {
     if (partition == null) {
       partition = new Partition(partitionIndex);
       setKeyCount(partition, keyCount);
-      partition.filter = createFilter(partition, 0, MAX_BYTES_PER_KEY);
+      partition.filter = createFilter(partition, 0);
       partitions.put(partitionIndex, partition);
     }
     setKeyCount(partition, keyCount);
@@ -187,7 +201,7 @@ public final class KeyFilters implements AutoCloseable {
           (filter.getFill() > MAX_FILL
                   && filter.getSetBitCount() > MIN_FILL_GROWTH * filter.initialBitCount)
               || filter.getByteCount()
-                  > MIN_FILTER_BYTES + 4 * MAX_BYTES_PER_KEY * partition.keyCount;
+                  > MIN_FILTER_BYTES + 4 * MAX_BYTES_PER_KEY * partition.getPlannedKeyCount();
     }
   }
 
@@ -267,15 +281,15 @@ public final class KeyFilters implements AutoCloseable {
   private @Nullable Rebuild startNextRebuild() {
     for (Map.Entry<Integer, Partition> entry : partitions.entrySet()) {
       if (entry.getValue().needsRebuild) {
-        return startRebuild(entry.getKey(), entry.getValue(), MAX_BYTES_PER_KEY);
+        return startRebuild(entry.getKey(), entry.getValue());
       }
     }
     return null;
   }
 
-  private Rebuild startRebuild(int partitionIndex, Partition partition, long bytesPerKey) {
+  private Rebuild startRebuild(int partitionIndex, Partition partition) {
     KeyFilter old = partition.filter;
-    KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount(), bytesPerKey);
+    KeyFilter filter = createFilter(partition, old == null ? 0 : old.getByteCount());
     rebuild = new Rebuild(partitionIndex, partition, filter);
     nextRowKey = Rows.encodePrefix(Rows.STATE, partitionIndex);
     return rebuild;

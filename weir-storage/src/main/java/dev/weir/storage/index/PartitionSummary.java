@@ -176,6 +176,11 @@ public final class PartitionSummary {
     return Math.min(watermarkMs, durableWatermarkMs);
   }
 
+  /** Spares older versions their write-time rows, which a watermark of {@code timeMs} deletes. */
+  public void stopListingBefore(long timeMs) {
+    firstListedBucket = Math.max(firstListedBucket, Rows.getBucket(timeMs));
+  }
+
   /** Returns whether every version from {@code fromMs} on is in a write-time row, or dirty. */
   public boolean isListedFrom(long fromMs) {
     return Rows.getBucket(fromMs) >= firstListedBucket;

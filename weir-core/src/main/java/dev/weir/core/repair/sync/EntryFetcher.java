@@ -215,6 +215,7 @@ final class EntryFetcher {
     for (KeyEntry delta : deltas) {
       context.counters().bytesReceived += delta.state().getValueBytes();
     }
+    long oldestMs = findOldestTimeMs(deltas);
     long costBytes = computeCost(deltas);
     unstoredBytes += costBytes;
     // The values have arrived, so the rate limit delays the next request and not their storage.
@@ -223,17 +224,24 @@ final class EntryFetcher {
         .scheduler()
         .submit(target.workClass(), costBytes, () -> durable)
         .whenComplete((result, failure) -> unstoredBytes -= costBytes)
-        .thenRun(() -> recordRepair(target.partitionIndex(), deltas));
+        .thenRun(() -> recordRepair(target.partitionIndex(), deltas.size(), oldestMs));
   }
 
   /** The source may fail before the third replica has fetched a write from below the watermark. */
-  private void recordRepair(int partitionIndex, List<KeyEntry> deltas) {
-    context.counters().keysRepaired += deltas.size();
-    long watermarkMs = store.getWatermarkMs(partitionIndex);
-    if (deltas.stream()
-        .anyMatch(delta -> SyncProtocol.getLatestTimestampMs(delta.state()) < watermarkMs)) {
+  private void recordRepair(int partitionIndex, int keyCount, long oldestMs) {
+    context.counters().keysRepaired += keyCount;
+    if (oldestMs < store.getWatermarkMs(partitionIndex)) {
       context.partitions().requestBackfill(partitionIndex);
     }
+  }
+
+  /** Returns the least of the deltas' latest timestamps. */
+  private static long findOldestTimeMs(List<KeyEntry> deltas) {
+    long oldestMs = Long.MAX_VALUE;
+    for (KeyEntry delta : deltas) {
+      oldestMs = Math.min(oldestMs, SyncProtocol.getLatestTimestampMs(delta.state()));
+    }
+    return oldestMs;
   }
 
   private static long computeCost(List<KeyEntry> entries) {

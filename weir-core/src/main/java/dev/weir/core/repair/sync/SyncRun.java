@@ -46,6 +46,11 @@ final class SyncRun {
         .thenCompose(
             description -> {
               SourceState source = description.state();
+              if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
+                context
+                    .store()
+                    .prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
+              }
               return checkForOldWrites(source)
                   .thenCompose(result -> runPasses(description))
                   .thenCompose(result -> syncStore(description))
