@@ -2,6 +2,7 @@ package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ExpiryTime;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
@@ -25,7 +26,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import dev.weir.core.store.KeyEntry;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -25,8 +25,7 @@ final class KeyRemover {
   @SuppressWarnings("ReferenceEquality") // Operations have identity.
   CompletableFuture<Integer> removeIfUnchanged(
       int partitionIndex, List<KeyEntry> entries, CompletableFuture<Void> barrier) {
-    List<PartitionKey> keys =
-        KeyIndex.listPartitionKeys(partitionIndex, entries);
+    List<PartitionKey> keys = KeyIndex.listPartitionKeys(partitionIndex, entries);
     var removal = new OperationQueue.Operation();
     removals.addOperation(removal);
     keys.forEach(key -> removalByKey.put(key, removal));

@@ -39,7 +39,8 @@ final class RepairWrites {
     final long costBytes;
     boolean isRefused;
 
-    Page(int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
+    Page(
+        int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
       this.partitionIndex = partitionIndex;
       this.deltas = deltas;
       this.callback = callback;
@@ -80,7 +81,8 @@ final class RepairWrites {
   }
 
   /** A value that is not loaded must be durable at its location. */
-  void applyPage(int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
+  void applyPage(
+      int partitionIndex, List<KeyEntry> deltas, long costBytes, Consumer<ApplyResult> callback) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
       writer.refuseWrite(callback);
       return;

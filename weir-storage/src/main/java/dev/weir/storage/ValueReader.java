@@ -78,8 +78,7 @@ final class ValueReader {
 
   /** A value that has moved since its listing needs a lookup, or it would count as expired. */
   CompletableFuture<List<KeyState>> loadListedValues(int partitionIndex, List<KeyEntry> entries) {
-    List<PartitionKey> keys =
-KeyIndex.listPartitionKeys(partitionIndex, entries);
+    List<PartitionKey> keys = KeyIndex.listPartitionKeys(partitionIndex, entries);
     List<KeyState> states = entries.stream().map(KeyEntry::state).toList();
     return states.stream().anyMatch(index::hasFreedValue)
         ? readStates(keys, Purpose.REPAIR)

@@ -96,8 +96,8 @@ public interface Store {
   CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
 
   /**
-   * Announces that repair will bring the partition to about {@code keyCount} keys, and its watermark
-   * to {@code watermarkMs}. It changes the cost of operations, and none of their results.
+   * Announces that repair will bring the partition to about {@code keyCount} keys, and its
+   * watermark to {@code watermarkMs}. It changes the cost of operations, and none of their results.
    */
   default void prepareFill(int partitionIndex, long keyCount, long watermarkMs) {}
 

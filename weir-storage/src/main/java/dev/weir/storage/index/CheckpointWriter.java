@@ -2,13 +2,13 @@ package dev.weir.storage.index;
 
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionSummary.Snapshot;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import dev.weir.core.version.KeyStateCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
