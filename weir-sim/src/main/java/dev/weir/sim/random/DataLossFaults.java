@@ -30,7 +30,7 @@ final class DataLossFaults {
   private @Nullable SimulatedHost affectedHost;
   private boolean allowsFurtherLoss;
   private boolean hasScheduledLoss;
-  private boolean hasClone;
+  private @Nullable SimulatedHost clone;
 
   DataLossFaults(
       SimulatedCluster cluster,
@@ -49,7 +49,7 @@ final class DataLossFaults {
   void startRound() {
     affectedHost = null;
     allowsFurtherLoss = true;
-    hasClone = false;
+    clone = null;
     cluster.getHosts().forEach(this::takeBackup);
   }
 
@@ -64,7 +64,7 @@ final class DataLossFaults {
    * @param acceptDataLoss whether the command overrides that refusal
    */
   boolean tryAbandonDisk(SimulatedHost host, boolean acceptDataLoss) {
-    if (!allowsFurtherLoss || hasScheduledLoss || (acceptDataLoss && !tryClaimHost(host))) {
+    if (!allowsFurtherLoss || hasScheduledLoss || (clone != null && clone.isRunning()) || (acceptDataLoss && !tryClaimHost(host))) {
       return false;
     }
     allowsFurtherLoss = false;
@@ -140,27 +140,35 @@ final class DataLossFaults {
     return true;
   }
 
-  /** The clone's disk is the lost one: the clone stops for good when the fault ends. */
-  boolean tryCloneDisk(SimulatedHost host) {
+  /** The clone's disk is the lost one: the clone stops for good when the fault ends. It may reach {@code partner} alone. */
+  boolean tryCloneDisk(SimulatedHost host, SimulatedHost partner, Runnable onStop) {
     if (affectedHost != null
         || !host.isRunning()
         || host.getNode().getTopology().getDurableView() == null
         || !tryClaimHost(host)) {
       return false;
     }
-    hasClone = true;
-    SimulatedHost clone = cluster.startClone(host, host.getDisk().getImage().copy());
+    SimulatedHost started = cluster.startClone(host, host.getDisk().getImage().copy());
+    clone = started;
     Runnable separate =
         () ->
             undos.scheduleUndo(
-                "end partition of " + clone,
-                networkFaults.separateNodes(host.getAddress(), clone.getAddress()));
+                "end partition of " + started,
+                host != partner && random.nextBoolean()
+                    ? networkFaults.isolateNodes(List.of(started.getAddress(), partner.getId()))
+                    : networkFaults.separateNodes(host.getAddress(), started.getAddress()));
     if (random.nextBoolean()) {
       separate.run();
     } else {
-      undos.scheduleUndo("partition " + clone, random.nextLong(4_000), separate);
+      undos.scheduleUndo("partition " + started, random.nextLong(4_000), separate);
     }
-    undos.scheduleUndo("stop " + clone, random.nextLong(20_000), clone::crash);
+    undos.scheduleUndo(
+        "stop " + started,
+        random.nextLong(random.nextBoolean() ? 4_000 : 20_000),
+        () -> {
+          started.crash();
+          onStop.run();
+        });
     return true;
   }
 
@@ -180,7 +188,7 @@ final class DataLossFaults {
   private boolean tryClaimHost(SimulatedHost host) {
     if (!allowsFurtherLoss
         || hasScheduledLoss
-        || hasClone
+        || clone != null
         || (affectedHost != null && affectedHost != host)) {
       return false;
     }

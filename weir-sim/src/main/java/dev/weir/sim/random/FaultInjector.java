@@ -186,7 +186,7 @@ final class FaultInjector {
       case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);
       case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);
       case ISOLATED_PAIR_LOSS -> tryLoseIsolatedCopy(host);
-      case CLONED_DISK -> dataLossFaults.tryCloneDisk(host);
+      case CLONED_DISK -> tryCloneDisk(host);
       case CORRUPT_KEY -> dataLossFaults.tryCorruptKey(host);
       // injectTransferFaults draws the first at the instant of a fence, and Workload the others.
       case LATE_COMMIT,
@@ -300,6 +300,11 @@ final class FaultInjector {
           Fault command = random.nextBoolean() ? Fault.FORCE_REMOVE_NODE : Fault.REPLACE_NODE;
           simulator.scheduleMillis(random.nextLong(2_000), () -> injectFault(command, partner));
         });
+  }
+
+  private boolean tryCloneDisk(SimulatedHost host) {
+    SimulatedHost partner = pickRandom(random, cluster.getHosts());
+    return dataLossFaults.tryCloneDisk(host, partner, () -> injectFault(Fault.FORCE_REMOVE_NODE, partner));
   }
 
   private void makeUnreachable(SimulatedHost host) {

@@ -129,6 +129,33 @@ class OldWriteTest extends SingleKeyScenario {
     assertReplicasHold("other:1");
   }
 
+  /** The replicas have the promises of the disk in between, but have not acted on them yet. */
+  @Test
+  void watermarkWaitsForAnOldDiskThatHasPassedItsCheck() {
+    SimulatedHost restored = fallbacks.get(0);
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(restored);
+    assertThat(putSequence(restored, 1, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    DiskImage oldImage = restored.getDisk().getImage().copy();
+    restored.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
+    restored.start();
+    fixture.deleteKey(second, KEY, 2);
+    fixture.runSeconds(25);
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
+    restored.replaceDisk(oldImage);
+    restored.start();
+    fixture.runSeconds(2);
+
+    dropMessages(HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
+    fixture.runSeconds(30);
+    assertThat(fixture.getValues(restored, KEY)).containsExactly("writer:1");
+    cluster.getNetwork().heal();
+
+    assertReplicasHold();
+  }
+
   @Test
   void lateRetryDoesNotUndoDeleteByContext() {
     putSequence(first, 7, 0).getResult();
