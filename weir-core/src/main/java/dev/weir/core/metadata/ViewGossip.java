@@ -82,7 +82,7 @@ final class ViewGossip {
   }
 
   boolean isReplayingViews() {
-    return views.getEpoch() < firstNewerEpoch;
+    return !heardFromCluster || views.getEpoch() < firstNewerEpoch;
   }
 
   /** Whichever of the two nodes is behind pulls: a node that is ahead answers an announcement. */

@@ -17,6 +17,8 @@ public interface Topology {
   /** Starts a rate-limited view exchange with {@code peer}, which replied in another epoch. */
   void onEpochMismatch(NodeId peer);
 
-  /** Returns whether the view is older than the first newer one that a peer has announced. */
+  /**
+   * Returns whether the view may date from before this process started, as far as peers announce.
+   */
   boolean isReplayingViews();
 }

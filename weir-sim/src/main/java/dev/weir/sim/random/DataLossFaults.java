@@ -64,7 +64,10 @@ final class DataLossFaults {
    * @param acceptDataLoss whether the command overrides that refusal
    */
   boolean tryAbandonDisk(SimulatedHost host, boolean acceptDataLoss) {
-    if (!allowsFurtherLoss || hasScheduledLoss || (clone != null && clone.isRunning()) || (acceptDataLoss && !tryClaimHost(host))) {
+    if (!allowsFurtherLoss
+        || hasScheduledLoss
+        || (clone != null && clone.isRunning())
+        || (acceptDataLoss && !tryClaimHost(host))) {
       return false;
     }
     allowsFurtherLoss = false;
@@ -140,7 +143,10 @@ final class DataLossFaults {
     return true;
   }
 
-  /** The clone's disk is the lost one: the clone stops for good when the fault ends. It may reach {@code partner} alone. */
+  /**
+   * The clone's disk is the lost one: the clone stops for good when the fault ends. It may reach
+   * {@code partner} alone.
+   */
   boolean tryCloneDisk(SimulatedHost host, SimulatedHost partner, Runnable onStop) {
     if (affectedHost != null
         || !host.isRunning()

@@ -304,7 +304,8 @@ final class FaultInjector {
 
   private boolean tryCloneDisk(SimulatedHost host) {
     SimulatedHost partner = pickRandom(random, cluster.getHosts());
-    return dataLossFaults.tryCloneDisk(host, partner, () -> injectFault(Fault.FORCE_REMOVE_NODE, partner));
+    return dataLossFaults.tryCloneDisk(
+        host, partner, () -> injectFault(Fault.FORCE_REMOVE_NODE, partner));
   }
 
   private void makeUnreachable(SimulatedHost host) {

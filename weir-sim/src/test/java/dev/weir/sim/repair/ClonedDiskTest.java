@@ -14,6 +14,8 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -166,6 +168,45 @@ class ClonedDiskTest {
 
     assertThat(original.getNode().getContext().lineage().isContinued()).isTrue();
     assertReadFails(third);
+  }
+
+  /** The write stands for one that the process acknowledged after its memory snapshot was taken. */
+  @Test
+  void resumedMemorySnapshotStaysBehindAlthoughNoReachablePeerSawItLater() {
+    fixture.disableExchange();
+    fixture.runSeconds(2);
+    original.getLoop().suspend();
+    fixture.storeState(KEY, RepairFixture.createWrite("writer", 1, fixture.getNowMs()), second);
+    fixture.runSeconds(5);
+    second.crash();
+
+    original.getLoop().resume();
+    fixture.runSeconds(1.1);
+    assertReadFails(third);
+
+    second.start();
+    cluster.runUntil(() -> fixture.isCaughtUp(original, KEY), TIMEOUT);
+    assertThat(cluster.getDurableValues(original, KEY)).containsExactly("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausedOrPartitionedReplicaCountsWhileAnotherIsDown(boolean isPaused) {
+    cluster.writeValue(original, KEY, "value");
+    fixture.runSeconds(2);
+    second.crash();
+    if (isPaused) {
+      original.getLoop().pause();
+    } else {
+      cluster.isolateHost(original);
+    }
+    fixture.runSeconds(20);
+
+    original.getLoop().resume();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
   }
 
   @Test

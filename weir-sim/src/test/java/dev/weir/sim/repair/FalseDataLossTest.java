@@ -8,8 +8,13 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FalseDataLossTest {
+  private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
+  private static final int RING_PULL_MESSAGE_ID = 21;
+
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
 
   @Test
@@ -43,8 +48,9 @@ class FalseDataLossTest {
     checkRebootBesideEmptyDisk(original);
   }
 
-  @Test
-  void diskFromBeforeCompletedForcedRemovalIsTheOnlyLoss() {
+  @ParameterizedTest
+  @ValueSource(ints = {RING_ANNOUNCEMENT_MESSAGE_ID, RING_PULL_MESSAGE_ID})
+  void diskFromBeforeCompletedForcedRemovalIsTheOnlyLoss(int droppedMessageId) {
     SimulatedHost restored = cluster.getHost(0);
     NodeId removed = cluster.getHost(1).getId();
     NodeId replacement = cluster.addHost().getId();
@@ -58,7 +64,7 @@ class FalseDataLossTest {
     cluster.waitUntilConverged();
 
     // Without ring pulls, the node passes through each old view of the metadata log.
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != 21);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != droppedMessageId);
     restored.replaceDisk(backup);
     restored.start();
     cluster.runFor(Duration.ofSeconds(10));

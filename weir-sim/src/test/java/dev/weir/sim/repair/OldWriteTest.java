@@ -143,7 +143,8 @@ class OldWriteTest extends SingleKeyScenario {
     restored.start();
     fixture.deleteKey(second, KEY, 2);
     fixture.runSeconds(25);
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
+    dropMessages(
+        RepairFixture.DESCRIBE_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
     restored.replaceDisk(oldImage);
     restored.start();
     fixture.runSeconds(2);

@@ -93,7 +93,7 @@ public final class CatchUp {
     this.context = context;
     this.loop = context.loop();
     this.sync = sync;
-    this.diskCheck = new DiskCheck(context, this::handleNameConflict);
+    this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
     this.registry = new PositionRegistry(context.node());
     this.lossDetector = new DataLossDetector(context.node());
     this.blob =
@@ -182,6 +182,13 @@ public final class CatchUp {
     resetAllPartitions();
   }
 
+  private void handleSuspension(NodeId peer) {
+    LOGGER.warn(
+        "the clock of node {} shows that this host was suspended or restored from a snapshot; catching up",
+        peer);
+    resetAllPartitions();
+  }
+
   /** The writes that another process acknowledged under this node's name are not on this disk. */
   private void resetAllPartitions() {
     for (int partitionIndex : context.getOwnedPartitions()) {
@@ -222,7 +229,7 @@ public final class CatchUp {
       // removals that had finished before its loss.
       if (!replica.equals(context.node().selfId())
           && !sources.contains(replica)
-          && !context.topology().isReplayingViews()) {
+          && !(context.topology().isReplayingViews() && attempt.syncedSources.isEmpty())) {
         lossDetector.recordLostReplica(partitionIndex, replica);
       }
     }

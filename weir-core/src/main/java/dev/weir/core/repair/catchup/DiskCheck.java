@@ -27,6 +27,8 @@ final class DiskCheck {
 
   private final RepairContext context;
   private final Consumer<NodeId> conflictListener;
+  private final Consumer<NodeId> suspensionListener;
+  private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
   private final LogPosition recoveredPosition;
   private final Map<NodeId, Reply> replies = new HashMap<>();
@@ -35,8 +37,13 @@ final class DiskCheck {
 
   /**
    * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
+   * {@code suspensionListener} gets one whose clock has run while this host's stood still.
    */
-  DiskCheck(RepairContext context, Consumer<NodeId> conflictListener) {
+  DiskCheck(
+      RepairContext context,
+      Consumer<NodeId> conflictListener,
+      Consumer<NodeId> suspensionListener) {
+    this.suspensionListener = suspensionListener;
     this.context = context;
     this.conflictListener = conflictListener;
     this.lineage = context.node().lineage();
@@ -45,6 +52,16 @@ final class DiskCheck {
 
   void start() {
     context.loop().scheduleRepeating(REPORT_INTERVAL_MS, this::reportToAllPeers);
+    // No connection survives the restore of a memory snapshot.
+    context
+        .node()
+        .messenger()
+        .addPeerIdentifiedListener(
+            peer -> {
+              if (hasClaimAt(peer.id())) {
+                reportPosition(peer.id());
+              }
+            });
   }
 
   /** Reports to the peers that have not answered this process yet. */
@@ -85,6 +102,7 @@ final class DiskCheck {
     if (!pendingPeers.add(peer)) {
       return;
     }
+    long sentNanos = context.loop().getNanos();
     var report = new Report(lineage.id(), context.store().getDurablePosition());
     Futures.detachFuture(
         context.loop(),
@@ -93,10 +111,13 @@ final class DiskCheck {
             .rpc()
             .call(peer, PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS)
             .whenComplete((reply, failure) -> pendingPeers.remove(peer))
-            .thenAccept(reply -> handleReply(peer, reply)));
+            .thenAccept(reply -> handleReply(peer, reply, sentNanos)));
   }
 
-  private void handleReply(NodeId peer, Reply reply) {
+  private void handleReply(NodeId peer, Reply reply, long sentNanos) {
+    if (suspensions.recordSample(peer, reply.time(), sentNanos, context.loop().getNanos())) {
+      suspensionListener.accept(peer);
+    }
     Reply previous = replies.put(peer, reply);
     boolean showsRollback =
         previous == null

@@ -25,7 +25,10 @@ final class PositionRegistry {
    * @param lineagePosition the highest one that this process has received from the lineage
    */
   record Reply(
-      @Nullable LogPosition position, LineageClaims.Claim claim, LogPosition lineagePosition) {}
+      @Nullable LogPosition position,
+      LineageClaims.Claim claim,
+      LogPosition lineagePosition,
+      SuspensionDetector.PeerTime time) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
@@ -76,9 +79,12 @@ final class PositionRegistry {
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     LogPosition remembered = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
+    var time =
+        new SuspensionDetector.PeerTime(
+            context.store().getDurablePosition().incarnation(), context.loop().getNanos());
     return claims
         .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
-        .thenApply(claim -> new Reply(remembered, claim, highest.durablePosition()));
+        .thenApply(claim -> new Reply(remembered, claim, highest.durablePosition(), time));
   }
 
   private static Report selectHigherReport(Report old, Report report) {
