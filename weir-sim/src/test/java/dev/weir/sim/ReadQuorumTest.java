@@ -10,6 +10,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -38,6 +39,21 @@ class ReadQuorumTest {
 
     assertThat(SimulatedCluster.decodeValues(read.getResult().siblings()))
         .containsExactly("speed=40");
+  }
+
+  @Test
+  void retryAtFailingReplicaKeepsSlowRepliesOfOtherTwo() {
+    cluster.writeValue(coordinator, KEY, "speed=40");
+    cluster.runFor(Duration.ofSeconds(1));
+    coordinator.getDisk().setCondition(SimulatedDisk.Condition.FAILING);
+    // A read then takes 450 to 1,350 ms.
+    replicas.subList(1, 3).forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(9)));
+
+    for (Response<ReadResult> read : submitReads(20, false)) {
+      assertThat(
+              SimulatedCluster.decodeValues(cluster.waitForResponse(read).getResult().siblings()))
+          .containsExactly("speed=40");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
@@ -11,6 +12,7 @@ import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
+import dev.weir.storage.io.ReadQueue;
 import dev.weir.storage.io.ThreadClass;
 import dev.weir.storage.log.CommitWriter;
 import dev.weir.storage.log.FrameFormat;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -63,6 +66,10 @@ final class StoreResources implements AutoCloseable {
   final IoExecutor valueThread;
   final IoExecutor lookupThread;
   final IoExecutor clientReaders;
+
+  /** Separate, so that a burst of lookups does not hold back the reply to every earlier read. */
+  final IoExecutor clientValueReaders;
+
   final IoExecutor rangeReaders;
   final IoExecutor backgroundReaders;
 
@@ -115,7 +122,8 @@ final class StoreResources implements AutoCloseable {
     valueThread = createExecutor("values", 1);
     valueWriter = new CommitWriter(files, pages, valueThread, mailbox);
     lookupThread = createWriteExecutor("lookup");
-    clientReaders = createReadExecutor("read", 4, ThreadClass.FOREGROUND);
+    clientReaders = createClientReadExecutor("read");
+    clientValueReaders = createClientReadExecutor("read-value");
     rangeReaders = createReadExecutor("range", 8, ThreadClass.NORMAL);
     backgroundReaders = createBackgroundExecutor("scan", 4);
     repairReaders = createBackgroundExecutor("repair", 12);
@@ -136,6 +144,12 @@ final class StoreResources implements AutoCloseable {
 
   private IoExecutor createWriteExecutor(String name) {
     return createExecutor(name, 1, ThreadClass.FOREGROUND, mailbox, loop::fail);
+  }
+
+  private IoExecutor createClientReadExecutor(String name) {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS));
+    return createReadExecutor(name, 4, ThreadClass.FOREGROUND)
+        .orderCallsBy(new ReadQueue(timeoutNanos, System::nanoTime));
   }
 
   /** Its tasks change no state, so a bug in one fails that read alone. */

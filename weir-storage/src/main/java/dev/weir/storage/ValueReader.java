@@ -128,7 +128,11 @@ final class ValueReader {
   }
 
   private IoExecutor getValueReaders(Purpose purpose) {
-    return purpose == Purpose.REPAIR ? resources.repairReaders : getReaders(purpose);
+    return switch (purpose) {
+      case CLIENT -> resources.clientValueReaders;
+      case REPAIR -> resources.repairReaders;
+      case RANGE, SCRUB -> getReaders(purpose);
+    };
   }
 
   /** Copies what the caches hold, and verifies the frame if that is all of it. */

@@ -317,4 +317,18 @@ class WritePathTest extends StoreTestBase {
       assertThat(fixture.read(0, KEY)).isEqualTo(expected);
     }
   }
+
+  @Test
+  void valueReadDoesNotWaitBehindLookupsOfOtherReads() throws IOException {
+    fixture.writeKeys(0, 1, StoreTestBase::createFirstPut);
+    emptyCaches();
+    fixture.verifyKeys(0, 1, StoreTestBase::createFirstPut);
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.clientReaders);
+    long readBytes = fixture.disk.readBytes.get();
+
+    fixture.verifyKeys(0, 1, StoreTestBase::createFirstPut);
+
+    assertThat(fixture.disk.readBytes.get()).isGreaterThan(readBytes);
+    release.complete(null);
+  }
 }

@@ -90,7 +90,9 @@ public final class Coordinator {
         new Admission("writes", maxRequestCount, context.settings().get(MAX_WRITE_BYTES));
     readAdmission = new Admission("reads", maxRequestCount, Long.MAX_VALUE);
     var stalledReads = new Admission("stalled reads", MAX_STALLED_READ_COUNT, Long.MAX_VALUE);
-    readResources = new ReadResources(readAdmission, stalledReads, readBudget, readRepair);
+    readResources =
+        new ReadResources(
+            readAdmission, stalledReads, new ReadConcurrencyLimit(), readBudget, readRepair);
     waitingWrites = new StartupQueue(dispatcher, writeAdmission, this::isAwaitingViewOrClock);
     waitingReads = new StartupQueue(dispatcher, readAdmission, this::isAwaitingView);
     writeMetrics = new RequestMetrics(context.loop());
@@ -231,13 +233,15 @@ public final class Coordinator {
   }
 
   /**
-   * Returns whether more reads would only wait or be refused. The limit falls as writes get slower,
-   * so that reads are held back long before congestion lowers the admission limit of writes.
+   * Returns whether more reads would only wait or be refused. The limit falls as reads or writes
+   * get slower, so that reads are held back long before congestion lowers the admission limit of
+   * writes.
    */
   public boolean hasReadBacklog() {
     long latencyNanos = Math.max(NORMAL_LATENCY_NANOS, dispatcher.health.getMedianLatencyNanos());
     long maxCount = READ_BACKLOG_COUNT * NORMAL_LATENCY_NANOS / latencyNanos;
-    return readAdmission.getActiveCount() >= Math.min(maxCount, readAdmission.getCountLimit() / 2);
+    return readResources.isSaturated()
+        || readAdmission.getActiveCount() >= Math.min(maxCount, readAdmission.getCountLimit() / 2);
   }
 
   /** Returns the number of unfinished writes and quorum reads. */
@@ -263,6 +267,7 @@ public final class Coordinator {
     boolean isCongested = dispatcher.health.getMedianLatencyNanos() > timeoutNanos / 5;
     writeAdmission.adaptLimit(isCongested);
     readAdmission.adaptLimit(isCongested);
+    readResources.concurrency().closeInterval();
   }
 
   /** A member that starts with an empty directory fetches its view from a peer. */

@@ -126,6 +126,10 @@ final class Dispatcher {
       long nowNanos = context.loop().getNanos();
       attempt.peer.recordReadReply(attempt.getSentNanos(), nowNanos);
       read.handleReply(attempt, reply, nowNanos);
+    } else {
+      // A late reply or a progress report: the peer has a long queue, and is not stalled.
+      long nowNanos = context.loop().getNanos();
+      health.getPeer(sender).recordReadReply(nowNanos, nowNanos);
     }
   }
 

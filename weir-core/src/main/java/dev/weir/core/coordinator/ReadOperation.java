@@ -103,6 +103,11 @@ final class ReadOperation extends Operation<ReadResult> {
   @Override
   void advance(long nowNanos) {
     checkCount++;
+    if (!isStalled) {
+      resources
+          .concurrency()
+          .recordRead(nowNanos - startNanos, resources.running().getActiveCount());
+    }
     try {
       if (isStalled && resources.stalled().isFull()) {
         expire();
@@ -162,7 +167,7 @@ final class ReadOperation extends Operation<ReadResult> {
       if (next == null) {
         handleMissingQuorum(nowNanos);
       } else if (!canFormQuorum(dispatcher.getHedgeDelayNanos(), false, nowNanos)
-          || dispatcher.tryAcquireReadHedge()) {
+          || (!resources.isSaturated() && dispatcher.tryAcquireReadHedge())) {
         // Replacing a replica that answers no read at all adds no load, so it needs no budget.
         sendRead(next, nowNanos);
       }
@@ -293,14 +298,21 @@ final class ReadOperation extends Operation<ReadResult> {
     }
   }
 
+  /** Within one epoch, a slow replica is not asked again, which would only add to its queue. */
   private void startRound(long nowNanos) {
+    long epoch = placement.epoch();
     ClusterView latest = dispatcher.topology.getView();
     if (latest != null) {
       view = latest;
       placement = latest.getPlacement(placement.partitionIndex());
     }
-    attempts.clear();
-    countedCopies.clear();
+    if (placement.epoch() == epoch) {
+      attempts.removeIf(
+          attempt -> attempt.result != Attempt.Result.COUNTED && !attempt.isPending());
+    } else {
+      attempts.clear();
+      countedCopies.clear();
+    }
     isRetryUseful = false;
     roundStartNanos = nowNanos;
     roundCount++;

@@ -48,6 +48,7 @@ public final class Replica {
   private final Scheduler scheduler;
   private final Handoff handoff;
   private final IntPredicate isCaughtUp;
+  private final ReadProgressReporter readProgress;
   private long writeCount;
   private long hintWriteCount;
   private long readCount;
@@ -63,6 +64,7 @@ public final class Replica {
     this.scheduler = scheduler;
     this.handoff = handoff;
     this.isCaughtUp = isCaughtUp;
+    this.readProgress = new ReadProgressReporter(context);
   }
 
   public void start() {
@@ -185,6 +187,7 @@ public final class Replica {
   }
 
   private void handleRead(NodeId coordinator, Read read) {
+    readProgress.recordStart(coordinator);
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
     } else {
@@ -256,6 +259,7 @@ public final class Replica {
             coordinator,
             isLarge ? ReplicaProtocol.LARGE_READ_REPLY : ReplicaProtocol.READ_REPLY,
             reply);
+    readProgress.recordReply(coordinator);
   }
 
   private CompletableFuture<SequenceReply> checkSequence(NodeId coordinator, KeyEntry write) {

@@ -6,6 +6,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Threads that run blocking I/O in submission order. Callers bound the number of queued tasks. The
@@ -27,6 +28,7 @@ public final class IoExecutor implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private final Mailbox mailbox;
   private final Consumer<Throwable> bugHandler;
+  private @Nullable ReadQueue readQueue;
   private volatile boolean isClosed;
 
   public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
@@ -61,6 +63,12 @@ public final class IoExecutor implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
+  /** Makes {@code queue} order all later calls, in place of the submission order. */
+  public IoExecutor orderCallsBy(ReadQueue queue) {
+    readQueue = queue;
+    return this;
+  }
+
   public void execute(Runnable task) {
     threads.execute(
         () -> {
@@ -77,7 +85,7 @@ public final class IoExecutor implements AutoCloseable {
   /** Runs {@code task}; the result completes on the mailbox's owner. */
   public <T> CompletableFuture<T> call(IoTask<T> task) {
     var future = new CompletableFuture<T>();
-    execute(
+    Runnable call =
         () -> {
           try {
             T result = task.run();
@@ -91,7 +99,20 @@ public final class IoExecutor implements AutoCloseable {
                   future.completeExceptionally(new IOException("internal error: " + e, e));
                 });
           }
-        });
+        };
+    ReadQueue queue = readQueue;
+    if (queue == null) {
+      execute(call);
+    } else {
+      queue.addRead(
+          call,
+          () ->
+              mailbox.post(
+                  () ->
+                      future.completeExceptionally(
+                          new IOException("the read timed out in the disk's queue"))));
+      execute(() -> queue.takeNext().run());
+    }
     return future;
   }
 
