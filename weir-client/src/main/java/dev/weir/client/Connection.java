@@ -120,7 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Operation<?> operation, long nowNanos) {
     if (isReady() && !isBacklogged()) {
       sendAttempt(operation, nowNanos);
-    } else if (!dispatcher.directRouter.tryBypassQueue(operation, node, nowNanos)) {
+    } else if (!dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ false, nowNanos)) {
       unsentOperations.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
@@ -133,7 +133,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         unsentOperations.poll();
         sendAttempt(operation, nowNanos);
       } else if (operation.done
-          || dispatcher.directRouter.tryBypassQueue(operation, node, nowNanos)) {
+          || dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ false, nowNanos)) {
         unsentOperations.poll();
       } else {
         break;
@@ -174,6 +174,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return window.getLagNanos(nowNanos);
   }
 
+  long getUnreadAgeNanos(long nowNanos) {
+    return window.getUnreadAgeNanos(nowNanos);
+  }
+
   void sendCopy(DirectAttempt.Copy copy, boolean mayDelay, long nowNanos) {
     if (closed) {
       copy.abandonReply(nowNanos);
@@ -183,7 +187,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendAttempt(Operation<?> operation, long nowNanos) {
-    if (dispatcher.directRouter.tryStartAttempt(operation, node, nowNanos)) {
+    if (dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ true, nowNanos)) {
       return;
     }
     operation.sentAttemptCount++;

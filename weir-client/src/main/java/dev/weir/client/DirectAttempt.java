@@ -7,6 +7,8 @@ import dev.weir.protocol.direct.DirectQuorum.Decision;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
+import org.jspecify.annotations.Nullable;
 import dev.weir.protocol.direct.NodeClock;
 import dev.weir.protocol.direct.Vote;
 import io.netty.buffer.ByteBuf;
@@ -21,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 final class DirectAttempt<T> {
   private static final long MAX_PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The request to one replica. */
+  /** The request to one node. */
   static final class Copy implements OutboundRequest {
     private final DirectAttempt<?> attempt;
     private final DirectRole role;
@@ -52,13 +54,13 @@ final class DirectAttempt<T> {
     /** Stops waiting for the reply, because the node is silent or the connection is lost. */
     void abandonReply(long nowNanos) {
       if (attempt.tryFinishCopy(this)) {
-        attempt.applyDecision(attempt.quorum.recordFailure(), nowNanos);
+        attempt.applyDecision(attempt.recordFailure(this, nowNanos), nowNanos);
       }
     }
 
     @Override
     public void encode(ByteBuf output) {
-      attempt.command.encodeDirect(output, role, attempt.time, attempt.recipientHashes);
+      attempt.command.encodeDirect(output, role, attempt.time, attempt.recipients);
     }
 
     @Override
@@ -70,12 +72,13 @@ final class DirectAttempt<T> {
   private final Dispatcher dispatcher;
   private final Operation<T> operation;
   private final DirectCommand<T> command;
-  private final List<Connection> recipients;
-  private final long[] recipientHashes;
+  private final List<Connection> replicas;
+  private final @Nullable Connection fallback;
+  private final Recipients recipients;
   private final DirectTime time;
   private final DirectQuorum<Connection, T> quorum;
 
-  private final long startNanos;
+  final long startNanos;
   private int unfinishedCount;
   private boolean lacksVote;
   private boolean isRequestInvalid;
@@ -85,28 +88,53 @@ final class DirectAttempt<T> {
       Dispatcher dispatcher,
       Operation<T> operation,
       DirectCommand<T> command,
-      List<Connection> recipients,
+      List<Connection> replicas,
+      @Nullable Connection fallback,
       long nowNanos) {
     this.dispatcher = dispatcher;
     this.operation = operation;
     this.command = command;
-    this.recipients = recipients;
+    this.replicas = replicas;
+    this.fallback = fallback;
     startNanos = nowNanos;
-    recipientHashes = new long[recipients.size()];
-    List<NodeClock> clocks = new ArrayList<>(recipients.size());
-    for (int index = 0; index < recipients.size(); index++) {
-      clocks.add(recipients.get(index).clockPoller.clock);
-      recipientHashes[index] = clocks.get(index).getNodeHash();
+    List<NodeClock> clocks = new ArrayList<>(replicas.size() + 1);
+    for (int index = 0; index < replicas.size(); index++) {
+      clocks.add(replicas.get(index).clockPoller.clock);
+    }
+    NodeClock fallbackClock = fallback == null ? null : fallback.clockPoller.clock;
+    recipients = Recipients.fromClocks(clocks, fallbackClock);
+    if (fallbackClock != null) {
+      clocks.add(fallbackClock);
     }
     time = NodeClock.computeWriteTime(clocks, nowNanos);
-    quorum = new DirectQuorum<>(recipients.size(), nowNanos);
+    quorum = new DirectQuorum<>(replicas.size(), fallback != null, nowNanos);
   }
 
   void sendCopies(long nowNanos) {
-    for (int index = 0; index < recipients.size(); index++) {
+    for (int index = 0; index < replicas.size(); index++) {
       DirectRole role = index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY;
-      sendCopy(recipients.get(index), role, nowNanos);
+      sendCopy(replicas.get(index), role, nowNanos);
     }
+    if (fallback != null) {
+      sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
+    }
+  }
+
+  /** Lets the fallback's copy count from now on. */
+  void handleLateQuorum(long nowNanos) {
+    if (isUndecided()) {
+      applyDecision(quorum.recordLateQuorum(), nowNanos);
+    }
+  }
+
+  private boolean isUndecided() {
+    return !operation.done && !hasFallenBack;
+  }
+
+  private Decision recordFailure(Copy copy, long nowNanos) {
+    return copy.role == DirectRole.FALLBACK
+        ? quorum.recordReceipt(Vote.NONE, nowNanos)
+        : quorum.recordFailure();
   }
 
   private void sendCopy(Connection connection, DirectRole role, long nowNanos) {
@@ -122,7 +150,7 @@ final class DirectAttempt<T> {
     }
     copy.isFinished = true;
     unfinishedCount--;
-    return !operation.done && !hasFallenBack;
+    return isUndecided();
   }
 
   private void handleResult(Copy copy, Connection connection, Reply reply, long nowNanos) {
@@ -132,6 +160,12 @@ final class DirectAttempt<T> {
     } catch (RuntimeException malformed) {
       connection.close("malformed reply: " + malformed);
       copy.abandonReply(nowNanos);
+      return;
+    }
+    if (copy.role == DirectRole.FALLBACK) {
+      if (tryFinishCopy(copy)) {
+        applyDecision(quorum.recordReceipt(parsed.vote(), nowNanos), nowNanos);
+      }
       return;
     }
     connection.isVoting = parsed.vote() != Vote.NONE;
@@ -150,9 +184,9 @@ final class DirectAttempt<T> {
       return;
     }
     Decision decision =
-        failure.getCode() == ErrorCode.SUPERSEDED
+        failure.getCode() == ErrorCode.SUPERSEDED && copy.role != DirectRole.FALLBACK
             ? quorum.recordSuperseded()
-            : quorum.recordFailure();
+            : recordFailure(copy, nowNanos);
     if (decision == Decision.SUPERSEDED) {
       dispatcher.counters.directResults.increment();
       dispatcher.failAsSuperseded(operation, failure, /* isDirect= */ true);
@@ -163,7 +197,11 @@ final class DirectAttempt<T> {
 
   private void applyDecision(Decision decision, long nowNanos) {
     if (decision == Decision.SUCCEED) {
+      dispatcher.directRouter.recordLatency(nowNanos - startNanos);
       dispatcher.completeDirectly(operation, quorum.getResult());
+    } else if (decision == Decision.HINTED) {
+      dispatcher.directRouter.recordLatency(nowNanos - startNanos);
+      dispatcher.completeDirectly(operation, command.getHintedResult());
     } else if (decision == Decision.FETCH) {
       sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
     } else if (decision == Decision.FALL_BACK && (!isRequestInvalid || unfinishedCount == 0)) {

@@ -4,14 +4,20 @@ import dev.weir.protocol.Reply;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 import io.netty.buffer.ByteBuf;
 
 /** A command that has a second form, which the client sends to each replica itself. */
 interface DirectCommand<T> extends Command<T> {
   boolean allowsDirect();
 
-  void encodeDirect(ByteBuf output, DirectRole role, DirectTime time, long[] recipientHashes);
+  void encodeDirect(ByteBuf output, DirectRole role, DirectTime time, Recipients recipients);
 
   /** As {@link #parseReply}, for the reply of one replica. */
   DirectReply<T> parseDirectReply(Reply reply);
+
+  /** Only a write goes to a fallback. */
+  default T getHintedResult() {
+    throw new UnsupportedOperationException("a read has no HINTED result");
+  }
 }

@@ -1,6 +1,9 @@
 package dev.weir.client;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +20,14 @@ final class DirectRouter {
   /** Beyond this, a coordinator is faster if it can replace the node with a fallback. */
   private static final long MAX_REQUIRED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  // A quorum is late after twice the average latency, within these limits.
+  private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final int SMOOTHING_SAMPLE_COUNT = 1024;
+
+  /** A brief pause of one of three replicas is not worth a hint. */
+  private static final int UNRELIABLE_MULTIPLE = 3;
+
   private static final int REPLICA_COUNT = 3;
 
   private final Dispatcher dispatcher;
@@ -25,105 +36,164 @@ final class DirectRouter {
   /** By the replicas of a slot range, the time until which its operations use coordinators. */
   private final IdentityHashMap<Node[], Long> suspensionEndNanos = new IdentityHashMap<>();
 
+  /** In the order of their start, until their quorum is late. */
+  private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
+
+  private long smoothedLatencyNanos = MIN_LATE_NANOS;
+  private long lateNanos = MAX_LATE_NANOS;
+
   DirectRouter(Dispatcher dispatcher, Router router) {
     this.dispatcher = dispatcher;
     this.router = router;
   }
 
   /**
-   * Replaces the first attempt of {@code operation}, which the window of {@code selected} has
-   * admitted, with a direct one if possible.
+   * Replaces the first attempt of {@code operation} on {@code selected} with a direct one if
+   * possible.
    *
-   * @return false if the caller must send the operation itself
+   * @param isAdmitted whether the window of {@code selected} is open. If not, any two recipients
+   *     must have room: the copies of other operations could keep that window closed indefinitely.
+   * @return false if the caller must send or queue the operation itself
    */
-  <T> boolean tryStartAttempt(Operation<T> operation, Node selected, long nowNanos) {
-    List<Connection> recipients = listAvailable(operation, selected, nowNanos);
-    long maxLagNanos = recipients.size() == REPLICA_COUNT ? MAX_LAG_NANOS : MAX_REQUIRED_LAG_NANOS;
-    removeLagging(recipients, maxLagNanos, nowNanos);
-    if (recipients.size() < 2 || !tryReserveRequest(operation)) {
+  <T> boolean tryStartAttempt(
+      Operation<T> operation, Node selected, boolean isAdmitted, long nowNanos) {
+    if (!isEligible(operation, selected, nowNanos)) {
       return false;
     }
-    startAttempt(operation, recipients, selected, nowNanos);
-    return true;
-  }
-
-  /**
-   * Starts a direct attempt although the window of {@code selected} is closed, if any two replicas
-   * have room. The copies of other operations could keep that window closed indefinitely.
-   */
-  <T> boolean tryBypassQueue(Operation<T> operation, Node selected, long nowNanos) {
-    List<Connection> recipients = listAvailable(operation, selected, nowNanos);
-    removeLagging(recipients, MAX_LAG_NANOS, nowNanos);
-    int openCount = 0;
-    for (int index = 0; index < recipients.size(); index++) {
-      openCount += recipients.get(index).hasRoomForCopy() ? 1 : 0;
-    }
-    if (openCount < 2 || !tryReserveRequest(operation)) {
-      return false;
-    }
-    startAttempt(operation, recipients, selected, nowNanos);
-    return true;
-  }
-
-  private boolean tryReserveRequest(Operation<?> operation) {
-    return dispatcher.congestion.tryReserveDirectRequest(operation.command instanceof WriteCommand);
-  }
-
-  private <T> void startAttempt(
-      Operation<T> operation, List<Connection> recipients, Node selected, long nowNanos) {
-    movePrimaryFirst(recipients, selected);
-    operation.replaceWithDirectAttempt(selected);
     var command = (DirectCommand<T>) operation.command;
-    new DirectAttempt<>(dispatcher, operation, command, recipients, nowNanos).sendCopies(nowNanos);
-  }
-
-  /**
-   * Includes a cooling node, since a late third reply delays nothing. Returns none in a sustained
-   * overload, where copies that pass the windows would turn certain refusals into timeouts.
-   */
-  private List<Connection> listAvailable(Operation<?> operation, Node selected, long nowNanos) {
-    List<Connection> available = new ArrayList<>(REPLICA_COUNT);
-    if (!dispatcher.config.directRequests()
-        || operation.sentAttemptCount > 0
-        || operation.hasDirectAttempt
-        || selected.isOverloaded(nowNanos)
-        || !(operation.command instanceof DirectCommand<?> command && command.allowsDirect())
-        || suspensionEndNanos.containsKey(router.getReplicas(operation.slot))) {
-      return available;
-    }
+    boolean isWrite = command instanceof WriteCommand;
     Node[] replicas = router.getReplicas(operation.slot);
+    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
+    int reliableCount = 0;
+    int slowDiskCount = 0;
     // Before the first topology, the replicas of every slot are the seeds.
     for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
-      Connection connection = replicas[index].getConnection();
-      if (connection != null
-          && replicas[index].health.getState() != NodeHealth.State.UNRESPONSIVE
-          && connection.refreshClock(nowNanos)
-          && !(command instanceof WriteCommand && connection.clockPoller.clock.isDiskSlow())) {
-        available.add(connection);
+      Connection connection = findAvailable(replicas[index], nowNanos);
+      if (connection != null && isWrite && connection.clockPoller.clock.isDiskSlow()) {
+        slowDiskCount++;
+      } else if (connection != null) {
+        recipients.add(connection);
+        reliableCount += isReliable(connection, nowNanos) ? 1 : 0;
       }
     }
-    return available;
+    // With two replicas out of its reach, the client may be cut off where a coordinator is not.
+    if (recipients.isEmpty() || recipients.size() + slowDiskCount < 2) {
+      return false;
+    }
+    movePrimaryFirst(recipients, selected, nowNanos);
+    Connection fallback =
+        isWrite && reliableCount > 0 && reliableCount < REPLICA_COUNT
+            ? findFallback(replicas, recipients, operation.slot, nowNanos)
+            : null;
+    if (!(fallback != null || hasPromptQuorum(recipients, nowNanos))
+        || !(isAdmitted || countWithRoom(recipients) + (fallback == null ? 0 : 1) >= 2)
+        || !dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
+      return false;
+    }
+    operation.replaceWithDirectAttempt(selected);
+    var attempt =
+        new DirectAttempt<>(dispatcher, operation, command, recipients, fallback, nowNanos);
+    attempt.sendCopies(nowNanos);
+    if (fallback != null && reliableCount < 2) {
+      attempt.handleLateQuorum(nowNanos);
+    } else if (fallback != null) {
+      attemptsWithFallback.add(attempt);
+    }
+    return true;
   }
 
-  private static void removeLagging(List<Connection> recipients, long maxLagNanos, long nowNanos) {
-    recipients.removeIf(connection -> connection.getLagNanos(nowNanos) >= maxLagNanos);
+  /** In a sustained overload, copies that pass the windows would turn refusals into timeouts. */
+  private boolean isEligible(Operation<?> operation, Node selected, long nowNanos) {
+    return dispatcher.config.directRequests()
+        && operation.sentAttemptCount == 0
+        && !operation.hasDirectAttempt
+        && !selected.isOverloaded(nowNanos)
+        && operation.command instanceof DirectCommand<?> command
+        && command.allowsDirect()
+        && !suspensionEndNanos.containsKey(router.getReplicas(operation.slot));
+  }
+
+  /** Includes a cooling node, since a late third reply delays nothing. */
+  private static @Nullable Connection findAvailable(Node node, long nowNanos) {
+    Connection connection = node.getConnection();
+    return connection != null
+            && node.health.getState() != NodeHealth.State.UNRESPONSIVE
+            && connection.refreshClock(nowNanos)
+            && connection.getLagNanos(nowNanos) < MAX_LAG_NANOS
+        ? connection
+        : null;
+  }
+
+  /** Returns whether the node is likely to vote in time. */
+  private boolean isReliable(Connection connection, long nowNanos) {
+    return connection.isVoting
+        && connection.node.health.getState() == NodeHealth.State.HEALTHY
+        && connection.getUnreadAgeNanos(nowNanos) < UNRELIABLE_MULTIPLE * lateNanos;
+  }
+
+  /** Returns whether the node has left a request unread for longer than a quorum should take. */
+  boolean isPaused(Connection connection, long nowNanos) {
+    return connection.getUnreadAgeNanos(nowNanos) >= lateNanos;
+  }
+
+  private boolean isPrompt(Connection connection, long nowNanos) {
+    return connection.node.health.getState() == NodeHealth.State.HEALTHY
+        && !connection.clockPoller.clock.isDiskSlow()
+        && !isPaused(connection, nowNanos);
+  }
+
+  private static boolean hasPromptQuorum(List<Connection> recipients, long nowNanos) {
+    return recipients.size() == REPLICA_COUNT
+        || (recipients.size() == 2
+            && recipients.get(0).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS
+            && recipients.get(1).getLagNanos(nowNanos) < MAX_REQUIRED_LAG_NANOS);
+  }
+
+  private static int countWithRoom(List<Connection> recipients) {
+    return (int) recipients.stream().filter(Connection::hasRoomForCopy).count();
   }
 
   /** The primary is {@code selected} if that node is likely to give a result. */
-  private static void movePrimaryFirst(List<Connection> recipients, Node selected) {
+  private void movePrimaryFirst(List<Connection> recipients, Node selected, long nowNanos) {
     for (int index = 1; index < recipients.size(); index++) {
       Connection connection = recipients.get(index);
-      if (canBePrimary(connection)
-          && (connection.node == selected || !canBePrimary(recipients.get(0)))) {
+      if (canBePrimary(connection, nowNanos)
+          && (connection.node == selected || !canBePrimary(recipients.get(0), nowNanos))) {
         Collections.swap(recipients, 0, index);
       }
     }
   }
 
-  private static boolean canBePrimary(Connection connection) {
-    return connection.isVoting
-        && connection.node.health.getState() == NodeHealth.State.HEALTHY
-        && !connection.clockPoller.clock.isDiskSlow();
+  private boolean canBePrimary(Connection connection, long nowNanos) {
+    return connection.isVoting && isPrompt(connection, nowNanos);
+  }
+
+  /**
+   * Prefers a peer of the first two recipients, which is in the zone of the third replica. The slot
+   * selects among them, so that the hints of one key merge.
+   */
+  private @Nullable Connection findFallback(
+      Node[] replicas, List<Connection> recipients, int slot, long nowNanos) {
+    List<Node> candidates = recipients.get(0).node.peers;
+    List<Node> preferred = recipients.get(Math.min(1, recipients.size() - 1)).node.peers;
+    Connection best = null;
+    for (int offset = 0; offset < candidates.size(); offset++) {
+      Node node = candidates.get((slot + offset) % candidates.size());
+      Connection connection =
+          Arrays.asList(replicas).contains(node) ? null : findAvailable(node, nowNanos);
+      if (connection != null && connection.hasRoomForCopy() && canBePrimary(connection, nowNanos)) {
+        if (preferred.contains(node)) {
+          return connection;
+        }
+        best = best == null ? connection : best;
+      }
+    }
+    return best;
+  }
+
+  void recordLatency(long latencyNanos) {
+    smoothedLatencyNanos +=
+        (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
   }
 
   /** A missing vote may also mean that the partition has moved. */
@@ -133,6 +203,13 @@ final class DirectRouter {
   }
 
   void runTick(long nowNanos) {
+    lateNanos =
+        dispatcher.congestion.getFlushIntervalNanos()
+            + Math.max(MIN_LATE_NANOS, Math.min(MAX_LATE_NANOS, 2 * smoothedLatencyNanos));
+    while (!attemptsWithFallback.isEmpty()
+        && nowNanos - attemptsWithFallback.element().startNanos >= lateNanos) {
+      attemptsWithFallback.remove().handleLateQuorum(nowNanos);
+    }
     if (!suspensionEndNanos.isEmpty()) {
       suspensionEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     }

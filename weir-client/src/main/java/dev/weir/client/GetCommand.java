@@ -5,6 +5,7 @@ import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 import io.netty.buffer.ByteBuf;
 
 /** A quorum read of one key. A direct read is never stale, so it ignores {@code allowsStale}. */
@@ -23,7 +24,7 @@ record GetCommand(byte[] key, boolean allowsStale) implements DirectCommand<Read
 
   @Override
   public void encodeDirect(
-      ByteBuf output, DirectRole role, DirectTime time, long[] recipientHashes) {
+      ByteBuf output, DirectRole role, DirectTime time, Recipients recipients) {
     RespWriter.writeArrayHeader(output, 3);
     RespWriter.writeBulkString(output, "DIRECT.READ");
     RespWriter.writeBulkString(output, key);

@@ -2,6 +2,8 @@ package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +19,9 @@ final class Node {
 
   /** Shared, because an overload refuses hundreds of thousands of operations per second. */
   final RefusedException overloadRefusal;
+
+  /** The nodes that share a slot range with this one, itself included. */
+  final List<Node> peers = new ArrayList<>();
 
   private final Dispatcher dispatcher;
   private @Nullable Connection connection;
@@ -53,6 +58,12 @@ final class Node {
 
   boolean isBacklogged() {
     return connection != null && connection.isBacklogged();
+  }
+
+  /** Returns whether another coordinator of equal health would probably answer sooner. */
+  boolean isBusy(long nowNanos) {
+    return connection != null
+        && (connection.isBacklogged() || dispatcher.directRouter.isPaused(connection, nowNanos));
   }
 
   /** Returns the reason why {@link #canAccept} is false. */

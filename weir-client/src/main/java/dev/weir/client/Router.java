@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the node for each attempt. Event loop only. */
@@ -39,10 +40,11 @@ final class Router {
     if (newTopology != topology) {
       topology = newTopology;
       members = findNodes(newTopology.getNodes());
+      nodes.forEach(node -> node.peers.clear());
       for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
         List<InetSocketAddress> replicas = newTopology.getReplicas(slot);
         boolean sameRange = slot > 0 && replicas.equals(newTopology.getReplicas(slot - 1));
-        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : findNodes(replicas);
+        replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : linkReplicas(replicas);
       }
     }
     Set<Node> memberSet = Set.of(members);
@@ -108,11 +110,11 @@ final class Router {
     for (int index = 0; index < candidates.length; index++) {
       if (best != null
           && best.health.getState() == NodeHealth.State.HEALTHY
-          && !best.isBacklogged()) {
+          && !best.isBusy(nowNanos)) {
         break;
       }
       Node node = candidates[(offset + index) % candidates.length];
-      if ((best == null || isPreferable(node, best))
+      if ((best == null || isPreferable(node, best, nowNanos))
           && !operation.hasTried(node)
           && node.canAccept(nowNanos)) {
         best = node;
@@ -121,9 +123,9 @@ final class Router {
     return best;
   }
 
-  private static boolean isPreferable(Node node, Node other) {
+  private static boolean isPreferable(Node node, Node other, long nowNanos) {
     return node.health.getState() == other.health.getState()
-        ? other.isBacklogged() && !node.isBacklogged()
+        ? other.isBusy(nowNanos) && !node.isBusy(nowNanos)
         : node.health.getState().isBetterThan(other.health.getState());
   }
 
@@ -131,6 +133,14 @@ final class Router {
     return addresses.stream()
         .map(address -> nodesByAddress.computeIfAbsent(address, this::addNode))
         .toArray(Node[]::new);
+  }
+
+  private Node[] linkReplicas(List<InetSocketAddress> addresses) {
+    Node[] replicas = findNodes(addresses);
+    for (Node node : replicas) {
+      Stream.of(replicas).filter(peer -> !node.peers.contains(peer)).forEach(node.peers::add);
+    }
+    return replicas;
   }
 
   private Node addNode(InetSocketAddress address) {

@@ -41,7 +41,11 @@ final class SendWindow {
 
   /** Returns the age of the oldest unread request, or 0 while the window is open. */
   long getLagNanos(long nowNanos) {
-    return isOpen() || unreadBytes == 0 ? 0 : nowNanos - inFlight.getSendNanos(firstUnreadIndex);
+    return isOpen() ? 0 : getUnreadAgeNanos(nowNanos);
+  }
+
+  long getUnreadAgeNanos(long nowNanos) {
+    return unreadBytes == 0 ? 0 : nowNanos - inFlight.getSendNanos(firstUnreadIndex);
   }
 
   /** Returns whether a reply to one more request, such as a PING, would open the window. */

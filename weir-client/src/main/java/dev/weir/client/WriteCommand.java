@@ -6,6 +6,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.WriteHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -19,7 +20,6 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   /** Two more copies of this size take a quarter of a millisecond at 1 Gbit/s. */
   static final int MAX_DIRECT_VALUE_BYTES = 16 << 10;
 
-  private static final long[] NO_RECIPIENTS = {};
   private static final int FRAMING_BYTES = 128;
   private static final byte[] PUT = encodeWord("KV.PUT");
   private static final byte[] DELETE = encodeWord("KV.DEL");
@@ -68,14 +68,14 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
 
   @Override
   public void encodeDirect(
-      ByteBuf output, DirectRole role, DirectTime time, long[] recipientHashes) {
+      ByteBuf output, DirectRole role, DirectTime time, Recipients recipients) {
     var header =
         new WriteHeader(
             options.epoch,
             options.sequence,
             options.ttlSeconds,
             time,
-            role == DirectRole.PRIMARY ? recipientHashes : NO_RECIPIENTS);
+            recipients.selectForRole(role));
     RespWriter.writeArrayHeader(output, value == null ? 4 : 5);
     RespWriter.writeBulkString(output.writeBytes(DIRECT_WRITE), key);
     RespWriter.writeBulkString(output, Objects.requireNonNull(options.writer));
@@ -88,6 +88,11 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   @Override
   public DirectReply<WriteOutcome> parseDirectReply(Reply reply) {
     return DirectReply.ofWrite(Replies.getInteger(reply));
+  }
+
+  @Override
+  public WriteOutcome getHintedResult() {
+    return WriteOutcome.HINTED;
   }
 
   @Override

@@ -123,6 +123,20 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
+  void fallbackCompletesAWriteWhileOneReplicaIsDownAndAnotherIsLate() {
+    MockNode fallback = cluster.nodes.get(3);
+    fallback.directReply = ":" + Vote.createReceipt(1, 1) + "\r\n";
+    firstNode.directReply = ":" + Vote.approveFallback(Vote.createVote(1, 1, 1)) + "\r\n";
+    replicas.get(2).kill();
+    waitUntil(() -> putValue() == WriteOutcome.OK && countDirectWrites(fallback) > 0);
+
+    cluster.nodes.forEach(node -> node.fixedReply = "-SIBLINGS from a coordinator\r\n");
+    replicas.get(1).dropFilter = arguments -> true;
+
+    waitUntil(() -> client.put(key, VALUE, WRITER).exceptionally(unused -> null).join() == WriteOutcome.HINTED);
+  }
+
+  @Test
   void reportsSupersededWithoutACoordinator() {
     dropCoordinatedRequests();
     replicas.forEach(node -> node.directReply = "-SUPERSEDED replaced by sequence 9\r\n");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.WriteHeader;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +22,7 @@ class DirectCommandsTest extends SharedCluster {
     long[] sample =
         client.callForList("DIRECT.CLOCK").stream().mapToLong(Long.class::cast).toArray();
     var time = new DirectTime(sample[1], sample[2], sample[3]);
-    var header = new WriteHeader(0, sequence, ttlSeconds, time, new long[] {sample[0]});
+    var header = new WriteHeader(0, sequence, ttlSeconds, time, new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
     return new String(header.encode(), ISO_8859_1);
   }
 

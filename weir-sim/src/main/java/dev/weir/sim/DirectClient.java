@@ -15,6 +15,11 @@ import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
+import dev.weir.protocol.direct.Recipients;
+import dev.weir.protocol.direct.Vote;
+import java.util.ArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,21 +71,35 @@ public final class DirectClient {
   /** The first of {@code recipients} is the primary. All have a current clock. */
   public void write(
       List<SimulatedHost> recipients, WriteRequest request, ResultCallback<WriteOutcome> callback) {
-    List<NodeClock> clocks = getLinks(recipients).stream().map(Link::clock).toList();
+    write(recipients, null, request, callback);
+  }
+
+  /** The quorum is late after one message delay, so that {@code HINTED} races with {@code OK}. */
+  public void write(
+      List<SimulatedHost> replicas,
+      @Nullable SimulatedHost fallbackHost,
+      WriteRequest request,
+      ResultCallback<WriteOutcome> callback) {
+    Link fallback = fallbackHost == null ? null : getLink(fallbackHost);
+    List<NodeClock> clocks = new ArrayList<>(getLinks(replicas).stream().map(Link::clock).toList());
+    var recipients = Recipients.fromClocks(clocks, fallback == null ? null : fallback.clock);
+    if (fallback != null) {
+      clocks.add(fallback.clock);
+    }
     DirectTime time = NodeClock.computeWriteTime(clocks, simulator.getNanos());
-    long[] hashes = clocks.stream().mapToLong(NodeClock::getNodeHash).toArray();
     Call<Long> call =
-        (link, role, onVote) -> {
-          long[] recipientHashes = role == DirectRole.PRIMARY ? hashes : new long[0];
-          link.service.write(request, time, recipientHashes, link.loop.getNanos(), onVote);
-        };
-    new Attempt<>(getLinks(recipients), call, DirectReply::ofWrite, callback).start();
+        (link, role, onVote) -> link.service.write(request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
+    var attempt = new Attempt<>(getLinks(replicas), fallback != null, call, DirectReply::ofWrite, callback);
+    attempt.start();
+    if (fallback != null) {
+      attempt.sendToFallback(fallback, WriteOutcome.HINTED);
+    }
   }
 
   public void read(List<SimulatedHost> recipients, Key key, ResultCallback<ReadResult> callback) {
     Call<DirectReply<ReadResult>> call =
         (link, role, onReply) -> link.service.read(key, role, link.loop.getNanos(), onReply);
-    new Attempt<>(getLinks(recipients), call, reply -> reply, callback).start();
+    new Attempt<>(getLinks(recipients), /* hasFallback= */ false, call, reply -> reply, callback).start();
   }
 
   private List<Link> getLinks(List<SimulatedHost> hosts) {
@@ -113,10 +132,12 @@ public final class DirectClient {
     private final Function<R, DirectReply<T>> parser;
     private final ResultCallback<T> callback;
     private final DirectQuorum<Link, T> quorum;
+    private @Nullable T hintedResult;
     private boolean isFinished;
 
     Attempt(
         List<Link> recipients,
+ boolean hasFallback,
         Call<R> call,
         Function<R, DirectReply<T>> parser,
         ResultCallback<T> callback) {
@@ -124,7 +145,7 @@ public final class DirectClient {
       this.call = call;
       this.parser = parser;
       this.callback = callback;
-      quorum = new DirectQuorum<>(recipients.size(), simulator.getNanos());
+      quorum = new DirectQuorum<>(recipients.size(), hasFallback, simulator.getNanos());
     }
 
     void start() {
@@ -136,23 +157,41 @@ public final class DirectClient {
           () -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT));
     }
 
+    void sendToFallback(Link link, T result) {
+      hintedResult = result;
+      DirectClient.this.<R>sendMessage(
+          link,
+          onReply -> call.run(link, DirectRole.FALLBACK, onReply),
+          reply -> {
+            long receipt = reply.isSuccess() ? parser.apply(reply.getResult()).vote() : Vote.NONE;
+            applyDecision(quorum.recordReceipt(receipt, simulator.getNanos()));
+          });
+      simulator.schedule(
+          messageDelayNanos.getAsLong(), () -> applyDecision(quorum.recordLateQuorum()));
+    }
+
     private void sendCopy(Link link, DirectRole role) {
       DirectClient.this.<R>sendMessage(
           link, onReply -> call.run(link, role, onReply), reply -> handleReply(link, reply));
     }
 
     private void handleReply(Link link, Response<R> reply) {
+      DirectQuorum.Decision decision = recordReply(link, reply);
+      if (decision == DirectQuorum.Decision.SUPERSEDED) {
+        failRequest(ErrorCode.SUPERSEDED, reply.getErrorMessage());
+      }
+      applyDecision(decision);
+    }
+
+    private void applyDecision(DirectQuorum.Decision decision) {
       if (isFinished) {
         return;
       }
-      switch (recordReply(link, reply)) {
-        case WAIT -> {}
+      switch (decision) {
+        case WAIT, SUPERSEDED -> {}
         case FETCH -> sendCopy(quorum.getSource(), DirectRole.FETCH);
-        case SUCCEED -> {
-          isFinished = true;
-          callback.onSuccess(quorum.getResult());
-        }
-        case SUPERSEDED -> failRequest(ErrorCode.SUPERSEDED, reply.getErrorMessage());
+        case SUCCEED -> completeRequest(quorum.getResult());
+        case HINTED -> completeRequest(Objects.requireNonNull(hintedResult));
         case FALL_BACK -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT);
       }
     }
@@ -164,6 +203,11 @@ public final class DirectClient {
       return reply.getErrorCode() == ErrorCode.SUPERSEDED
           ? quorum.recordSuperseded()
           : quorum.recordFailure();
+    }
+
+    private void completeRequest(T result) {
+      isFinished = true;
+      callback.onSuccess(result);
     }
 
     private void failRequest(ErrorCode code, String message) {

@@ -14,6 +14,7 @@ import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
@@ -98,6 +99,35 @@ class DirectRequestTest {
   }
 
   @Test
+  void fallbackGivesHintedAndHandsTheWriteToTheReplicas() {
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    second.getLoop().pause();
+    third.crash();
+
+    assertThat(writeSequence(List.of(first, second), fallback, 1).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    assertThat(writeSequence(List.of(first), fallback, 2).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.getDurableValues(fallback, KEY)).containsExactly("v2");
+
+    first.crash();
+    second.getLoop().resume();
+    third.start();
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.getDurableValues(third, KEY)).containsExactly("v2");
+  }
+
+  @Test
+  void bannedFallbackThatHasNotLearnedOfItsBanIsNoCopy() {
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    cluster.isolateHost(fallback);
+    assertThat(writeSequence(List.of(first), fallback, 1).isSuccess()).isTrue();
+
+    banHost(fallback);
+
+    assertNoResult(writeSequence(List.of(first), fallback, 2));
+  }
+
+  @Test
   void readFetchesFromAnotherReplicaIfPrimaryIsBehindOrPaused() {
     writeSequence(replicas, 1);
     cluster.isolateHost(first);
@@ -128,15 +158,19 @@ class DirectRequestTest {
     cluster.isolateHost(third);
     assertThat(writeSequence(List.of(first, third), 1).isSuccess()).isTrue();
 
+    banHost(third);
+
+    assertNoResult(writeSequence(List.of(first, third), 2));
+  }
+
+  private void banHost(SimulatedHost host) {
     var removal =
         cluster.submitCall(
-            first, node -> node.getOperations().removeNode(third.getId(), true, true, false));
-    while (!first.getView().isBanned(third.getId())) {
+            first, node -> node.getOperations().removeNode(host.getId(), true, true, false));
+    while (!first.getView().isBanned(host.getId())) {
       assertThat(removal).isNotCompletedExceptionally();
       pollClocks();
     }
-
-    assertNoResult(writeSequence(List.of(first, third), 2));
   }
 
   @ParameterizedTest
@@ -172,13 +206,17 @@ class DirectRequestTest {
         new DirectTime(now.stampMs() + stampMs, now.horizonMs() + horizonMs, now.wallMs() + wallMs);
     var vote = new Response<Long>();
     long nowNanos = first.getLoop().getNanos();
-    first.getNode().getDirect().write(createRequest(1), time, new long[0], nowNanos, vote);
+    first.getNode().getDirect().write(createRequest(1), time, new Recipients(Recipients.NO_FALLBACK, new long[0]), nowNanos, vote);
     return vote;
   }
 
   private Response<WriteOutcome> writeSequence(List<SimulatedHost> recipients, long sequence) {
+    return writeSequence(recipients, null, sequence);
+  }
+
+  private Response<WriteOutcome> writeSequence(List<SimulatedHost> recipients, SimulatedHost fallback, long sequence) {
     var response = new Response<WriteOutcome>();
-    client.write(recipients, createRequest(sequence), response);
+    client.write(recipients, fallback, createRequest(sequence), response);
     return cluster.waitForResponse(response);
   }
 

@@ -40,7 +40,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
         switch (role) {
           case PRIMARY ->
               ReadBudget.getUnreservedLimitBytes(service.readAdmission.getActiveCount());
-          case SECONDARY -> 0;
+          case SECONDARY, FALLBACK -> 0;
           case FETCH -> ReadBudget.MIN_UNRESERVED_LIMIT_BYTES;
         };
     service.readAdmission.acquire(0);

@@ -12,6 +12,8 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.core.ring.Placement;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
@@ -43,11 +45,13 @@ public final class DirectService {
 
   private final NodeContext context;
   private final long timeoutNanos;
+  private final long selfHash;
 
   public DirectService(Coordinator coordinator, Replica replica) {
     this.coordinator = coordinator;
     this.replica = replica;
     context = coordinator.dispatcher.context;
+    selfHash = VoteIssuer.hashNode(context.selfId());
     votes = new VoteIssuer(context.selfId(), coordinator.dispatcher.topology, replica);
     int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
@@ -67,24 +71,23 @@ public final class DirectService {
     }
     WriteTime now = context.stamps().getWriteTime();
     var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
-    callback.onSuccess(new ClockSample(hashNode(context.selfId()), time, isCooledDown()));
+    callback.onSuccess(new ClockSample(selfHash, time, isCooledDown()));
   }
 
-  /**
-   * Stores a write that has a writer and no context, and gives its vote once it is durable.
-   *
-   * @param recipientHashes empty unless this node is the primary
-   */
+  /** Stores a write that has a writer and no context. Gives its vote or receipt once durable. */
   public void write(
       WriteRequest request,
       DirectTime time,
-      long[] recipientHashes,
+      Recipients recipients,
       long receivedNanos,
       ResultCallback<Long> callback) {
+    boolean isFallback = recipients.fallbackHash() == selfHash;
+    int replicaCount = recipients.replicaHashes().length;
+    WriteOutcome outcome = replicaCount < Placement.QUORUM_SIZE ? WriteOutcome.HINTED : WriteOutcome.OK;
     ResultCallback<Long> metered =
-        recipientHashes.length == 0
+        isFallback || replicaCount == 0
             ? callback
-            : coordinator.writeMetrics.wrapDirectCallback(callback, receivedNanos, WriteOutcome.OK);
+            : coordinator.writeMetrics.wrapDirectCallback(callback, receivedNanos, outcome);
     Operation.Start<Long> start;
     KeyState delta;
     try {
@@ -99,7 +102,12 @@ public final class DirectService {
       callback.onFailure(e.code, e.reason);
       return;
     }
-    new DirectWrite(this, start, delta).start(delta, recipientHashes);
+    var write = new DirectWrite(this, start, delta, recipients.fallbackHash());
+    if (isFallback) {
+      write.startAsFallback(delta, /* isSpare= */ outcome == WriteOutcome.OK);
+    } else {
+      write.startAsReplica(delta, recipients.replicaHashes());
+    }
   }
 
   public void read(
@@ -127,10 +135,6 @@ public final class DirectService {
 
   private boolean isCooledDown() {
     return !coordinator.dispatcher.health.isUsable(context.selfId());
-  }
-
-  static long hashNode(NodeId node) {
-    return Hashing.xxh3_64().hashCharsToLong(node.name());
   }
 
   private <T> Operation.Start<T> admitRequest(

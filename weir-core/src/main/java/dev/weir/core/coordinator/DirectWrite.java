@@ -7,36 +7,55 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.core.replica.VoteIssuer;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.Vote;
 import java.util.List;
 
 /**
- * One replica's copy of a direct write. The primary also forwards the copies that the client does
+ * One node's copy of a direct write. The primary also forwards the copies that the client does
  * not send; no reply waits for those.
  */
 final class DirectWrite extends Operation<Long> {
   private final DirectService service;
   private final Dot dot;
   private final int sizeBytes;
+  private final long fallbackHash;
+  private boolean isFallback;
 
-  DirectWrite(DirectService service, Start<Long> start, KeyState delta) {
+  DirectWrite(DirectService service, Start<Long> start, KeyState delta, long fallbackHash) {
     super(service.coordinator.dispatcher, start);
     this.service = service;
     dot = delta.versions().get(0).dot();
     sizeBytes = getWriteBytes(delta);
+    this.fallbackHash = fallbackHash;
+    service.writeAdmission.acquire(sizeBytes);
   }
 
-  void start(KeyState delta, long[] recipientHashes) {
-    service.writeAdmission.acquire(sizeBytes);
+  void startAsFallback(KeyState delta, boolean isSpare) {
+    isFallback = true;
+    if ((!isSpare || service.coordinator.sendsSpareCopy) && service.replica.acceptsHint(isSpare)) {
+      storeDelta(delta, isSpare);
+    } else {
+      succeed(Vote.NONE);
+    }
+  }
+
+  /** {@code recipientHashes} is empty unless this node is the primary. */
+  void startAsReplica(KeyState delta, long[] recipientHashes) {
     if (recipientHashes.length > 0) {
       forwardCopies(delta, recipientHashes);
     }
     if (placement.isOwner(dispatcher.context.selfId())) {
-      dispatcher.registerOperation(this);
-      service.replica.applyWrite(placement, key, delta, /* isSpare= */ false, this::handleResult);
+      storeDelta(delta, /* isSpare= */ false);
     } else {
       succeed(Vote.NONE);
     }
+  }
+
+  private void storeDelta(KeyState delta, boolean isSpare) {
+    dispatcher.registerOperation(this);
+    service.replica.applyWrite(placement, key, delta, isSpare, this::handleResult);
   }
 
   private void forwardCopies(KeyState delta, long[] recipientHashes) {
@@ -49,7 +68,7 @@ final class DirectWrite extends Operation<Long> {
     if (transfer != null) {
       tryReachOwner(transfer.target(), delta, recipientHashes);
     }
-    if (lacksCopy && service.coordinator.sendsSpareCopy) {
+    if (lacksCopy && fallbackHash == Recipients.NO_FALLBACK && service.coordinator.sendsSpareCopy) {
       Peer fallback = findFirstPeer(placement.fallbacks(), Peer::isUsable);
       if (fallback != null) {
         sendDelta(fallback, delta, /* isSpare= */ true, startNanos);
@@ -59,7 +78,7 @@ final class DirectWrite extends Operation<Long> {
 
   /** Returns whether {@code owner} gets the write, from the client or from this node. */
   private boolean tryReachOwner(NodeId owner, KeyState delta, long[] recipientHashes) {
-    long ownerHash = DirectService.hashNode(owner);
+    long ownerHash = VoteIssuer.hashNode(owner);
     for (long hash : recipientHashes) {
       if (hash == ownerHash) {
         return true;
@@ -80,7 +99,7 @@ final class DirectWrite extends Operation<Long> {
       return;
     }
     switch (result.status()) {
-      case DURABLE -> succeed(service.votes.getVote(placement.partitionIndex()));
+      case DURABLE -> succeed(isFallback ? Vote.createReceipt(view.getClusterId(), placement.epoch()) : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
       case SUPERSEDED -> fail(ErrorCode.SUPERSEDED, DeltaFactory.describeSuperseded(dot, result));
       case SUPERSEDED_UNTIL_WATERMARK,
           TOO_MANY_SIBLINGS,

@@ -168,6 +168,11 @@ public final class Replica {
             });
   }
 
+  /** Returns whether this node stores a write as a fallback. */
+  public boolean acceptsHint(boolean isSpare) {
+    return isActiveMember() && !hasAddressConflict() && !(isSpare && isDiskSpaceLow());
+  }
+
   /** No member knows of such a disk, so none would notice that it has been discarded. */
   private boolean hasAddressConflict() {
     ClusterView view = topology.getView();

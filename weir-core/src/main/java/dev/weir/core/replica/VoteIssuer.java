@@ -1,5 +1,10 @@
 package dev.weir.core.replica;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -26,10 +31,23 @@ public final class VoteIssuer {
   /** By partition in {@link #cachedView}; 0 if this node has no vote. */
   private int[] hostMasks = new int[0];
 
+  /** The hashes of the members whose copy is a second one beside this node's. */
+  private final LongSet fallbackHashes = new LongOpenHashSet();
+
   public VoteIssuer(NodeId selfId, Topology topology, Replica replica) {
     this.selfId = selfId;
     this.topology = topology;
     this.replica = replica;
+  }
+
+  public static long hashNode(NodeId node) {
+    return Hashing.xxh3_64().hashCharsToLong(node.name());
+  }
+
+  /** As {@link #getVote}, for a write that the client has also sent to {@code fallbackHash}. */
+  public long getWriteVote(int partitionIndex, long fallbackHash) {
+    long vote = getVote(partitionIndex);
+    return fallbackHashes.contains(fallbackHash) ? Vote.approveFallback(vote) : vote;
   }
 
   @SuppressWarnings("ReferenceEquality") // Views are immutable.
@@ -45,6 +63,11 @@ public final class VoteIssuer {
       for (int index : view.getOwnedPartitions(selfId)) {
         hostMasks[index] = computeHostMask(view, view.getPlacement(index));
       }
+      fallbackHashes.clear();
+      view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+          .map(Member::id)
+          .filter(node -> !node.equals(selfId) && !view.isBanned(node) && !view.sharesHost(node, selfId))
+          .forEach(node -> fallbackHashes.add(hashNode(node)));
     }
     int hostMask = hostMasks[partitionIndex];
     return hostMask == 0 ? Vote.NONE : Vote.createVote(view.getClusterId(), epoch, hostMask);

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * leaves all others to a coordinator. It does no I/O and reads no clock, so the client and the
  * simulator both run it.
  *
+ * <p>A write may also go to one fallback. Its copy counts once two votes are impossible or late.
+ *
  * <p>The caller records one reply or failure for each request, until the decision is final.
  *
  * @param <N> the caller's handle for a node
@@ -26,6 +28,8 @@ public final class DirectQuorum<N, T> {
     FETCH,
     /** Final: answer with {@link DirectQuorum#getResult}. */
     SUCCEED,
+    /** Final: answer a write with {@code HINTED}. */
+    HINTED,
     /** Final: answer with the error that was just recorded. */
     SUPERSEDED,
     /** Final: send the request to a coordinator. */
@@ -40,15 +44,19 @@ public final class DirectQuorum<N, T> {
   private int pendingCount;
   private int supersededCount;
   private boolean hasFetched;
+  private boolean isFallbackPending;
+  private long receipt = Vote.NONE;
+  private boolean isLate;
 
-  /** {@code startNanos} precedes the first of the {@code requestCount} sends. */
-  public DirectQuorum(int requestCount, long startNanos) {
-    this.pendingCount = requestCount;
+  /** {@code startNanos} precedes the first send. */
+  public DirectQuorum(int replicaCount, boolean hasFallback, long startNanos) {
+    this.pendingCount = replicaCount;
+    this.isFallbackPending = hasFallback;
     this.startNanos = startNanos;
   }
 
   public Decision recordReply(N node, DirectReply<T> reply, long nowNanos) {
-    if (reply.vote() == Vote.NONE || nowNanos - startNanos > MAX_REPLY_AGE_NANOS) {
+    if (reply.vote() == Vote.NONE || isExpired(nowNanos)) {
       return recordFailure();
     }
     var latest = new Counted<>(node, reply);
@@ -67,6 +75,19 @@ public final class DirectQuorum<N, T> {
   /** Records any other error, or that the caller has stopped waiting for one reply. */
   public Decision recordFailure() {
     return finishRequest();
+  }
+
+  /** Records the fallback's reply, which is {@link Vote#NONE} for any failure. */
+  public Decision recordReceipt(long newReceipt, long nowNanos) {
+    isFallbackPending = false;
+    receipt = isExpired(nowNanos) ? Vote.NONE : newReceipt;
+    return decideWithoutQuorum();
+  }
+
+  /** Records that a write prefers {@code HINTED} to a further wait for two votes. */
+  public Decision recordLateQuorum() {
+    isLate = true;
+    return decideWithoutQuorum();
   }
 
   public N getSource() {
@@ -93,8 +114,30 @@ public final class DirectQuorum<N, T> {
       return Decision.FETCH;
     }
     pendingCount--;
-    return pendingCount > 0 && Math.max(counted.size(), supersededCount) + pendingCount >= 2
-        ? Decision.WAIT
-        : Decision.FALL_BACK;
+    return decideWithoutQuorum();
+  }
+
+  private Decision decideWithoutQuorum() {
+    boolean expectsQuorum =
+        pendingCount > 0 && Math.max(counted.size(), supersededCount) + pendingCount >= 2;
+    if (supersededCount > 0) {
+      return expectsQuorum ? Decision.WAIT : Decision.FALL_BACK;
+    }
+    if (receipt != Vote.NONE && (isLate || !expectsQuorum) && hasApprovedReceipt()) {
+      return Decision.HINTED;
+    }
+    boolean expectsHint =
+        isFallbackPending
+            ? pendingCount + counted.size() > 0
+            : receipt != Vote.NONE && pendingCount > 0;
+    return expectsQuorum || expectsHint ? Decision.WAIT : Decision.FALL_BACK;
+  }
+
+  private boolean hasApprovedReceipt() {
+    return counted.stream().anyMatch(each -> Vote.isHinted(each.reply().vote(), receipt));
+  }
+
+  private boolean isExpired(long nowNanos) {
+    return nowNanos - startNanos > MAX_REPLY_AGE_NANOS;
   }
 }

@@ -7,5 +7,7 @@ public enum DirectRole {
   /** Stores the write, or summarizes its state. */
   SECONDARY,
   /** Returns a read's values if they are small, because those of the primary are late or old. */
-  FETCH
+  FETCH,
+  /** Stores a write as a hint, in place of a replica that is missing or late. */
+  FALLBACK
 }

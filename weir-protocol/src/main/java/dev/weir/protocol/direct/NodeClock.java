@@ -63,7 +63,7 @@ public final class NodeClock {
   }
 
   /**
-   * Returns the times for a write to two or three nodes whose {@code clocks} are current. The stamp
+   * Returns the times for a write to two to four nodes whose {@code clocks} are current. The stamp
    * and the horizon exceed those of no node. The wall time is the median of the nodes' or the later
    * of two, so that one wrong clock shortens no lifetime.
    */

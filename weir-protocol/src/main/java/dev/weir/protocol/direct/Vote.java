@@ -1,30 +1,47 @@
 package dev.weir.protocol.direct;
 
 /**
- * What a replica's reply to a direct request is worth, as one integer. The low 3 bits are the set
- * of the partition's replicas that are on this replica's host. The other bits identify the cluster
- * and the placement epoch.
+ * What a node's reply to a direct request is worth, as one integer. The low 3 bits are the set of
+ * the partition's replicas that are on this replica's host. The next bit approves the write's
+ * fallback. The other bits identify the cluster and the placement epoch.
+ *
+ * <p>A fallback's reply is a <em>receipt</em>, which has that bit and an empty set.
  */
 public final class Vote {
   /** The reply does not count, and promises nothing. */
   public static final long NONE = 0;
 
-  private static final int HOST_BIT_COUNT = 3;
-  private static final long HOST_BITS = (1 << HOST_BIT_COUNT) - 1;
+  private static final long HOST_BITS = 0b111;
+  private static final long FALLBACK_BIT = 0b1000;
+  private static final int EPOCH_SHIFT = 4;
   private static final long EPOCH_BITS = (1L << 44) - 1;
 
   private Vote() {}
 
   /** {@code hostMask} is from 1 to 7. */
   public static long createVote(long clusterId, long placementEpoch, int hostMask) {
-    return ((clusterId + placementEpoch) & EPOCH_BITS) << HOST_BIT_COUNT | hostMask;
+    return ((clusterId + placementEpoch) & EPOCH_BITS) << EPOCH_SHIFT | hostMask;
+  }
+
+  /** Adds to {@code vote} that the fallback is an active member on another host. */
+  public static long approveFallback(long vote) {
+    return vote == NONE ? NONE : vote | FALLBACK_BIT;
+  }
+
+  public static long createReceipt(long clusterId, long placementEpoch) {
+    return createVote(clusterId, placementEpoch, 0) | FALLBACK_BIT;
   }
 
   /** Returns whether the votes come from replicas on two hosts, in one epoch. */
   public static boolean isQuorum(long leftVote, long rightVote) {
-    return leftVote != NONE
-        && rightVote != NONE
-        && leftVote >> HOST_BIT_COUNT == rightVote >> HOST_BIT_COUNT
+    return (leftVote & HOST_BITS) != 0
+        && (rightVote & HOST_BITS) != 0
+        && leftVote >> EPOCH_SHIFT == rightVote >> EPOCH_SHIFT
         && (leftVote & rightVote & HOST_BITS) == 0;
+  }
+
+  /** Returns whether a replica and a fallback that it approves hold the write. */
+  public static boolean isHinted(long vote, long receipt) {
+    return (vote & HOST_BITS) != 0 && (vote & FALLBACK_BIT) != 0 && receipt == (vote & ~HOST_BITS);
   }
 }

@@ -8,20 +8,19 @@ import java.nio.LongBuffer;
  * integers.
  *
  * @param ttlSeconds 0 for no expiry
- * @param recipientHashes for the primary, the {@link ClockSample#nodeHash} of each node that the
- *     client sends this write to; empty for a secondary
  */
 public record WriteHeader(
-    long epoch, long sequence, long ttlSeconds, DirectTime time, long[] recipientHashes) {
-  private static final int MIN_SIZE_BYTES = 6 * Long.BYTES;
+    long epoch, long sequence, long ttlSeconds, DirectTime time, Recipients recipients) {
+  private static final int MIN_SIZE_BYTES = 7 * Long.BYTES;
   private static final int MAX_SIZE_BYTES = MIN_SIZE_BYTES + 3 * Long.BYTES;
 
   public byte[] encode() {
-    ByteBuffer output = ByteBuffer.allocate(MIN_SIZE_BYTES + recipientHashes.length * Long.BYTES);
+    long[] replicaHashes = recipients.replicaHashes();
+    ByteBuffer output = ByteBuffer.allocate(MIN_SIZE_BYTES + replicaHashes.length * Long.BYTES);
     output.putLong(epoch).putLong(sequence).putLong(ttlSeconds);
     output.putLong(time.stampMs()).putLong(time.horizonMs());
-    output.putLong(time.wallMs());
-    for (long hash : recipientHashes) {
+    output.putLong(time.wallMs()).putLong(recipients.fallbackHash());
+    for (long hash : replicaHashes) {
       output.putLong(hash);
     }
     return output.array();
@@ -33,7 +32,7 @@ public record WriteHeader(
         || bytes.length > MAX_SIZE_BYTES
         || bytes.length % Long.BYTES != 0) {
       throw new IllegalArgumentException(
-          "the header has " + bytes.length + " bytes; expected 6 to 9 integers of 8 bytes");
+          "the header has " + bytes.length + " bytes; expected 7 to 10 integers of 8 bytes");
     }
     LongBuffer input = ByteBuffer.wrap(bytes).asLongBuffer();
     var header =
@@ -42,8 +41,8 @@ public record WriteHeader(
             input.get(),
             input.get(),
             new DirectTime(input.get(), input.get(), input.get()),
-            new long[input.remaining()]);
-    input.get(header.recipientHashes);
+            new Recipients(input.get(), new long[input.remaining()]));
+    input.get(header.recipients.replicaHashes());
     return header;
   }
 }

@@ -8,7 +8,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectQuorumTest {
-  private final DirectQuorum<Integer, String> quorum = new DirectQuorum<>(3, 0);
+  private static final long APPROVAL = Vote.approveFallback(Vote.createVote(1000, 7, 1));
+  private static final long RECEIPT = Vote.createReceipt(1000, 7);
+
+  private final DirectQuorum<Integer, String> withFallback = new DirectQuorum<>(2, true, 0);
+  private final DirectQuorum<Integer, String> quorum = new DirectQuorum<>(3, false, 0);
 
   @ParameterizedTest
   @CsvSource({
@@ -51,6 +55,46 @@ class DirectQuorumTest {
 
     assertThat(recordRead(1, 6, "v6")).isEqualTo(Decision.SUCCEED);
     assertThat(quorum.getResult()).isEqualTo("v6");
+  }
+
+  @Test
+  void answersHintedOnlyOnceTwoVotesAreLate() {
+    assertThat(withFallback.recordReceipt(RECEIPT, 0)).isEqualTo(Decision.WAIT);
+    assertThat(withFallback.recordReply(0, createReply(APPROVAL), 0)).isEqualTo(Decision.WAIT);
+
+    assertThat(withFallback.recordLateQuorum()).isEqualTo(Decision.HINTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 7, 1500, HINTED",
+    "true, 7, 1501, FALL_BACK",
+    "true, 8, 0, FALL_BACK",
+    "false, 7, 0, FALL_BACK"
+  })
+  void needsATimelyReceiptThatAVoteApproves(
+      boolean isApproved, long epoch, long elapsedMs, Decision expected) {
+    long vote = isApproved ? APPROVAL : Vote.createVote(1000, 7, 1);
+    assertThat(withFallback.recordFailure()).isEqualTo(Decision.WAIT);
+    assertThat(withFallback.recordReply(0, createReply(vote), 0)).isEqualTo(Decision.WAIT);
+
+    assertThat(withFallback.recordReceipt(Vote.createReceipt(1000, epoch), elapsedMs * 1_000_000))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void answersNoHintedAfterARefusal() {
+    withFallback.recordReceipt(RECEIPT, 0);
+    withFallback.recordSuperseded();
+
+    assertThat(withFallback.recordReply(0, createReply(APPROVAL), 0)).isEqualTo(Decision.FALL_BACK);
+  }
+
+  @Test
+  void receiptIsNoVoteAndVoteIsNoReceipt() {
+    assertThat(Vote.isQuorum(APPROVAL, RECEIPT)).isFalse();
+    assertThat(Vote.isHinted(APPROVAL, APPROVAL)).isFalse();
+    assertThat(Vote.isHinted(RECEIPT, RECEIPT)).isFalse();
   }
 
   private Decision recordRead(int replicaIndex, long sequence, String value) {

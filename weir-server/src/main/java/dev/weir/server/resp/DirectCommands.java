@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop only.
  */
 record DirectCommands(DataCommands data, DataService service) {
-  private static final List<DirectRole> ROLES = List.of(DirectRole.values());
+  private static final List<DirectRole> ROLES = List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
 
   @Nullable ReplyWriter startClockSample(Session session, Call call) {
     service.checkNotDraining();
@@ -62,7 +62,7 @@ record DirectCommands(DataCommands data, DataService service) {
         .write(
             request,
             header.time(),
-            header.recipientHashes(),
+            header.recipients(),
             call.receipt.receivedNanos(),
             new Finisher<>(session, call, ReplyWriter::ofInteger));
     return null;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the requests that are direct, and their recipients. The client reaches every side of a
@@ -57,5 +58,14 @@ final class DirectRouting {
     return recipients.size() < 2 || random.nextInt(5) < 3
         ? List.of()
         : recipients.subList(0, Math.min(3, recipients.size()));
+  }
+
+  /** Returns any further host for some writes: also a clone, a replica or a removed node. */
+  @Nullable SimulatedHost selectFallback(List<SimulatedHost> recipients) {
+    List<SimulatedHost> hosts = cluster.getHostsAndClones();
+    SimulatedHost host = hosts.get(random.nextInt(hosts.size()));
+    return random.nextBoolean() && !recipients.contains(host) && client.hasCurrentClock(host)
+        ? host
+        : null;
   }
 }

@@ -17,6 +17,7 @@ import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -81,7 +82,13 @@ final class RequestSender {
           && trySendDirect(
               request.key(),
               description,
-              (recipients, callback) -> direct.client.write(recipients, request, callback),
+              (recipients, callback) -> {
+                SimulatedHost fallback = direct.selectFallback(recipients);
+                if (fallback != null) {
+                  clocks.setClockHosts(interval, Stream.concat(recipients.stream(), Stream.of(fallback)).toList());
+                }
+                direct.client.write(recipients, fallback, request, callback);
+              },
               onResponse);
     }
 
