@@ -34,10 +34,10 @@ final class CongestionControl {
   private static final long BATCHING_LATENESS_NANOS = MILLISECONDS.toNanos(4);
   private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(10);
 
-  /** The longest flush interval leaves 5,000 socket writes/s. */
-  private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(200);
+  /** The longest flush interval leaves 8,000 socket writes/s. */
+  private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(125);
 
-  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** The least of this many consecutive probes is the delay of the link, and not of one node. */
   private static final int PROBE_SAMPLE_COUNT = 4;

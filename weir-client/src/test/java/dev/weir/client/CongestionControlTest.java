@@ -34,7 +34,7 @@ class CongestionControlTest {
     assertThat(control.getFlushIntervalNanos()).isBetween(1L, MILLISECOND_NANOS);
 
     runTicks(1, 2, LOADED_COUNT, 120);
-    assertThat(control.getFlushIntervalNanos()).isGreaterThan(8 * MILLISECOND_NANOS);
+    assertThat(control.getFlushIntervalNanos()).isGreaterThan(5 * MILLISECOND_NANOS);
     assertThat(measureDirectShare()).isOne();
   }
 
