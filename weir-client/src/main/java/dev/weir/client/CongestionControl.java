@@ -32,7 +32,8 @@ final class CongestionControl {
   // The flush interval rises between the first two. The direct share falls between the last two.
   private static final long IDLE_LATENESS_NANOS = MICROSECONDS.toNanos(500);
   private static final long BATCHING_LATENESS_NANOS = MILLISECONDS.toNanos(4);
-  private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(10);
+  private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(7);
+  private static final long MAX_LATENESS_NANOS = MILLISECONDS.toNanos(13);
 
   /** The longest flush interval leaves 8,000 socket writes/s. */
   private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(125);
@@ -96,7 +97,7 @@ final class CongestionControl {
     double linkError = (double) (linkDelayNanos - LINK_TARGET_NANOS) / LINK_BAND_NANOS;
     linkIntegral = clampToUnit(linkIntegral + linkError * elapsedNanos / LINK_INTEGRATION_NANOS);
 
-    double hostReduction = scaleLateness(BATCHING_LATENESS_NANOS, COORDINATING_LATENESS_NANOS);
+    double hostReduction = scaleLateness(COORDINATING_LATENESS_NANOS, MAX_LATENESS_NANOS);
     directShare = clampToUnit(1 - Math.max(hostReduction, linkIntegral + linkError));
     return isLoaded;
   }

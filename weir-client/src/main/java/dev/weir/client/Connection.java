@@ -39,6 +39,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The next command index to consider for a hedge. */
   long hedgeCursor;
 
+  /** The same for the copies of direct attempts, which are hedged later. */
+  long directHedgeCursor;
+
   /** The next command index to consider for failover. */
   long failoverCursor;
 
@@ -120,7 +123,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Operation<?> operation, long nowNanos) {
     if (isReady() && !isBacklogged()) {
       sendAttempt(operation, nowNanos);
-    } else if (!dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ false, nowNanos)) {
+    } else if (!dispatcher.directRouter.tryStartAttempt(
+        operation, node, /* isAdmitted= */ false, nowNanos)) {
       unsentOperations.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
@@ -133,7 +137,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         unsentOperations.poll();
         sendAttempt(operation, nowNanos);
       } else if (operation.done
-          || dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ false, nowNanos)) {
+          || dispatcher.directRouter.tryStartAttempt(
+              operation, node, /* isAdmitted= */ false, nowNanos)) {
         unsentOperations.poll();
       } else {
         break;
@@ -187,7 +192,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendAttempt(Operation<?> operation, long nowNanos) {
-    if (dispatcher.directRouter.tryStartAttempt(operation, node, /* isAdmitted= */ true, nowNanos)) {
+    if (dispatcher.directRouter.tryStartAttempt(
+        operation, node, /* isAdmitted= */ true, nowNanos)) {
       return;
     }
     operation.sentAttemptCount++;

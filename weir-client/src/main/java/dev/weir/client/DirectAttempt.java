@@ -7,14 +7,14 @@ import dev.weir.protocol.direct.DirectQuorum.Decision;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
-import dev.weir.protocol.direct.Recipients;
-import org.jspecify.annotations.Nullable;
 import dev.weir.protocol.direct.NodeClock;
+import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.Vote;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one operation to its replicas, and does what {@link DirectQuorum} decides. It counts as one

@@ -3,11 +3,11 @@ package dev.weir.client;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an operation is sent to its replicas directly, and to which. Event loop only. */
 final class DirectRouter {
@@ -25,8 +25,8 @@ final class DirectRouter {
   private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int SMOOTHING_SAMPLE_COUNT = 1024;
 
-  /** A brief pause of one of three replicas is not worth a hint. */
-  private static final int UNRELIABLE_MULTIPLE = 3;
+  /** A replica has stalled after this multiple of that time. */
+  private static final int STALL_MULTIPLE = 3;
 
   private static final int REPLICA_COUNT = 3;
 
@@ -65,6 +65,7 @@ final class DirectRouter {
     Node[] replicas = router.getReplicas(operation.slot);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     int reliableCount = 0;
+    int voterCount = 0;
     int slowDiskCount = 0;
     // Before the first topology, the replicas of every slot are the seeds.
     for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
@@ -73,6 +74,7 @@ final class DirectRouter {
         slowDiskCount++;
       } else if (connection != null) {
         recipients.add(connection);
+        voterCount += connection.isVoting ? 1 : 0;
         reliableCount += isReliable(connection, nowNanos) ? 1 : 0;
       }
     }
@@ -82,7 +84,7 @@ final class DirectRouter {
     }
     movePrimaryFirst(recipients, selected, nowNanos);
     Connection fallback =
-        isWrite && reliableCount > 0 && reliableCount < REPLICA_COUNT
+        isWrite && reliableCount > 0 && (reliableCount < 2 || voterCount < REPLICA_COUNT)
             ? findFallback(replicas, recipients, operation.slot, nowNanos)
             : null;
     if (!(fallback != null || hasPromptQuorum(recipients, nowNanos))
@@ -126,9 +128,15 @@ final class DirectRouter {
 
   /** Returns whether the node is likely to vote in time. */
   private boolean isReliable(Connection connection, long nowNanos) {
-    return connection.isVoting
-        && connection.node.health.getState() == NodeHealth.State.HEALTHY
-        && connection.getUnreadAgeNanos(nowNanos) < UNRELIABLE_MULTIPLE * lateNanos;
+    return connection.isVoting && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
+  }
+
+  /**
+   * A coordinator would ask the same replicas, so it helps only if two of them have stalled. The
+   * delay follows the latency, so that a load that slows all nodes causes no hedges.
+   */
+  long getHedgeDelayNanos() {
+    return STALL_MULTIPLE * lateNanos;
   }
 
   /** Returns whether the node has left a request unread for longer than a quorum should take. */

@@ -292,7 +292,11 @@ final class Dispatcher {
       if (healthiest != null && isHealthier(healthiest, node)) {
         failOver(node, connection, nowNanos);
       }
-      sendHedges(connection, nowNanos);
+      connection.hedgeCursor =
+          sendHedges(connection.inFlight, connection.hedgeCursor, /* isDirect= */ false, nowNanos);
+      connection.directHedgeCursor =
+          sendHedges(
+              connection.inFlight, connection.directHedgeCursor, /* isDirect= */ true, nowNanos);
     }
   }
 
@@ -312,14 +316,20 @@ final class Dispatcher {
     }
   }
 
-  private void sendHedges(Connection connection, long nowNanos) {
-    InFlightTable inFlight = connection.inFlight;
-    long delayNanos = hedgePolicy.getDelayNanos() + congestion.getFlushIntervalNanos();
-    long index = Math.max(connection.hedgeCursor, inFlight.getOldestIndex());
+  /**
+   * Hedges the late direct or coordinated attempts from {@code cursor} on, and returns its next
+   * value.
+   */
+  private long sendHedges(InFlightTable inFlight, long cursor, boolean isDirect, long nowNanos) {
+    long delayNanos =
+        isDirect
+            ? directRouter.getHedgeDelayNanos()
+            : hedgePolicy.getDelayNanos() + congestion.getFlushIntervalNanos();
+    long index = Math.max(cursor, inFlight.getOldestIndex());
     for (;
         index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
         index++) {
-      Operation<?> operation = findOperation(inFlight.get(index));
+      Operation<?> operation = findOperation(inFlight.get(index), isDirect);
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
@@ -335,12 +345,13 @@ final class Dispatcher {
         startAttempt(operation, next, nowNanos);
       }
     }
-    connection.hedgeCursor = index;
+    return index;
   }
 
-  private static @Nullable Operation<?> findOperation(@Nullable OutboundRequest request) {
-    if (request instanceof DirectAttempt.Copy copy) {
-      return copy.getOperation();
+  private static @Nullable Operation<?> findOperation(
+      @Nullable OutboundRequest request, boolean isDirect) {
+    if (isDirect) {
+      return request instanceof DirectAttempt.Copy copy ? copy.getOperation() : null;
     }
     return request instanceof Operation<?> operation ? operation : null;
   }

@@ -133,7 +133,10 @@ class ClientDirectTest extends ClientTestBase {
     cluster.nodes.forEach(node -> node.fixedReply = "-SIBLINGS from a coordinator\r\n");
     replicas.get(1).dropFilter = arguments -> true;
 
-    waitUntil(() -> client.put(key, VALUE, WRITER).exceptionally(unused -> null).join() == WriteOutcome.HINTED);
+    waitUntil(
+        () ->
+            client.put(key, VALUE, WRITER).exceptionally(unused -> null).join()
+                == WriteOutcome.HINTED);
   }
 
   @Test

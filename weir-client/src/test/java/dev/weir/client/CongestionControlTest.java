@@ -40,7 +40,7 @@ class CongestionControlTest {
 
   @Test
   void usesCoordinatorsWhileTheLoopIsLateAndReturnsAfterwards() {
-    runTicks(12, 25, LOADED_COUNT, 12);
+    runTicks(14, 25, LOADED_COUNT, 12);
     assertThat(measureDirectShare()).isZero();
     assertThat(control.tryReserveDirectRequest(false)).isFalse();
 

@@ -22,7 +22,13 @@ class DirectCommandsTest extends SharedCluster {
     long[] sample =
         client.callForList("DIRECT.CLOCK").stream().mapToLong(Long.class::cast).toArray();
     var time = new DirectTime(sample[1], sample[2], sample[3]);
-    var header = new WriteHeader(0, sequence, ttlSeconds, time, new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
+    var header =
+        new WriteHeader(
+            0,
+            sequence,
+            ttlSeconds,
+            time,
+            new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
     return new String(header.encode(), ISO_8859_1);
   }
 

@@ -13,19 +13,19 @@ import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
-import dev.weir.sim.runtime.SimulatedLoop;
-import dev.weir.sim.runtime.Simulator;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.Vote;
+import dev.weir.sim.runtime.SimulatedLoop;
+import dev.weir.sim.runtime.Simulator;
 import java.util.ArrayList;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the Java client's {@link DirectQuorum} and {@link NodeClock} against simulated nodes. Where
@@ -88,8 +88,11 @@ public final class DirectClient {
     }
     DirectTime time = NodeClock.computeWriteTime(clocks, simulator.getNanos());
     Call<Long> call =
-        (link, role, onVote) -> link.service.write(request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
-    var attempt = new Attempt<>(getLinks(replicas), fallback != null, call, DirectReply::ofWrite, callback);
+        (link, role, onVote) ->
+            link.service.write(
+                request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
+    var attempt =
+        new Attempt<>(getLinks(replicas), fallback != null, call, DirectReply::ofWrite, callback);
     attempt.start();
     if (fallback != null) {
       attempt.sendToFallback(fallback, WriteOutcome.HINTED);
@@ -99,7 +102,8 @@ public final class DirectClient {
   public void read(List<SimulatedHost> recipients, Key key, ResultCallback<ReadResult> callback) {
     Call<DirectReply<ReadResult>> call =
         (link, role, onReply) -> link.service.read(key, role, link.loop.getNanos(), onReply);
-    new Attempt<>(getLinks(recipients), /* hasFallback= */ false, call, reply -> reply, callback).start();
+    new Attempt<>(getLinks(recipients), /* hasFallback= */ false, call, reply -> reply, callback)
+        .start();
   }
 
   private List<Link> getLinks(List<SimulatedHost> hosts) {
@@ -137,7 +141,7 @@ public final class DirectClient {
 
     Attempt(
         List<Link> recipients,
- boolean hasFallback,
+        boolean hasFallback,
         Call<R> call,
         Function<R, DirectReply<T>> parser,
         ResultCallback<T> callback) {

@@ -106,7 +106,8 @@ class DirectRequestTest {
 
     assertThat(writeSequence(List.of(first, second), fallback, 1).getResult())
         .isEqualTo(WriteOutcome.HINTED);
-    assertThat(writeSequence(List.of(first), fallback, 2).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(writeSequence(List.of(first), fallback, 2).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
     assertThat(cluster.getDurableValues(fallback, KEY)).containsExactly("v2");
 
     first.crash();
@@ -206,7 +207,15 @@ class DirectRequestTest {
         new DirectTime(now.stampMs() + stampMs, now.horizonMs() + horizonMs, now.wallMs() + wallMs);
     var vote = new Response<Long>();
     long nowNanos = first.getLoop().getNanos();
-    first.getNode().getDirect().write(createRequest(1), time, new Recipients(Recipients.NO_FALLBACK, new long[0]), nowNanos, vote);
+    first
+        .getNode()
+        .getDirect()
+        .write(
+            createRequest(1),
+            time,
+            new Recipients(Recipients.NO_FALLBACK, new long[0]),
+            nowNanos,
+            vote);
     return vote;
   }
 
@@ -214,7 +223,8 @@ class DirectRequestTest {
     return writeSequence(recipients, null, sequence);
   }
 
-  private Response<WriteOutcome> writeSequence(List<SimulatedHost> recipients, SimulatedHost fallback, long sequence) {
+  private Response<WriteOutcome> writeSequence(
+      List<SimulatedHost> recipients, SimulatedHost fallback, long sequence) {
     var response = new Response<WriteOutcome>();
     client.write(recipients, fallback, createRequest(sequence), response);
     return cluster.waitForResponse(response);

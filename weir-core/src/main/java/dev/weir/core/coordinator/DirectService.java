@@ -2,24 +2,22 @@ package dev.weir.core.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.replica.VoteIssuer;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.core.ring.Placement;
-import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
+import dev.weir.protocol.direct.Recipients;
 
 /**
  * Serves the requests that a client sends to each replica itself. A refusal makes the client use
@@ -83,7 +81,8 @@ public final class DirectService {
       ResultCallback<Long> callback) {
     boolean isFallback = recipients.fallbackHash() == selfHash;
     int replicaCount = recipients.replicaHashes().length;
-    WriteOutcome outcome = replicaCount < Placement.QUORUM_SIZE ? WriteOutcome.HINTED : WriteOutcome.OK;
+    WriteOutcome outcome =
+        replicaCount < Placement.QUORUM_SIZE ? WriteOutcome.HINTED : WriteOutcome.OK;
     ResultCallback<Long> metered =
         isFallback || replicaCount == 0
             ? callback

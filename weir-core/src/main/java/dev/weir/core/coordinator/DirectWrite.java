@@ -2,19 +2,19 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.VoteIssuer;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.core.replica.VoteIssuer;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.Vote;
 import java.util.List;
 
 /**
- * One node's copy of a direct write. The primary also forwards the copies that the client does
- * not send; no reply waits for those.
+ * One node's copy of a direct write. The primary also forwards the copies that the client does not
+ * send; no reply waits for those.
  */
 final class DirectWrite extends Operation<Long> {
   private final DirectService service;
@@ -99,7 +99,11 @@ final class DirectWrite extends Operation<Long> {
       return;
     }
     switch (result.status()) {
-      case DURABLE -> succeed(isFallback ? Vote.createReceipt(view.getClusterId(), placement.epoch()) : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
+      case DURABLE ->
+          succeed(
+              isFallback
+                  ? Vote.createReceipt(view.getClusterId(), placement.epoch())
+                  : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
       case SUPERSEDED -> fail(ErrorCode.SUPERSEDED, DeltaFactory.describeSuperseded(dot, result));
       case SUPERSEDED_UNTIL_WATERMARK,
           TOO_MANY_SIBLINGS,

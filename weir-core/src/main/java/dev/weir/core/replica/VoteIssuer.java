@@ -1,15 +1,15 @@
 package dev.weir.core.replica;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.core.ring.Member;
-import dev.weir.core.ring.MemberState;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.protocol.direct.Vote;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,9 @@ public final class VoteIssuer {
       fallbackHashes.clear();
       view.getMemberList().getMembers(MemberState.ACTIVE).stream()
           .map(Member::id)
-          .filter(node -> !node.equals(selfId) && !view.isBanned(node) && !view.sharesHost(node, selfId))
+          .filter(
+              node ->
+                  !node.equals(selfId) && !view.isBanned(node) && !view.sharesHost(node, selfId))
           .forEach(node -> fallbackHashes.add(hashNode(node)));
     }
     int hostMask = hostMasks[partitionIndex];

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop only.
  */
 record DirectCommands(DataCommands data, DataService service) {
-  private static final List<DirectRole> ROLES = List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
+  private static final List<DirectRole> ROLES =
+      List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
 
   @Nullable ReplyWriter startClockSample(Session session, Call call) {
     service.checkNotDraining();

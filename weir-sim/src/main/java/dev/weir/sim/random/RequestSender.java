@@ -17,12 +17,12 @@ import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Sends each request through a random node, and checks that it is answered, and when accepted. */
 final class RequestSender {
@@ -85,7 +85,8 @@ final class RequestSender {
               (recipients, callback) -> {
                 SimulatedHost fallback = direct.selectFallback(recipients);
                 if (fallback != null) {
-                  clocks.setClockHosts(interval, Stream.concat(recipients.stream(), Stream.of(fallback)).toList());
+                  clocks.setClockHosts(
+                      interval, Stream.concat(recipients.stream(), Stream.of(fallback)).toList());
                 }
                 direct.client.write(recipients, fallback, request, callback);
               },
