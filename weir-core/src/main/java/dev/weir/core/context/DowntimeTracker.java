@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DowntimeTracker {
   /** Exceeds the interval between two saves, by which a restart can set the clock back. */
-  static final long MAX_UNSAVED_MS = 15_000;
+  private static final long MAX_UNSAVED_MS = 15_000;
 
   private final ClusterClock wallClock;
   private Downtime recorded;

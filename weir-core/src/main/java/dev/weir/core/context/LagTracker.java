@@ -19,13 +19,14 @@ final class LagTracker {
   /** Clocks this close count as equal, because one round trip cannot compare them better. */
   static final long TOLERANCE_MS = ClusterClock.MAX_ROUND_TRIP_MS;
 
-  /** A range extends this far beyond its last write, so that few writes wait for a save. */
+  /** A range extends this far, and is renewed halfway, so that few writes wait for a save. */
   private static final long RESERVED_MS = 30_000;
 
   private static final long RESERVED_OFFSET_MS = TOLERANCE_MS / 2;
 
   private long timelineId;
   private @Nullable Unconfirmed unconfirmed;
+  private @Nullable Unconfirmed durable;
   private StampLag lag;
 
   /** A lagging stamp is acknowledged only among unconfirmed clocks: any other refuses it. */
@@ -119,21 +120,33 @@ final class LagTracker {
     return hasUnconfirmedPeer;
   }
 
-  void recordWrite(Version version, long boundMs) {
-    if (unconfirmed != null
-        && unconfirmed.timelineId() == timelineId
-        && unconfirmed.writes().contains(version)
-        && unconfirmed.writes().maxBoundMs() >= boundMs) {
-      return;
+  /** Adds a write to the unconfirmed ones, and returns whether they covered it durably before. */
+  boolean recordWrite(Version version, long boundMs) {
+    if (unconfirmed == null
+        || unconfirmed.timelineId() != timelineId
+        || !coversWrite(unconfirmed.writes(), version, boundMs, RESERVED_MS / 2)) {
+      long stampMs = version.timestampMs();
+      var range =
+          new WriteRange(
+              stampMs - StampClock.FLOOR_LAG_MS,
+              stampMs + RESERVED_MS,
+              stampMs - version.writtenAtMs() + RESERVED_OFFSET_MS,
+              boundMs + RESERVED_MS);
+      addUnconfirmed(new Unconfirmed(timelineId, range, 0));
     }
-    long stampMs = version.timestampMs();
-    var range =
-        new WriteRange(
-            stampMs - StampClock.FLOOR_LAG_MS,
-            stampMs + RESERVED_MS,
-            stampMs - version.writtenAtMs() + RESERVED_OFFSET_MS,
-            boundMs + RESERVED_MS);
-    addUnconfirmed(new Unconfirmed(timelineId, range, 0));
+    return durable != null
+        && durable.timelineId() == timelineId
+        && coversWrite(durable.writes(), version, boundMs, 0);
+  }
+
+  void recordDurable(Timeline timeline) {
+    durable = timeline.unconfirmed();
+  }
+
+  private static boolean coversWrite(WriteRange range, Version version, long boundMs, long marginMs) {
+    return range.contains(version)
+        && range.maxStampMs() >= version.timestampMs() + marginMs
+        && range.maxBoundMs() >= boundMs + marginMs;
   }
 
   void dropPassedLag(long horizonMs) {

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stamps writes, and decides which stamps this node accepts. The clock advances with monotonic
@@ -47,6 +49,7 @@ public final class StampClock {
   /** Exceeds a write's deadline, so that a floor refuses no write that is merely in flight. */
   public static final long FLOOR_LAG_MS = 2_500;
 
+  private static final Logger LOG = LoggerFactory.getLogger(StampClock.class);
   private static final String BLOB_NAME = "stamp-clock";
   private static final int RANDOM_ID_BITS = 20;
 
@@ -186,10 +189,12 @@ public final class StampClock {
     if (boundMs == Bounds.PERMANENT) {
       return null;
     }
-    lags.recordWrite(version, boundMs);
-    return hasUnsavedWrites() || timelineSave.isCompletedExceptionally()
-        ? saveState()
-        : timelineSave;
+    boolean isDurable = lags.recordWrite(version, boundMs);
+    saveIfChanged();
+    if (isDurable) {
+      return null;
+    }
+    return timelineSave.isCompletedExceptionally() ? saveState() : timelineSave;
   }
 
   /**
@@ -212,6 +217,11 @@ public final class StampClock {
     raiseHorizonFloor(state.horizonFloorMs());
     downtimes.adoptState(state);
     boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, horizonMs);
+    if (lags.getLag().lagMs() > previousLag.lagMs()) {
+      LOG.warn(
+          "writes were stamped by a clock that lagged by up to {} ms, which delays their collection",
+          lags.getLag().lagMs());
+    }
     if (!lags.getLag().equals(previousLag)) {
       lagListener.run();
     }
@@ -272,12 +282,16 @@ public final class StampClock {
   /** Returns the state once it is durable. */
   public CompletableFuture<StampState> saveState() {
     StampState state = getState();
-    CompletableFuture<Void> save = blobs.put(BLOB_NAME, StampState.BLOB_CODEC.toBytes(state));
+    CompletableFuture<StampState> save =
+        blobs
+            .put(BLOB_NAME, StampState.BLOB_CODEC.toBytes(state))
+            .thenRun(() -> lags.recordDurable(state.timeline()))
+            .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
       timelineSave = save;
     }
     savedTimeline = state.timeline();
-    return save.thenApply(durable -> state);
+    return save;
   }
 
   private boolean hasUnsavedWrites() {

@@ -61,6 +61,16 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void laterWritesWaitForNoSave() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(20);
+    second.getDisk().setStalledBlobPrefix("stamp-clock");
+
+    assertThat(putSequence(first, 2, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
   void lagArrivesBeforeTheHintWhenClockSamplesAreLost() {
     restartInIsolation(fallbacks, -HOUR_MS);
     assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult())
