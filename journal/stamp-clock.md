@@ -67,12 +67,13 @@ idle traffic was 1.09 KB/s per node, above the tested limit of 1 KB/s. Reports n
 
 ## Accepted costs
 
-- A delete or TTL write under fast clocks on most hosts takes its bound from wall time until the horizon next rises.
 - After an outage of all nodes, expired values are freed later by its length. A restored value is freed one full TTL after the restore.
 - A replica that restarts in the seconds between its peers' step and its own offers its keys needlessly.
 - After a forward step of its clock, a node that reaches only one peer refuses quorum reads of expiring values, as it does after a restart.
 
-## Open defects
+## Defects that this left
+
+[ttl-invariant.md](ttl-invariant.md) fixes both, and replaces the outage detection described above.
 
 - **A marker can be kept too long after slow clocks.** One seed in 100,000 did this. All wall clocks were 483 days slow when the horizon last
   rose, a member then stopped, and the clocks were corrected. The offset between stamp and wall time changes only with the horizon, so until

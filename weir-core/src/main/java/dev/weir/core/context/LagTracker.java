@@ -143,7 +143,8 @@ final class LagTracker {
     durable = timeline.unconfirmed();
   }
 
-  private static boolean coversWrite(WriteRange range, Version version, long boundMs, long marginMs) {
+  private static boolean coversWrite(
+      WriteRange range, Version version, long boundMs, long marginMs) {
     return range.contains(version)
         && range.maxStampMs() >= version.timestampMs() + marginMs
         && range.maxBoundMs() >= boundMs + marginMs;

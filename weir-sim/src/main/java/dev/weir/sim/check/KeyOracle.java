@@ -35,7 +35,10 @@ public final class KeyOracle {
   /** How far apart the cluster clocks of two nodes may be. */
   private static final long CLOCK_TOLERANCE_NANOS = SECONDS.toNanos(2);
 
-  /** How long a healthy cluster may take to agree that a time has passed. */
+  /**
+   * How long a healthy cluster may take to agree that a time has passed: two floors of 2.5 s, one
+   * watermark step of 1 s, and twelve saves, reports and syncs that wait for a timer of 0.5 s.
+   */
   private static final long WATERMARK_LAG_NANOS = SECONDS.toNanos(12);
 
   /** A restarted sequence that got {@code OK}, and the first quorum read that then returned it. */
