@@ -128,7 +128,7 @@ final class DirectAttempt<T> {
   }
 
   private boolean isUndecided() {
-    return !operation.done && !hasFallenBack;
+    return !operation.done && !hasFallenBack && !operation.isDirectAttemptSuperseded;
   }
 
   private Decision recordFailure(Copy copy, long nowNanos) {
@@ -189,7 +189,9 @@ final class DirectAttempt<T> {
             : recordFailure(copy, nowNanos);
     if (decision == Decision.SUPERSEDED) {
       dispatcher.counters.directResults.increment();
-      dispatcher.failAsSuperseded(operation, failure, /* isDirect= */ true);
+      operation.isDirectAttemptSuperseded = true;
+      operation.activeAttemptCount--;
+      dispatcher.handleSuperseded(operation, failure);
     } else {
       applyDecision(decision, nowNanos);
     }

@@ -3,7 +3,6 @@ package dev.weir.client;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
-import dev.weir.protocol.SupersededTerm;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +130,9 @@ final class Dispatcher {
   /** Returns the node for another attempt, or null if none may or can be made. */
   private @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
     int maxSentCount = operation.command.isIdempotent() ? MAX_SENT_ATTEMPT_COUNT : 1;
-    return operation.done || operation.sentAttemptCount >= maxSentCount
+    return operation.done
+            || operation.supersededError != null
+            || operation.sentAttemptCount >= maxSentCount
         ? null
         : router.selectNode(operation, nowNanos);
   }
@@ -206,7 +207,8 @@ final class Dispatcher {
       operation.refusedAttemptCount++;
     }
     if (failure.getCode() == ErrorCode.SUPERSEDED) {
-      failAsSuperseded(operation, failure, /* isDirect= */ false);
+      operation.refusedAttemptCount++;
+      handleSuperseded(operation, failure);
       return;
     }
     if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
@@ -414,31 +416,29 @@ final class Dispatcher {
                 + operation.sentAttemptCount));
   }
 
-  /** Reports an unknown outcome if another attempt can outlast the write that replaced this one. */
-  void failAsSuperseded(Operation<?> operation, WeirException failure, boolean isDirect) {
-    int otherCount =
-        operation.sentAttemptCount - operation.refusedAttemptCount - (isDirect ? 0 : 1);
-    boolean isFinal =
-        SupersededTerm.parseMessage(failure.getDetail())
-            .coversAttempts(operation.hasDirectAttempt && !isDirect, otherCount > 0);
-    failOperation(
-        operation,
-        isFinal
-            ? failure
-            : new OutcomeUnknownException(
-                ErrorCode.UNAVAILABLE,
-                "one attempt was refused, but another may still take effect: "
-                    + failure.getDetail()));
+  /** Waits for the other attempts if one of them could outlast the write that replaced this one. */
+  void handleSuperseded(Operation<?> operation, WeirException failure) {
+    operation.supersededError = failure;
+    if (operation.activeAttemptCount == 0 || operation.isCoveredBy(failure)) {
+      failOperation(operation, failure);
+    }
   }
 
-  /** Reports a refusal as an unknown outcome if any attempt may have been stored. */
+  /** Reports a refusal as an unknown outcome if any attempt may still take effect. */
   void failOperation(Operation<?> operation, WeirException failure) {
-    boolean ambiguous = failure instanceof RefusedException && operation.possiblyStoredCount > 0;
+    WeirException superseded = operation.supersededError;
+    WeirException reported = superseded == null ? failure : superseded;
+    if (superseded != null && !operation.isCoveredBy(superseded)) {
+      reported =
+          new OutcomeUnknownException(
+              ErrorCode.UNAVAILABLE,
+              "one attempt was refused, but another may still take effect: "
+                  + superseded.getDetail());
+    } else if (reported instanceof RefusedException && operation.possiblyStoredCount > 0) {
+      reported = new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail());
+    }
     finishOperation(operation);
-    operation.future.completeExceptionally(
-        ambiguous
-            ? new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail())
-            : failure);
+    operation.future.completeExceptionally(reported);
   }
 
   private void finishOperation(Operation<?> operation) {

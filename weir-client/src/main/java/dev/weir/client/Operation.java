@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -38,10 +39,14 @@ final class Operation<T> implements OutboundRequest {
   /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
 
-  /** Those of them that a {@link RefusedException} has answered. */
+  /** Those of them that a {@link RefusedException} or {@code SUPERSEDED} has answered. */
   int refusedAttemptCount;
 
+  /** The latest {@code SUPERSEDED}, after which no attempt starts. */
+  @Nullable WeirException supersededError;
+
   boolean hasDirectAttempt;
+  boolean isDirectAttemptSuperseded;
 
   /** Sent attempts that no {@link RefusedException} has answered. */
   int possiblyStoredCount;
@@ -74,6 +79,13 @@ final class Operation<T> implements OutboundRequest {
     cancelAttempt(node);
     activeAttemptCount++;
     hasDirectAttempt = true;
+  }
+
+  /** Returns whether no attempt can outlast the write that caused {@code superseded}. */
+  boolean isCoveredBy(WeirException superseded) {
+    return SupersededTerm.parseMessage(superseded.getDetail())
+        .coversAttempts(
+            hasDirectAttempt && !isDirectAttemptSuperseded, sentAttemptCount > refusedAttemptCount);
   }
 
   boolean hasTried(Node node) {

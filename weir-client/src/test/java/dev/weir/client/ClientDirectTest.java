@@ -11,13 +11,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
@@ -155,33 +155,71 @@ class ClientDirectTest extends ClientTestBase {
   void reportsSupersededOnlyIfItCoversTheStoredDirectAttempt(SupersededTerm term) {
     replicas.forEach(node -> node.directReply = ":0\r\n");
 
-    assertSupersededOutcome(term, term != SupersededTerm.ENDING);
+    assertSupersededOutcome(putSupersededValue(term), term, term != SupersededTerm.ENDING);
   }
 
   @ParameterizedTest
   @EnumSource(SupersededTerm.class)
   void reportsSupersededOnlyIfItCoversTheAttemptOfASilentCoordinator(SupersededTerm term) {
-    var isFirstAttempt = new AtomicBoolean(true);
+    var silentNode = new CompletableFuture<MockNode>();
     replicas.forEach(node -> node.directReply = ":0\r\n");
     cluster.nodes.forEach(
         node ->
             node.dropFilter =
                 arguments ->
                     Arrays.equals(arguments[0], "KV.PUT".getBytes(US_ASCII))
-                        && isFirstAttempt.getAndSet(false));
+                        && silentNode.complete(node));
+    var result = putSupersededValue(term);
+    waitUntil(() -> countCoordinatedWrites() >= 2);
 
-    assertSupersededOutcome(term, term == SupersededTerm.PERMANENT);
+    silentNode.join().kill();
+
+    assertSupersededOutcome(result, term, term == SupersededTerm.PERMANENT);
   }
 
-  private void assertSupersededOutcome(SupersededTerm term, boolean isFinal) {
-    String detail = "replaced by sequence 9" + term.getMessageSuffix();
-    cluster.nodes.forEach(node -> node.fixedReply = "-SUPERSEDED " + detail + "\r\n");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsSupersededOnceTheHedgeIsRefusedToo(boolean isRefusedDirectly) {
+    String reply = "-SUPERSEDED " + describeSuperseded(SupersededTerm.TEMPORARY) + "\r\n";
+    var gate = new CompletableFuture<Void>();
+    replicas.forEach(node -> node.directReply = reply);
+    for (MockNode node : cluster.nodes) {
+      node.fixedReply = reply;
+      node.replyGate = gate;
+    }
+
+    var result = client.put(key, VALUE, isRefusedDirectly ? WRITER : WRITER.withContext("seen"));
+    waitUntil(() -> countCoordinatedWrites() >= (isRefusedDirectly ? 1 : 2));
+    gate.complete(null);
+
+    assertFailure(result, ConflictException.class, ErrorCode.SUPERSEDED);
+  }
+
+  private long countCoordinatedWrites() {
+    return cluster.nodes.stream()
+        .flatMap(node -> node.commands.stream())
+        .filter(command -> command.startsWith("KV.PUT"))
+        .count();
+  }
+
+  private static String describeSuperseded(SupersededTerm term) {
+    return "replaced by sequence 9" + term.getMessageSuffix();
+  }
+
+  private CompletableFuture<WriteOutcome> putSupersededValue(SupersededTerm term) {
+    cluster.nodes.forEach(
+        node -> node.fixedReply = "-SUPERSEDED " + describeSuperseded(term) + "\r\n");
+    return client.put(key, VALUE, WRITER);
+  }
+
+  private void assertSupersededOutcome(
+      CompletableFuture<WriteOutcome> result, SupersededTerm term, boolean isFinal) {
     Class<? extends WeirException> expectedType =
         isFinal ? ConflictException.class : OutcomeUnknownException.class;
     ErrorCode expectedCode = isFinal ? ErrorCode.SUPERSEDED : ErrorCode.UNAVAILABLE;
 
-    assertThat(assertFailure(client.put(key, VALUE, WRITER), expectedType, expectedCode))
-        .hasMessageEndingWith(detail);
+    assertThat(assertFailure(result, expectedType, expectedCode))
+        .hasMessageEndingWith(describeSuperseded(term));
   }
 
   @Test

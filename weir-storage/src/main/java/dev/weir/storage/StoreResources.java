@@ -122,8 +122,8 @@ final class StoreResources implements AutoCloseable {
     valueThread = createExecutor("values", 1);
     valueWriter = new CommitWriter(files, pages, valueThread, mailbox);
     lookupThread = createWriteExecutor("lookup");
-    clientReaders = createClientReadExecutor("read");
-    clientValueReaders = createClientReadExecutor("read-value");
+    clientReaders = createClientReadExecutor();
+    clientValueReaders = createClientReadExecutor();
     rangeReaders = createReadExecutor("range", 8, ThreadClass.NORMAL);
     backgroundReaders = createBackgroundExecutor("scan", 4);
     repairReaders = createBackgroundExecutor("repair", 12);
@@ -146,9 +146,9 @@ final class StoreResources implements AutoCloseable {
     return createExecutor(name, 1, ThreadClass.FOREGROUND, mailbox, loop::fail);
   }
 
-  private IoExecutor createClientReadExecutor(String name) {
+  private IoExecutor createClientReadExecutor() {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS));
-    return createReadExecutor(name, 4, ThreadClass.FOREGROUND)
+    return createReadExecutor("read", 4, ThreadClass.FOREGROUND)
         .orderCallsBy(new ReadQueue(timeoutNanos, System::nanoTime));
   }
 
