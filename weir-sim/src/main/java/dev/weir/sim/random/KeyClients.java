@@ -114,38 +114,47 @@ final class KeyClients {
               : random.nextInt(NO_WRITER, WRITER_COUNT);
       isFailoverDue = false;
     }
-    String writer = writerIndex == NO_WRITER ? null : "writer" + writerIndex;
+    boolean hasWriter = writerIndex != NO_WRITER;
     // A writer that takes a key over for a long time replaces what its predecessor left.
     boolean takesOver = changesWriter && writerChangeShare < 1;
     ReadResult context =
-        takesOver || random.nextDouble() < (writer == null ? 0.5 : contextShare)
+        takesOver || random.nextDouble() < (hasWriter ? contextShare : 0.5)
             ? pickContext()
             : null;
-    boolean isDelete = (writer != null || context != null) && random.nextDouble() < deleteShare;
+    boolean isDelete = (hasWriter || context != null) && random.nextDouble() < deleteShare;
     // An increment of 0 reuses the sequence with other bytes.
-    long sequence = writer == null ? 0 : (sequences[writerIndex] += random.nextInt(10));
+    long sequence = hasWriter ? (sequences[writerIndex] += random.nextInt(10)) : 0;
     long ttlSeconds = !isDelete && random.nextDouble() < ttlShare ? drawTtlSeconds() : 0;
-    return addWrite(isDelete, writer, sequence, context, ttlSeconds);
+    return addWrite(isDelete, writerIndex, sequence, context, ttlSeconds);
   }
 
   /** Returns a value without a TTL and its delete, as the first writes of the key. */
   List<Write> createPutAndDelete() {
-    sequences[0] = 2;
-    return List.of(addWrite(false, "writer0", 1, null, 0), addWrite(true, "writer0", 2, null, 0));
+    return List.of(createNextPut(), addWrite(true, 0, ++sequences[0], null, 0));
+  }
+
+  Write createNextPut() {
+    return addWrite(false, 0, ++sequences[0], null, 0);
+  }
+
+  /** Returns a delete with a sequence that the writer's counter does not reach. */
+  Write createHighDelete() {
+    return addWrite(true, 0, Long.MAX_VALUE, null, 0);
   }
 
   private Write addWrite(
       boolean isDelete,
-      @Nullable String writer,
+      int index,
       long sequence,
       @Nullable ReadResult context,
       long ttlSeconds) {
+    String writer = index == NO_WRITER ? null : "writer" + index;
     var record =
         new WriteRecord(
             key + "." + writes.size(),
             isDelete,
             writer,
-            writer == null ? 0 : epochs[writerIndex],
+            writer == null ? 0 : epochs[index],
             sequence,
             context != null,
             context == null ? Set.of() : getValueNames(context.siblings()),

@@ -37,6 +37,7 @@ final class Workload {
   private static final int HOT_KEY_COUNT = 8;
   private static final int TAG_COUNT = 12;
   private static final int MAX_RETRY_COUNT = 2;
+  private static final int RESTARTED_WRITE_COUNT = 60;
 
   /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
   private static final int READ_BURST_SIZE = 32;
@@ -170,6 +171,24 @@ final class Workload {
     return tracked;
   }
 
+  private TrackedKey addIdleKey() {
+    TrackedKey added = addKey();
+    keys.add(0, keys.remove(keys.size() - 1));
+    return added;
+  }
+
+  /** Deletes a high sequence, and writes low ones throughout the time in which the key forgets it. */
+  private void restartWriter() {
+    TrackedKey added = addIdleKey();
+    sendWrite(added, added.clients.createHighDelete(), MAX_RETRY_COUNT);
+    long delayMs = gracePeriod.toMillis();
+    for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
+      delayMs += random.nextLong(400);
+      scheduleWhileRunning(delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
+      scheduleWhileRunning(delayMs + 20, () -> sendRead(added));
+    }
+  }
+
   /** New keys keep arriving and old ones become idle, so that later writes do not hide a loss. */
   private TrackedKey pickHotKey() {
     if (addsKeys && random.nextInt(20) == 0) {
@@ -205,12 +224,13 @@ final class Workload {
     } else if (faults.drawFault(Fault.FALLING_SEQUENCE, 0.06)) {
       tracked.clients.lowerSequences();
       sendWrite(tracked, tracked.clients.createWrite(), 0);
+    } else if (addsKeys && faults.drawFault(Fault.FALLING_SEQUENCE, 0.01)) {
+      restartWriter();
     } else if (faults.drawFault(Fault.NEW_EPOCH, 0.06)) {
       tracked.clients.startNewEpoch();
       sendWrite(tracked, tracked.clients.createWrite(), 0);
     } else if (addsKeys && faults.drawFault(Fault.SHORT_LIVED_KEY, 0.1)) {
-      TrackedKey added = addKey();
-      keys.add(0, keys.remove(keys.size() - 1));
+      TrackedKey added = addIdleKey();
       for (Write write : added.clients.createPutAndDelete()) {
         scheduleWhileRunning(
             random.nextLong(5_000), () -> sendWrite(added, write, MAX_RETRY_COUNT));
