@@ -78,6 +78,8 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     if (state == null) {
       expire();
     } else if (service.votes.getVote(partitionIndex) != startVote
+        || state.hasUnsettledRestart(
+            service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs))
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
     } else if (state.getCostBytes() > maxValueBytes && role == DirectRole.PRIMARY) {

@@ -246,12 +246,17 @@ final class ReadOperation extends Operation<ReadResult> {
       return;
     }
     resources.repair().repairCopies(key, merged, countedCopies);
-    if (!lacksClock) {
-      succeedWith(merged, ReplicaCopy.getWatermarkMs(countedCopies), ReadSource.QUORUM);
+    long watermarkMs = ReplicaCopy.getWatermarkMs(countedCopies);
+    if (!lacksClock && !merged.hasUnsettledRestart(watermarkMs)) {
+      succeedWith(merged, watermarkMs, ReadSource.QUORUM);
     } else if (allowsStale) {
-      succeedWith(merged, ReplicaCopy.getWatermarkMs(countedCopies), ReadSource.STALE);
+      succeedWith(merged, watermarkMs, ReadSource.STALE);
     } else {
-      fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
+      fail(
+          ErrorCode.UNAVAILABLE,
+          lacksClock
+              ? dispatcher.context.describeUnconfirmedClock()
+              : ReadResult.UNSETTLED_RESTART_MESSAGE);
     }
   }
 

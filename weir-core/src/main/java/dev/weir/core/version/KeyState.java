@@ -126,6 +126,24 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
   }
 
+  /**
+   * Returns whether a value restarts its writer's sequence below a marker that {@code watermarkMs}
+   * has not passed. Only a node that skipped {@code WriteRule}'s check stores one. No quorum read
+   * may show it yet: its successor can still have a horizon that the marker covers, and end both.
+   */
+  public boolean hasUnsettledRestart(long watermarkMs) {
+    for (int i = 0; i < versions.size(); i++) {
+      Version version = versions.get(i);
+      Dot coveringDot = vector.findCoveringDot(version.dot(), watermarkMs);
+      if (version.kind() == Version.Kind.VALUE
+          && coveringDot != null
+          && coveringDot.comparePosition(version.dot()) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean hasExpiringVersion() {
     for (int i = 0; i < versions.size(); i++) {
       if (versions.get(i).expiresAtMs() != Version.NEVER_EXPIRES) {

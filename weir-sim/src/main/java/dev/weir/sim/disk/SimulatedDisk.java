@@ -49,6 +49,7 @@ public final class SimulatedDisk {
   private final List<Runnable> stalledOperations = new ArrayList<>();
   private final List<Log> logs = new ArrayList<>();
   private final Set<Anomaly> anomalies = EnumSet.noneOf(Anomaly.class);
+  private final Set<Anomaly> forcedAnomalies = EnumSet.noneOf(Anomaly.class);
   private final SimulatedEvidence evidence = new SimulatedEvidence();
   private DiskImage image = new DiskImage();
   private @Nullable String stalledBlobPrefix;
@@ -88,6 +89,11 @@ public final class SimulatedDisk {
     anomalies.add(anomaly);
   }
 
+  /** Affects every later call, for a test that must not depend on a random draw. */
+  public void forceAnomaly(Anomaly anomaly) {
+    forcedAnomalies.add(anomaly);
+  }
+
   public void disableAnomaly(Anomaly anomaly) {
     anomalies.remove(anomaly);
   }
@@ -97,7 +103,8 @@ public final class SimulatedDisk {
   }
 
   boolean drawAnomaly(Anomaly anomaly) {
-    return hasAnomaly(anomaly) && random.nextDouble() < anomaly.probability;
+    return forcedAnomalies.contains(anomaly)
+        || (hasAnomaly(anomaly) && random.nextDouble() < anomaly.probability);
   }
 
   /** Returns whether every append and blob write becomes durable at the healthy latency. */

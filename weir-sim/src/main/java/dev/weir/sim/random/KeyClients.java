@@ -118,9 +118,7 @@ final class KeyClients {
     // A writer that takes a key over for a long time replaces what its predecessor left.
     boolean takesOver = changesWriter && writerChangeShare < 1;
     ReadResult context =
-        takesOver || random.nextDouble() < (hasWriter ? contextShare : 0.5)
-            ? pickContext()
-            : null;
+        takesOver || random.nextDouble() < (hasWriter ? contextShare : 0.5) ? pickContext() : null;
     boolean isDelete = (hasWriter || context != null) && random.nextDouble() < deleteShare;
     // An increment of 0 reuses the sequence with other bytes.
     long sequence = hasWriter ? (sequences[writerIndex] += random.nextInt(10)) : 0;
@@ -143,11 +141,7 @@ final class KeyClients {
   }
 
   private Write addWrite(
-      boolean isDelete,
-      int index,
-      long sequence,
-      @Nullable ReadResult context,
-      long ttlSeconds) {
+      boolean isDelete, int index, long sequence, @Nullable ReadResult context, long ttlSeconds) {
     String writer = index == NO_WRITER ? null : "writer" + index;
     var record =
         new WriteRecord(

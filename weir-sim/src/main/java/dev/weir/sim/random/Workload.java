@@ -42,6 +42,7 @@ final class Workload {
   /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
   private static final int READ_BURST_SIZE = 32;
 
+  private static final int WATERMARK_TIMEOUT_SECONDS = 15;
   private static final int COLLECTION_TIMEOUT_SECONDS = 120;
 
   private record TrackedKey(Key key, int partitionIndex, KeyClients clients, KeyOracle oracle) {}
@@ -117,12 +118,24 @@ final class Workload {
             "converged replica " + replica + " holds ",
             getValueNames(ConvergenceChecker.getLiveVersions(replica, state)));
       }
-      var read = cluster.waitForResponse(cluster.submitRead(replicas.get(0), name, false));
       checkConvergedValues(
           tracked,
           replicas.get(0),
           "read after convergence returned ",
-          getValueNames(read.getResult().siblings()));
+          getValueNames(readSettledKey(replicas.get(0), name).siblings()));
+    }
+  }
+
+  /** A restarted sequence that no replica has checked waits for the watermark. */
+  private ReadResult readSettledKey(SimulatedHost host, String name) {
+    for (int elapsedSeconds = 0; ; elapsedSeconds++) {
+      var read = cluster.waitForResponse(cluster.submitRead(host, name, false));
+      if (read.isSuccess()
+          || elapsedSeconds == WATERMARK_TIMEOUT_SECONDS
+          || !read.getErrorMessage().endsWith(ReadResult.UNSETTLED_RESTART_MESSAGE)) {
+        return read.getResult();
+      }
+      cluster.runFor(Duration.ofSeconds(1));
     }
   }
 
@@ -177,14 +190,17 @@ final class Workload {
     return added;
   }
 
-  /** Deletes a high sequence, and writes low ones throughout the time in which the key forgets it. */
+  /**
+   * Deletes a high sequence, and writes low ones throughout the time in which the key forgets it.
+   */
   private void restartWriter() {
     TrackedKey added = addIdleKey();
     sendWrite(added, added.clients.createHighDelete(), MAX_RETRY_COUNT);
     long delayMs = gracePeriod.toMillis();
     for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
       delayMs += random.nextLong(400);
-      scheduleWhileRunning(delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
+      scheduleWhileRunning(
+          delayMs, () -> sendWrite(added, added.clients.createNextPut(), MAX_RETRY_COUNT));
       scheduleWhileRunning(delayMs + 20, () -> sendRead(added));
     }
   }

@@ -4,6 +4,7 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -157,6 +158,24 @@ class OldWriteTest extends SingleKeyScenario {
     assertReplicasHold();
   }
 
+  /** Its successor could still arrive with a horizon that the delete covers, and end both. */
+  @Test
+  void quorumReadWaitsForTheWatermarkBeforeItShowsAnUncheckedRestart() {
+    fixture.deleteKey(first, KEY, 100);
+    long boundMs = getState(first).getCollectionTimeMs();
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
+    fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);
+    replicas.forEach(host -> host.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP));
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+
+    assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, false)).getErrorMessage())
+        .contains(ReadResult.UNSETTLED_RESTART_MESSAGE);
+
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer:1");
+  }
+
   @Test
   void lateRetryDoesNotUndoDeleteByContext() {
     putSequence(first, 7, 0).getResult();
@@ -176,8 +195,8 @@ class OldWriteTest extends SingleKeyScenario {
     fixture.runSeconds(5);
     waitUntilWatermarkPassesNow();
     cluster.isolateHost(third);
-    first.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
-    second.getDisk().enableAnomaly(Anomaly.SLOW_LOOKUP);
+    first.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP);
+    second.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP);
     dropMessages(SEQUENCE_CHECK_MESSAGE_ID);
     assertThat(writeKey(fallbacks.get(0), "writer", 1, "writer:1", context, 0).getResult())
         .isEqualTo(WriteOutcome.OK);
