@@ -9,10 +9,10 @@ import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.io.DiskFaults;
+import dev.weir.storage.io.DiskReadQueue;
 import dev.weir.storage.io.DurableFiles;
 import dev.weir.storage.io.IoExecutor;
 import dev.weir.storage.io.Mailbox;
-import dev.weir.storage.io.ReadQueue;
 import dev.weir.storage.io.ThreadClass;
 import dev.weir.storage.log.CommitWriter;
 import dev.weir.storage.log.FrameFormat;
@@ -149,7 +149,7 @@ final class StoreResources implements AutoCloseable {
   private IoExecutor createClientReadExecutor() {
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS));
     return createReadExecutor("read", 4, ThreadClass.FOREGROUND)
-        .orderCallsBy(new ReadQueue(timeoutNanos, System::nanoTime));
+        .orderCallsBy(new DiskReadQueue(timeoutNanos, System::nanoTime));
   }
 
   /** Its tasks change no state, so a bug in one fails that read alone. */

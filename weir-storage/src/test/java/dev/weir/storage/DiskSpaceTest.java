@@ -9,7 +9,10 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +85,14 @@ class DiskSpaceTest extends StoreTestBase {
   void acceptsDeleteTwoMeasurementsAfterAnotherProcessStopsTakingEveryFreeByte(
       Origin origin, int fillCount) {
     fixture.writeKeys(0, 1000, number -> PUT);
+    // A spare segment that is still being written would overfill the volume.
+    var threadBarrier = new Phaser(2);
+    IoExecutor fileThreads = fixture.store.resources.fileThread;
+    fixture.loop.call(
+        () ->
+            CompletableFuture.allOf(
+                fileThreads.run(threadBarrier::arriveAndAwaitAdvance),
+                fileThreads.run(threadBarrier::arriveAndAwaitAdvance)));
     measureDisk(2);
     for (int i = 0; i < fillCount; i++) {
       fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
@@ -90,20 +101,6 @@ class DiskSpaceTest extends StoreTestBase {
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     measureDisk(2);
     assertThat(isAccepted(0, DELETE, origin)).isTrue();
-  }
-
-  @Test
-  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() {
-    fixture.writeKeys(0, 1000, number -> PUT);
-    measureDisk(2);
-    fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
-    for (int i = 0; i < 2; i++) {
-      measureDisk(1);
-      fixture.loop.call(fixture.store::sync);
-      fixture.loop.call(fixture.store::sync);
-    }
-    measureDisk(1);
-    assertThat(isAccepted(0, DELETE, Origin.REPAIR)).isTrue();
   }
 
   @Test

@@ -81,9 +81,9 @@ public final class RangeCoordinator {
             () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
   }
 
-  /** Leaves half of the timeout for the read itself. */
+  /** Leaves half of the remaining time for the read itself. */
   private long getMaxWaitNanos(long receivedNanos) {
-    return receivedNanos + timeoutNanos / 2 - context.loop().getNanos();
+    return (receivedNanos + timeoutNanos - context.loop().getNanos()) / 2;
   }
 
   private void reportFailure(Throwable cause, ResultCallback<RangeResult> callback) {

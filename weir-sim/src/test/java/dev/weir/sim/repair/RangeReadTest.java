@@ -53,12 +53,22 @@ class RangeReadTest {
 
   private Response<RangeResult> submitPage(
       SimulatedHost coordinator, String tag, boolean isReversed, Key afterKey, int limit) {
+    return submitPage(
+        coordinator, tag, isReversed, afterKey, limit, coordinator.getLoop().getNanos());
+  }
+
+  private Response<RangeResult> submitPage(
+      SimulatedHost coordinator,
+      String tag,
+      boolean isReversed,
+      Key afterKey,
+      int limit,
+      long receivedNanos) {
     Key tagKey = Key.of(tag);
     KeyRange range = KeyRange.ofPrefix(tagKey.getOrderHash(), new byte[0], isReversed);
     var query = new RangeQuery(tagKey, range.startAfter(afterKey), limit);
     var response = new Response<RangeResult>();
     RangeCoordinator ranges = coordinator.getNode().getRanges();
-    long receivedNanos = coordinator.getLoop().getNanos();
     coordinator.getLoop().execute(() -> ranges.readRange(query, receivedNanos, response));
     return response;
   }
@@ -223,6 +233,21 @@ class RangeReadTest {
     fixture.runSeconds(1);
     assertThat(stalled).allMatch(Response::isDone);
     assertThat(stalled).filteredOn(read -> read.getErrorCode() != ErrorCode.OVERLOADED).hasSize(4);
+  }
+
+  /** In a pipeline, the deadline of a range read starts with the slow write that it waited for. */
+  @Test
+  void readsPastHalfOfTheirTimeoutStillWaitForTheirTurn() {
+    startCluster(configureThreeNodes());
+    long receivedNanos = fixture.first.getLoop().getNanos();
+    fixture.runSeconds(1);
+
+    List<Response<RangeResult>> reads =
+        Stream.generate(() -> submitPage(fixture.first, TAG, false, null, 10, receivedNanos))
+            .limit(16)
+            .toList();
+
+    assertThat(reads).allMatch(read -> cluster.waitForResponse(read).isSuccess());
   }
 
   static LongStream listSeeds() {

@@ -28,7 +28,7 @@ public final class IoExecutor implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private final Mailbox mailbox;
   private final Consumer<Throwable> bugHandler;
-  private @Nullable ReadQueue readQueue;
+  private @Nullable DiskReadQueue readQueue;
   private volatile boolean isClosed;
 
   public IoExecutor(String name, int threadCount, Mailbox mailbox, Consumer<Throwable> bugHandler) {
@@ -64,7 +64,7 @@ public final class IoExecutor implements AutoCloseable {
   }
 
   /** Makes {@code queue} order all later calls, in place of the submission order. */
-  public IoExecutor orderCallsBy(ReadQueue queue) {
+  public IoExecutor orderCallsBy(DiskReadQueue queue) {
     readQueue = queue;
     return this;
   }
@@ -100,7 +100,7 @@ public final class IoExecutor implements AutoCloseable {
                 });
           }
         };
-    ReadQueue queue = readQueue;
+    DiskReadQueue queue = readQueue;
     if (queue == null) {
       execute(call);
     } else {

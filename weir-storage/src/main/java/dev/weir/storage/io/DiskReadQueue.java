@@ -8,14 +8,14 @@ import java.util.function.LongSupplier;
  * long queue the newest read goes first, because in arrival order every read would finish just
  * after its deadline. A read whose deadline has passed is dropped. Thread-safe.
  */
-public final class ReadQueue {
+public final class DiskReadQueue {
   private record Entry(Runnable read, Runnable timeoutHandler, long submitNanos) {}
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final long timeoutNanos;
   private final LongSupplier clock;
 
-  public ReadQueue(long timeoutNanos, LongSupplier clock) {
+  public DiskReadQueue(long timeoutNanos, LongSupplier clock) {
     this.timeoutNanos = timeoutNanos;
     this.clock = clock;
   }

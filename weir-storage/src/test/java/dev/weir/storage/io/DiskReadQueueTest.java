@@ -7,9 +7,9 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReadQueueTest {
+class DiskReadQueueTest {
   private long nowNanos;
-  private final ReadQueue queue = new ReadQueue(1_000, () -> nowNanos);
+  private final DiskReadQueue queue = new DiskReadQueue(1_000, () -> nowNanos);
   private final List<String> events = new ArrayList<>();
 
   private void addRead(String name) {
