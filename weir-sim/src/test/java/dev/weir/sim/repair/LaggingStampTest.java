@@ -2,8 +2,13 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
   private static final int OUTAGE_SECONDS = 100;
+  private static final int RANGE_MESSAGE_ID = 112;
   private static final int TTL_SECONDS = 60;
 
   private final List<SimulatedHost> pair = List.of(first, second);
@@ -81,6 +87,32 @@ class LaggingStampTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void rangeReadThatLearnsTheLagOmitsNoValue() {
+    restartInIsolation(pair, -HOUR_MS);
+    writeKey(first, "writer", 1, "value", null, TTL_SECONDS).getResult();
+    healFaults();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                pair.contains(cluster.getHost(from)) == pair.contains(cluster.getHost(to))
+                    || !pair.contains(cluster.getHost(from))
+                    || id % 128 == RANGE_MESSAGE_ID);
+    getStamps(first).adoptState(getStamps(third).getState());
+    fixture.runSeconds(0.1);
+
+    assertThat(readRange().getErrorMessage()).contains("lag");
+    assertThat(readRange().getResult().entries()).hasSize(1);
+  }
+
+  private Response<RangeResult> readRange() {
+    var response = new Response<RangeResult>();
+    var query = new RangeQuery(Key.of(KEY), KeyRange.ALL, 3);
+    third.getNode().getRanges().readRange(query, third.getLoop().getNanos(), response);
+    return cluster.waitForResponse(response);
   }
 
   @Test
