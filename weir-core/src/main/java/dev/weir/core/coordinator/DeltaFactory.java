@@ -71,6 +71,7 @@ final class DeltaFactory {
       dot = previous.versions().get(0).dot();
     } else if (writer == null) {
       long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
+      dotGenerator.followStampClock(time.stampMs() - monotonicMs);
       DotGenerator.Generated generated =
           dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
       dot = generated.dot();

@@ -54,6 +54,8 @@ public final class DotGenerator {
   /** By a hash of the key and the TTL. A collision only leaves gaps in both keys' ranges. */
   private final Map<Long, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
 
+  private long stampOffsetMs;
+
   public DotGenerator(RandomGenerator random) {
     this.random = random;
   }
@@ -112,9 +114,22 @@ public final class DotGenerator {
     return new Generated(new Dot(counter.actor, counter.count++, 0), expired);
   }
 
+  /**
+   * Takes the stamp clock's lead over monotonic time. After a jump the process may have resumed
+   * from a memory snapshot, whose counters and random numbers have been used already.
+   */
+  public void followStampClock(long offsetMs) {
+    if (Math.abs(offsetMs - stampOffsetMs) > Version.MAX_CLOCK_SKEW_MS) {
+      stampOffsetMs = offsetMs;
+      counters.clear();
+    }
+  }
+
   private Actor createActor() {
     byte[] id = new byte[ACTOR_ID_BYTES];
     random.nextBytes(id);
+    ByteBuffer buffer = ByteBuffer.wrap(id);
+    buffer.putLong(0, buffer.getLong(0) ^ stampOffsetMs);
     return new Actor(false, id);
   }
 }

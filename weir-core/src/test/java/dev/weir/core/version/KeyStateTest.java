@@ -128,6 +128,17 @@ class KeyStateTest {
   }
 
   @Test
+  void generatorThatResumesFromASnapshotReusesNoDot() {
+    var resumed = new DotGenerator(new Random(1));
+    assertThat(generateDot(resumed)).isEqualTo(generateDot(generator));
+    List<Dot> usedDots = List.of(generateDot(generator), generator.generateDot(KEY, 1, 0).dot());
+
+    resumed.followStampClock(60_000);
+
+    assertThat(usedDots).doesNotContain(generateDot(resumed));
+  }
+
+  @Test
   void madeUpFloorCoversNoLaterWrite() {
     var context = new VersionVector(List.of(), new Floors(FAR_FUTURE_MS, FAR_FUTURE_MS, 0));
     KeyState delete = KeyState.ofWrite(Version.ofTombstone(generateDot(generator), 100), context);
