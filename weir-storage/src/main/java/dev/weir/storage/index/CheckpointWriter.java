@@ -137,18 +137,23 @@ public final class CheckpointWriter {
               hashes.add(entry.key().getHash());
               database.putRow(writer, key, entry.state());
               if ((entry.flags() & Generation.NEW_VERSION) != 0) {
-                for (Version version : Rows.decodeState(entry.state()).versions()) {
-                  long bucket = Rows.getBucket(version.timestampMs());
-                  if (bucket >= partition.firstListedBucket()) {
-                    writeTimes.addKey(bucket, entry.key());
-                  }
-                }
+                listEntry(entry, partition.firstListedBucket(), writeTimes);
               }
             });
     // Tagged keys reach the filter in random order. In one loop, their cache misses overlap.
     hashes.forEach(filters.beginAdditions(partitionIndex, partition.keyCount()));
     filters.finishAdditions(partitionIndex);
     writeTimes.finishRows();
+  }
+
+  private static void listEntry(Generation.Entry entry, long firstBucket, KeyLists writeTimes) {
+    if (entry.bucketStartMs() != TimeTags.UNKNOWN_TIME) {
+      writeTimes.addKeyFrom(firstBucket, entry.bucketStartMs(), entry.key());
+      return;
+    }
+    for (Version version : Rows.decodeState(entry.state()).versions()) {
+      writeTimes.addKeyFrom(firstBucket, version.timestampMs(), entry.key());
+    }
   }
 
   /** Packs keys into write-time rows. */
@@ -158,6 +163,12 @@ public final class CheckpointWriter {
 
     KeyLists(int partitionIndex) {
       this.partitionIndex = partitionIndex;
+    }
+
+    void addKeyFrom(long firstBucket, long timeMs, Key key) {
+      if (Rows.getBucket(timeMs) >= firstBucket) {
+        addKey(Rows.getBucket(timeMs), key);
+      }
     }
 
     void addKey(long bucket, Key key) {

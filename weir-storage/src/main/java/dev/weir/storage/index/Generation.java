@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +32,14 @@ public final class Generation {
 
   private static final int PREFETCH_COUNT = 32;
 
-  /** A dirty entry with its encoded state. */
-  record Entry(Key key, byte[] state, int flags) {}
+  private static final Comparator<Entry> KEY_ORDER = Comparator.comparing(Entry::key);
+
+  /**
+   * A dirty entry with its encoded state.
+   *
+   * @param bucketStartMs the time bucket of its only version, or {@link TimeTags#UNKNOWN_TIME}
+   */
+  record Entry(Key key, byte[] state, int flags, long bucketStartMs) {}
 
   private final class DirtyList {
     final DirtyKeys keys =
@@ -113,13 +118,13 @@ public final class Generation {
     return page.getLastKey();
   }
 
-  /** Passes the item's entry to {@code consumer}, unless a larger entry has replaced it. */
-  private void readItem(long item, Consumer<Entry> consumer) {
+  /** Adds the item's entry to {@code entries}, unless a larger entry has replaced it. */
+  private void readItem(long item, TimeTags tags, List<Entry> entries) {
     Chunk chunk = getChunk((int) item);
     int offset = Chunk.getOffset((int) item);
     if (chunk.getFlags(offset) != 0) {
-      consumer.accept(
-          new Entry(chunk.readKey(offset), chunk.readState(offset), chunk.getFlags(offset)));
+      entries.add(
+          new Entry(chunk.readKey(offset), chunk.readState(offset), chunk.getFlags(offset), tags.findBucketStartMs(chunk.getTimeTag(offset))));
     }
   }
 
@@ -140,18 +145,22 @@ public final class Generation {
   /** Visits the partition's dirty entries in key order. */
   <E extends Exception> void visitSorted(int partitionIndex, EntryVisitor<E> visitor) throws E {
     DirtyList list = dirtyLists.get(partitionIndex);
-    long[] items = list == null ? new long[0] : list.keys.listItems();
+    if (list == null) {
+      return;
+    }
+    long[] items = list.keys.listItems();
+    TimeTags tags = TimeTags.ofRange(list.minTimestampMs, list.maxTimestampMs + 1);
     var ties = new ArrayList<Entry>();
     for (int i = 0; i < items.length; i++) {
       if (i % PREFETCH_COUNT == 0) {
         prefetchItems(items, i);
       }
-      readItem(items[i], ties::add);
+      readItem(items[i], tags, ties);
       if (i + 1 == items.length
           || DirtyKeys.getHashPrefix(items[i + 1]) != DirtyKeys.getHashPrefix(items[i])) {
-        ties.sort(Comparator.comparing(Entry::key));
-        for (Entry entry : ties) {
-          visitor.visit(entry);
+        ties.sort(KEY_ORDER);
+        for (int j = 0; j < ties.size(); j++) {
+          visitor.visit(ties.get(j));
         }
         ties.clear();
       }

@@ -16,6 +16,7 @@ final class RowBatch {
   private static final byte[] DELETED = {};
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final ByteBuf output = Wire.createBuffer(256);
   private long byteCount;
 
   void put(byte[] key, byte[] value) {
@@ -24,8 +25,7 @@ final class RowBatch {
   }
 
   void putEncoded(byte[] key, Consumer<ByteBuf> encoder) {
-    ByteBuf output = Wire.createBuffer(256);
-    encoder.accept(output);
+    encoder.accept(output.clear());
     put(key, ByteBufUtil.getBytes(output));
   }
 

@@ -16,6 +16,8 @@ public record TimeTags(long firstBucket, long lastBucket) {
   /** The tag of a state without exactly one version. Every set contains it. */
   static final char UNKNOWN = 0x8000;
 
+  static final long UNKNOWN_TIME = Long.MIN_VALUE;
+
   private static final int MASK = UNKNOWN - 1;
 
   /** Returns the tags of the timestamps from {@code fromMs} to {@code toMs}, exclusive. */
@@ -31,6 +33,13 @@ public record TimeTags(long firstBucket, long lastBucket) {
 
   private static long getBucket(long timeMs) {
     return Math.floorDiv(timeMs, HashTree.BUCKET_WIDTH_MS);
+  }
+
+  /** Returns the start of the only bucket of this set with {@code tag}, or {@link #UNKNOWN_TIME}. */
+  long findBucketStartMs(char tag) {
+    return tag == UNKNOWN || lastBucket - firstBucket > MASK
+        ? UNKNOWN_TIME
+        : (firstBucket + ((tag - firstBucket) & MASK)) * HashTree.BUCKET_WIDTH_MS;
   }
 
   boolean contains(char tag) {

@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.tree.HashTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.version.Actor;
@@ -43,7 +44,10 @@ class StateCacheTest {
             0,
             entry -> {
               keys.add(entry.key());
-              database.put(entry.key(), Rows.decodeState(entry.state()));
+              KeyState stored = Rows.decodeState(entry.state());
+              database.put(entry.key(), stored);
+              assertThat(entry.bucketStartMs())
+                  .isEqualTo(stored.versions().get(0).timestampMs() & -HashTree.BUCKET_WIDTH_MS);
             });
         assertThat(keys).isSorted().doesNotHaveDuplicates();
         cache.markFrozenDurable();
@@ -52,6 +56,17 @@ class StateCacheTest {
     }
     assertThat(cache.isReadCurrent(0)).as("chunks were evicted").isFalse();
     assertThat(cache.isReadCurrent(cache.getDurableGeneration())).isTrue();
+  }
+
+  @Test
+  void timeTagGivesNoBucketOnceItRepeats() {
+    long periodMs = TimeTags.UNKNOWN * HashTree.BUCKET_WIDTH_MS;
+    long startMs = 5 * periodMs - HashTree.BUCKET_WIDTH_MS;
+
+    assertThat(TimeTags.ofRange(startMs, startMs + periodMs).findBucketStartMs((char) 0))
+        .isEqualTo(5 * periodMs);
+    assertThat(TimeTags.ofRange(startMs, startMs + periodMs + 1).findBucketStartMs((char) 0))
+        .isEqualTo(TimeTags.UNKNOWN_TIME);
   }
 
   @Test
