@@ -130,6 +130,10 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    loop.runWithCachedTime(() -> receiveFrames(input));
+  }
+
+  private void receiveFrames(ByteBuf input) {
     isAwaitingInput = false;
     unansweredTickCount = 0;
     while (input.isReadable(Integer.BYTES) && !isClosed && channel.isOpen()) {
