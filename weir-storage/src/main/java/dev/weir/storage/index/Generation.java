@@ -124,7 +124,11 @@ public final class Generation {
     int offset = Chunk.getOffset((int) item);
     if (chunk.getFlags(offset) != 0) {
       entries.add(
-          new Entry(chunk.readKey(offset), chunk.readState(offset), chunk.getFlags(offset), tags.findBucketStartMs(chunk.getTimeTag(offset))));
+          new Entry(
+              chunk.readKey(offset),
+              chunk.readState(offset),
+              chunk.getFlags(offset),
+              tags.findBucketStartMs(chunk.getTimeTag(offset))));
     }
   }
 

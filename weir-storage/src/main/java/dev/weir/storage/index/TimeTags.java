@@ -35,7 +35,9 @@ public record TimeTags(long firstBucket, long lastBucket) {
     return Math.floorDiv(timeMs, HashTree.BUCKET_WIDTH_MS);
   }
 
-  /** Returns the start of the only bucket of this set with {@code tag}, or {@link #UNKNOWN_TIME}. */
+  /**
+   * Returns the start of the only bucket of this set with {@code tag}, or {@link #UNKNOWN_TIME}.
+   */
   long findBucketStartMs(char tag) {
     return tag == UNKNOWN || lastBucket - firstBucket > MASK
         ? UNKNOWN_TIME

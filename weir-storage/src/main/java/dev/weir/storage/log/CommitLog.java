@@ -23,7 +23,7 @@ public final class CommitLog {
   private final CommitWriter writer;
   private final int segmentBytes;
   private final long intervalNanos;
-  private final StagingPolicy stagingPolicy = new StagingPolicy();
+  private final StagingPolicy stagingPolicy = new StagingPolicy(System.currentTimeMillis());
   private final Runnable flushTask = this::flushIfDue;
   private Runnable sealListener = () -> {};
   private SegmentAppender appender;
@@ -88,7 +88,7 @@ public final class CommitLog {
   private void startSegment() {
     flush();
     appender.close();
-    stagingPolicy.startSegment(appender.getSegmentBytes());
+    stagingPolicy.startSegment(appender.getSegmentBytes(), System.currentTimeMillis());
     segments.closeSegment(appender.getSegmentId());
     appender = openSegment(appender.getSegmentId() + Addresses.ID_STEP);
   }
@@ -136,7 +136,6 @@ public final class CommitLog {
     earliestFlushNanos = loop.getNanos() + intervalNanos;
     recordCount = 0;
     Commit commit = appender.sealCommit(writer.getLastSequence());
-    stagingPolicy.countCommit();
     appendedBytes += commit.byteCount();
     segments.setFileBytes(appender.getSegmentId(), appender.getSegmentBytes());
     writer.submit(commit);

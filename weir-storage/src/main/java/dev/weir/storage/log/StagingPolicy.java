@@ -11,17 +11,20 @@ import java.util.Arrays;
  * and the padding of small commits, which would stay until the segment expires. Event loop only.
  */
 final class StagingPolicy {
-  /** Commits average this size from about 32 MB/s on, or on a slow disk. */
-  private static final int BUSY_COMMIT_BYTES = 64 << 10;
+  /** Four times the log rate of a node at the fleet's rate. */
+  private static final long BUSY_BYTES_PER_MS = 50_000;
 
   /** With this and the index, history takes at most about 1.4 times its live bytes. */
   private static final double MIN_RETAINED_FRACTION = 0.78;
 
   private final long[] valueBytesByClass = new long[Long.SIZE];
   private int retainedClass = ValueLog.UNLIMITED_LIFETIME_CLASS;
-  private int commitCount;
   private boolean isBusy;
-  private long segmentStartMs = System.currentTimeMillis();
+  private long segmentStartMs;
+
+  StagingPolicy(long nowMs) {
+    segmentStartMs = nowMs;
+  }
 
   /** Counts a value that is about to be logged, and returns whether it is staged. */
   boolean stageValue(long expiresAtMs, int valueBytes) {
@@ -30,22 +33,17 @@ final class StagingPolicy {
     return lifetimeClass != retainedClass;
   }
 
-  void countCommit() {
-    commitCount++;
-  }
-
   /** Selects the next segment's class from the content of the one that has just been closed. */
-  void startSegment(int closedSegmentBytes) {
+  void startSegment(int closedSegmentBytes, long nowMs) {
     retainedClass = ValueLog.UNLIMITED_LIFETIME_CLASS;
-    isBusy = closedSegmentBytes >= (long) commitCount * BUSY_COMMIT_BYTES;
+    isBusy = closedSegmentBytes >= (nowMs - segmentStartMs) * BUSY_BYTES_PER_MS;
     for (int lifetimeClass = 0; lifetimeClass < valueBytesByClass.length; lifetimeClass++) {
       if (valueBytesByClass[lifetimeClass] >= MIN_RETAINED_FRACTION * closedSegmentBytes) {
         retainedClass = lifetimeClass;
       }
     }
     Arrays.fill(valueBytesByClass, 0);
-    commitCount = 0;
-    segmentStartMs = System.currentTimeMillis();
+    segmentStartMs = nowMs;
   }
 
   /** Returns whether the previous segment was written at a rate that loads the disk. */

@@ -1,8 +1,8 @@
 package dev.weir.storage.index;
 
-import dev.weir.core.tree.HashTree;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
