@@ -73,6 +73,7 @@ virtual machine would then delay freeing in the whole cluster, and its values co
   to all members now confirm at once, and a confirmation is saved.
 - *Every accepted write belongs in the range.* A write from a confirmed coordinator that was ahead stretched the range over the healthy nodes' writes.
 - *An unnoticed stop needs two paused hosts.* One is enough if it confirms a restarted node.
+- *Sampling can wait for the latest timestamp to be read.* One seed in 24,000 failed that read, and the node never got a clock. Only the start of a first clock waits now.
 - In 20 of 8,000 seeds a value outlasted its TTL under correct clocks. The ten that were traced had a second stop, or a suspended node that read an unconfirmed peer's
   old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks.
 
@@ -84,3 +85,13 @@ fast clocks lasted until the watermark passed it. An eighth covers a monotonic c
 
 The allowance for the watermark stays at 12 s, because 6 s predates the two floors of 2.5 s. In healthy simulated clusters of 3, 6 and 9 nodes, the watermark lagged by
 at most 12.2 s with a grace period of 5 s, and 13.2 s with 12 s. That is 5 s of floors, a step of 1 or 2 s, and twelve timers of about 0.5 s.
+
+Each part of the mechanism was removed in turn:
+
+| Removed | Failing seeds of 800 with `LAGGING_CLOCKS` | Failing cases of 12 in `LaggingStampTest` |
+|---|---|---|
+| The lag record | 6 | Not run |
+| The lower floor | 0, because these lags are under 20 s | 7 |
+| The delay of freeing | 2 | 6 |
+| The trailer | 2 | 4 |
+| The timeline id | Not run | 1 |

@@ -69,6 +69,7 @@ public final class ClockSampler {
   /** The latest timestamp known to be in a directory without a stamp clock, or 0. */
   private long format1TimeMs;
 
+  private boolean hasReadFormat1Time;
   private long tickCount;
 
   public ClockSampler(NodeContext context, Topology topology) {
@@ -84,18 +85,7 @@ public final class ClockSampler {
   }
 
   public void start() {
-    Futures.detachFuture(
-        loop,
-        format1Guard
-            .readLatestTimestamp(topology.getView())
-            .thenAccept(
-                timeMs -> {
-                  format1TimeMs = timeMs;
-                  startSampling();
-                }));
-  }
-
-  private void startSampling() {
+    readFormat1Time();
     context
         .rpc()
         .register(
@@ -112,6 +102,18 @@ public final class ClockSampler {
           }
         });
     sampleSources();
+  }
+
+  /** A node whose disk fails can still take its clock from a peer. */
+  private void readFormat1Time() {
+    Futures.handleOutcome(
+        loop,
+        format1Guard.readLatestTimestamp(topology.getView()),
+        timeMs -> {
+          format1TimeMs = Math.max(format1TimeMs, timeMs);
+          hasReadFormat1Time = true;
+        },
+        failure -> loop.scheduleMillis(TICK_MS, this::readFormat1Time));
   }
 
   /** A horizon from a view without {@code requester} could pass the state that it is given. */
@@ -236,7 +238,8 @@ public final class ClockSampler {
   }
 
   private void startFirstStampClock() {
-    if (!context.clock().isConfirmed()
+    if (!hasReadFormat1Time
+        || !context.clock().isConfirmed()
         || !answersBySource.keySet().containsAll(pendingSources)
         || !isReplica(context.selfId())
         || answersBySource.entrySet().stream()

@@ -43,7 +43,7 @@ final class ClockHistory {
 
   private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
 
-  /** The hosts that have started or resumed since the cluster was last healthy. */
+  /** The hosts and clones that have started or resumed since the cluster was last healthy. */
   private final Set<SimulatedHost> resumedHosts = new HashSet<>();
 
   /** A clock stopped again before its comparison with the others, which hides when it lagged. */
@@ -69,6 +69,9 @@ final class ClockHistory {
   /** Must run whenever a fault begins or ends, after {@link HealthHistory#recordState}. */
   void recordState() {
     List<SimulatedHost> hosts = cluster.getHosts();
+    cluster.getHostsAndClones().stream()
+        .filter(host -> host.isRunning() && !hosts.contains(host))
+        .forEach(resumedHosts::add);
     for (SimulatedHost host : hosts) {
       recordInterruption(host);
       if (Math.abs(host.getClockSkewMs()) >= MIN_ERROR_MS) {

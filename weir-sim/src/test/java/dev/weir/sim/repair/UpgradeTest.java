@@ -7,6 +7,7 @@ import dev.weir.core.context.StampState;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,18 @@ class UpgradeTest extends SingleKeyScenario {
     fixture.runSeconds(10);
     assertThat(cluster.readValues(first, KEY)).isEmpty();
     waitUntilWatermarkPassesNow();
+  }
+
+  @Test
+  void stampClockStartsAfterTheFirstReadsOfTheDisksFail() {
+    cluster.getHosts().forEach(this::stopInFormat1);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.getHosts().forEach(host -> host.getDisk().setCondition(Condition.FAILING));
+    fixture.runSeconds(1);
+    cluster.getHosts().forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
   }
 
   @Test
