@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,62 @@ class PartitionRepairTest {
     syncFromBothSources(Duration.ofSeconds(100));
 
     assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void queuedSyncListsOnlyWhatTheSourceHeldAtItsSnapshot() {
+    startCluster(16);
+    long snapshotNanos = fixture.third.getLoop().getNanos();
+    List<CompletableFuture<SyncResult>> goals = addSnapshotGoals(snapshotNanos);
+
+    fixture.storeKeys("later", 200, fixture.first);
+    goals.forEach(this::waitForResult);
+
+    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT);
+    assertThat(goals).allMatch(goal -> goal.join().startNanos() - snapshotNanos >= 0);
+  }
+
+  @Test
+  void queuedSyncFetchesKeysThatLeftItsSnapshot() {
+    startCluster(16);
+    List<CompletableFuture<SyncResult>> goals =
+        addSnapshotGoals(fixture.third.getLoop().getNanos());
+
+    for (int i = 0; i < 200; i++) {
+      fixture.storeState(
+          "key" + i, RepairFixture.createWrite("writer", 2, fixture.getNowMs()), fixture.first);
+    }
+    goals.forEach(this::waitForResult);
+
+    for (int i = 0; i < 200; i++) {
+      assertThat(fixture.getValues(fixture.third, "key" + i)).containsExactly("writer:2");
+    }
+  }
+
+  @Test
+  void syncToSnapshotDoesNotSatisfyLaterGoal() {
+    startCluster(16);
+    addSnapshotGoals(fixture.third.getLoop().getNanos());
+    fixture.storeKeys("later", 200, fixture.first);
+
+    IntStream.range(0, 16)
+        .mapToObj(index -> addGoal(index, fixture.first, RECOVERY))
+        .toList()
+        .forEach(this::waitForResult);
+
+    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
+  }
+
+  /** Returns 4 s later. No page has arrived then, and 12 of the 16 syncs still wait for a slot. */
+  private List<CompletableFuture<SyncResult>> addSnapshotGoals(long snapshotNanos) {
+    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
+    List<CompletableFuture<SyncResult>> goals =
+        IntStream.range(0, 16)
+            .mapToObj(index -> addGoal(index, fixture.first, RECOVERY.withSnapshotAt(snapshotNanos)))
+            .toList();
+    fixture.runSeconds(4);
+    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 0);
+    return goals;
   }
 
   /** {@code timeout} covers all 32 syncs. */

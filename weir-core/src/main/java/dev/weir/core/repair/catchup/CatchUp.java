@@ -313,6 +313,7 @@ public final class CatchUp {
     SyncOptions options =
         SyncOptions.of(WorkClass.CATCH_UP)
             .withMinPlacementEpoch(attempt.placementEpoch)
+            .withSnapshotAt(attempt.earliestStartNanos)
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
     return sync.syncFrom(partitionIndex, source, options)
         .thenApply(

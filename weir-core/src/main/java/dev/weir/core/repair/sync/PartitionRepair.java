@@ -209,7 +209,9 @@ final class PartitionRepair {
     private void startSession() {
       var started = new SyncSession(context, source, partitionIndex, goal.options());
       session = started;
-      List<Pull> earlierPulls = List.copyOf(pulls);
+      // A snapshot can be older than the other goals.
+      List<Pull> earlierPulls =
+          goal.options().snapshotNanos().isPresent() ? List.of(this) : List.copyOf(pulls);
       boolean wasSourceUsable = isSourceUsable();
       Futures.handleOutcome(
           context.loop(),

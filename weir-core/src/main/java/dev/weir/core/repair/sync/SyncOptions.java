@@ -1,6 +1,7 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.scheduler.WorkClass;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -12,6 +13,8 @@ import java.util.function.Consumer;
  * @param comparesLeaves whether to compare by key hash, which also covers data below the watermark,
  *     at a higher cost than by write time
  * @param progressListener called after each page of keys has been compared and repaired
+ * @param snapshotNanos if the sync is still queued at this time, it covers only what the source
+ *     holds then, so that its cost does not grow with its wait
  * @param isCancelled polled before each page; true makes the sync fail
  */
 public record SyncOptions(
@@ -19,26 +22,31 @@ public record SyncOptions(
     long minPlacementEpoch,
     boolean comparesLeaves,
     Consumer<SyncProgress> progressListener,
+    OptionalLong snapshotNanos,
     BooleanSupplier isCancelled) {
 
   public static SyncOptions of(WorkClass workClass) {
-    return new SyncOptions(workClass, 0, false, progress -> {}, () -> false);
+    return new SyncOptions(workClass, 0, false, progress -> {}, OptionalLong.empty(), () -> false);
   }
 
   public SyncOptions withMinPlacementEpoch(long epoch) {
-    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, isCancelled);
+    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, snapshotNanos, isCancelled);
   }
 
   public SyncOptions withLeafComparison() {
-    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, snapshotNanos, isCancelled);
   }
 
   public SyncOptions withProgressListener(Consumer<SyncProgress> listener) {
-    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, snapshotNanos, isCancelled);
+  }
+
+  public SyncOptions withSnapshotAt(long nanos) {
+    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, progressListener, OptionalLong.of(nanos), isCancelled);
   }
 
   public SyncOptions withCancellation(BooleanSupplier condition) {
     return new SyncOptions(
-        workClass, minPlacementEpoch, comparesLeaves, progressListener, condition);
+        workClass, minPlacementEpoch, comparesLeaves, progressListener, snapshotNanos, condition);
   }
 }

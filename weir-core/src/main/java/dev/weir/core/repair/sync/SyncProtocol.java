@@ -7,6 +7,7 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
+import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -66,8 +67,21 @@ final class SyncProtocol {
       long valuesBeforeMs,
       long valueCostBytes) {}
 
-  /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
-  record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
+  /** Selects the keys that, since {@code mark}, may have left a range of write times. */
+  record OverwriteQuery(OverwriteMark mark, long fromMs, long toMs) {
+    /** Covers the sorted {@code differences}. A key that has left any other bucket was equal. */
+    static OverwriteQuery of(OverwriteMark mark, List<BucketDifference> differences) {
+      return differences.isEmpty()
+          ? new OverwriteQuery(mark, 0, 0)
+          : new OverwriteQuery(
+              mark,
+              differences.get(0).remote().startMs(),
+              differences.get(differences.size() - 1).remote().endMs());
+    }
+  }
+
+  /** Ends a pass. */
+  record FinishRequest(int partitionIndex, @Nullable OverwriteQuery query) {}
 
   /** {@code overwrittenKeys} is null if the source no longer knows them all. */
   record FinishResponse(SourceState state, @Nullable List<Key> overwrittenKeys) {}
@@ -170,15 +184,16 @@ final class SyncProtocol {
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
-                OverwriteMark mark = request.mark();
-                output.writeBoolean(mark != null);
-                if (mark != null) {
-                  MARK.encode(mark, output);
+                OverwriteQuery query = request.query();
+                output.writeBoolean(query != null);
+                if (query != null) {
+                  MARK.encode(query.mark(), output);
+                  output.writeLong(query.fromMs()).writeLong(query.toMs());
                 }
               },
               input ->
                   new FinishRequest(
-                      Wire.readVarInt(input), input.readBoolean() ? MARK.decode(input) : null)),
+                      Wire.readVarInt(input), input.readBoolean() ? new OverwriteQuery(MARK.decode(input), input.readLong(), input.readLong()) : null)),
           Codec.of(
               (response, output) -> {
                 STATE.encode(response.state(), output);

@@ -3,6 +3,7 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
@@ -27,6 +28,14 @@ import java.util.function.BiConsumer;
  * source keeps no time index below its watermark.
  */
 final class SyncRun {
+  /**
+   * What a sync must cover.
+   *
+   * @param session the session that requested {@code description}
+   * @param buckets those of its buckets that this node may lack
+   */
+  record Snapshot(SyncSession session, Description description, List<BucketDigest> buckets) {}
+
   private static final int MAX_TIME_PASS_COUNT = 4;
 
   private final SyncSession session;
@@ -41,31 +50,49 @@ final class SyncRun {
     this.partitionIndex = session.partitionIndex;
   }
 
+  /** Describes the source for a later run, and keeps only the buckets that differ now. */
+  CompletableFuture<Snapshot> takeSnapshot() {
+    return describeSource()
+        .thenCompose(
+            description ->
+                findMissingBuckets(description.buckets())
+                    .thenApply(
+                        differences ->
+                            new Snapshot(
+                                session,
+                                description,
+                                differences.stream().map(BucketDifference::remote).toList())));
+  }
+
   CompletableFuture<SyncResult> runSync() {
     return describeSource()
         .thenCompose(
-            description -> {
-              SourceState source = description.state();
-              if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
-                context
-                    .store()
-                    .prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
+            description -> runSync(new Snapshot(session, description, description.buckets())));
+  }
+
+  CompletableFuture<SyncResult> runSync(Snapshot snapshot) {
+    Description description = snapshot.description();
+    SourceState source = description.state();
+    snapshot.session().checkLocalState();
+    session.checkSourceState(source);
+    if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
+      context.store().prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
+    }
+    return checkForOldWrites(source)
+        .thenCompose(
+            result ->
+                session.options.comparesLeaves()
+                    ? runHashPass(description)
+                    : runTimePass(description, snapshot.buckets(), 1))
+        .thenCompose(result -> syncStore(description))
+        .thenApply(
+            result -> {
+              session.checkLocalState();
+              if (isBehindWatermark(source) || !context.partitions().isHeld(source.completeTimeMs())) {
+              context.partitions().raiseCompleteTime(partitionIndex, source.completeTimeMs());
               }
-              return checkForOldWrites(source)
-                  .thenCompose(result -> runPasses(description))
-                  .thenCompose(result -> syncStore(description))
-                  .thenApply(
-                      result -> {
-                        session.checkLocalState();
-                        if (isBehindWatermark(source)
-                            || !context.partitions().isHeld(source.completeTimeMs())) {
-                          context
-                              .partitions()
-                              .raiseCompleteTime(partitionIndex, source.completeTimeMs());
-                        }
-                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
-                        return createResult(source);
-                      });
+              context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+              return createResult(source, snapshot.session());
             });
   }
 
@@ -93,8 +120,8 @@ final class SyncRun {
                   .thenCompose(
                       result ->
                           session.finishPass(
-                              description.buckets().isEmpty() ? null : description.mark()))
-                  .thenApply(response -> createResult(description.state()));
+                              description.buckets().isEmpty() ? null : OverwriteQuery.of(description.mark(), List.of())))
+                  .thenApply(response -> createResult(description.state(), session));
             });
   }
 
@@ -105,9 +132,9 @@ final class SyncRun {
         : Long.compare(first.startMs(), second.startMs());
   }
 
-  private SyncResult createResult(SourceState source) {
+  private static SyncResult createResult(SourceState source, SyncSession describer) {
     return new SyncResult(
-        source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
+        source.caughtUp(), source.copyLost(), source.placementEpoch(), describer.startNanos);
   }
 
   private CompletableFuture<Description> describeSource() {
@@ -134,28 +161,24 @@ final class SyncRun {
             });
   }
 
-  private CompletableFuture<Void> runPasses(Description description) {
-    return session.options.comparesLeaves()
-        ? runHashPass(description)
-        : runTimePass(description, 1);
-  }
-
-  private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
+  /** {@code buckets} are those of {@code description} that may differ. */
+  private CompletableFuture<Void> runTimePass(
+      Description description, List<BucketDigest> buckets, int passNumber) {
     if (isBehindWatermark(description.state())) {
       return runHashPass();
     }
     if (description.buckets().isEmpty()) {
-      return session.finishPass(null).thenApply(response -> null);
+      return session.finishPass().thenApply(response -> null);
     }
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
-    return session
-        .readLocalTree(tree -> tree.findDifferences(description.buckets()))
-        .thenApply(this::dropOverwriteDifferences)
+    return findMissingBuckets(buckets)
         .thenCompose(
             differences ->
                 session
                     .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
-                    .thenCompose(result -> session.finishPass(description.mark()))
+                    .thenCompose(
+                        result ->
+                            session.finishPass(OverwriteQuery.of(description.mark(), differences)))
                     .thenApply(
                         response ->
                             differences.isEmpty()
@@ -171,7 +194,7 @@ final class SyncRun {
                   ? runHashPass()
                   : session
                       .describeSource(Dimension.WRITE_TIME)
-                      .thenCompose(next -> runTimePass(next, passNumber + 1));
+                      .thenCompose(next -> runTimePass(next, next.buckets(), passNumber + 1));
             });
   }
 
@@ -179,10 +202,17 @@ final class SyncRun {
    * Equal additions prove that this node once held each state of the source's bucket. It still
    * holds it or a successor, unless it has lost or handed off data of the partition.
    */
-  private List<BucketDifference> dropOverwriteDifferences(List<BucketDifference> differences) {
-    return context.partitions().mayHaveDroppedKeys(partitionIndex)
-        ? differences
-        : differences.stream().filter(difference -> !difference.hasEqualAdditions()).toList();
+  private CompletableFuture<List<BucketDifference>> findMissingBuckets(List<BucketDigest> buckets) {
+    if (buckets.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return session
+        .readLocalTree(tree -> tree.findDifferences(buckets))
+        .thenApply(
+            differences ->
+                context.partitions().mayHaveDroppedKeys(partitionIndex)
+                    ? differences
+                    : differences.stream().filter(each -> !each.hasEqualAdditions()).toList());
   }
 
   private CompletableFuture<Void> fetchOverwrittenKeys(List<Key> keys) {
@@ -194,7 +224,7 @@ final class SyncRun {
             EntryFetcher.splitIntoPages(keys),
             2,
             page -> session.runPage(() -> fetchKeys(page)))
-        .thenCompose(result -> session.finishPass(null))
+        .thenCompose(result -> session.finishPass())
         .thenApply(response -> null);
   }
 
@@ -222,7 +252,7 @@ final class SyncRun {
     return session
         .findSourceRanges(description)
         .thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
-        .thenCompose(result -> session.finishPass(null))
+        .thenCompose(result -> session.finishPass())
         .thenApply(response -> null);
   }
 

@@ -5,7 +5,7 @@ import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
-import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
@@ -133,10 +133,15 @@ final class SyncSession {
   }
 
   /** Confirms that the source was intact throughout the requests so far. */
-  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteMark mark) {
+  CompletableFuture<FinishResponse> finishPass() {
+    return finishPass(null);
+  }
+
+  /** Also lists the overwrites of {@code query}. */
+  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteQuery query) {
     return target
         .source()
-        .callMethod(SyncProtocol.FINISH, new FinishRequest(partitionIndex, mark))
+        .callMethod(SyncProtocol.FINISH, new FinishRequest(partitionIndex, query))
         .thenApply(
             response -> {
               checkSourceState(response.state());

@@ -9,6 +9,7 @@ import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
@@ -174,20 +175,20 @@ public final class SyncSource {
   /** Bypasses the scheduler, because a queue would let the overwrite log overflow. */
   private CompletableFuture<FinishResponse> finishPass(FinishRequest request) {
     int partitionIndex = request.partitionIndex();
-    OverwriteMark mark = request.mark();
-    if (mark == null) {
+    OverwriteQuery query = request.query();
+    if (query == null) {
       return CompletableFuture.completedFuture(
           new FinishResponse(getState(partitionIndex), List.of()));
     }
     return store
         .readTree(
             partitionIndex,
-            tree -> new Overwrites(tree, tree.getOverwriteLog().finishRecording(mark.sequence())))
+            tree -> new Overwrites(tree, tree.getOverwriteLog().finishRecording(query.mark().sequence(), query.fromMs(), query.toMs())))
         .thenApply(
             overwrites -> {
               long treeId = context.partitions().getTreeId(partitionIndex, overwrites.liveTree());
               return new FinishResponse(
-                  getState(partitionIndex), treeId == mark.treeId() ? overwrites.keys() : null);
+                  getState(partitionIndex), treeId == query.mark().treeId() ? overwrites.keys() : null);
             });
   }
 
