@@ -50,7 +50,7 @@ final class DataLossTracker {
           segmentId);
     }
     recordLoss();
-    index.dropKey(key, current);
+    index.dropVersions(key, current, KeyState.EMPTY);
     index.getOrCreateSummary(key.partitionIndex()).setWatermarkMs(0);
     listeners.forEach(listener -> listener.accept(key.partitionIndex()));
   }

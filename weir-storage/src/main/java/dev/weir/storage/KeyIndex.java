@@ -320,10 +320,10 @@ final class KeyIndex {
     }
   }
 
-  /** Forgets a key that a peer may still hold. */
-  void dropKey(PartitionKey key, KeyState current) {
-    replaceState(key, current, KeyState.EMPTY);
-    getOrCreateSummary(key.partitionIndex()).recordDroppedKey();
+  /** Forgets versions, of which a peer may still hold a predecessor. */
+  void dropVersions(PartitionKey key, KeyState current, KeyState remaining) {
+    replaceState(key, current, remaining);
+    getOrCreateSummary(key.partitionIndex()).recordDroppedVersions();
   }
 
   void pruneState(PartitionKey key, KeyState current, KeyState pruned) {

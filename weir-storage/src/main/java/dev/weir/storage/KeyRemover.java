@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ final class KeyRemover {
           if (removalByKey.get(keys.get(i)) == removal
               && !state.isEmpty()
               && state.equals(entries.get(i).state())) {
-            index.dropKey(keys.get(i), state);
+            index.dropVersions(keys.get(i), state, KeyState.EMPTY);
             removedCount[0]++;
           }
         };

@@ -377,7 +377,7 @@ public final class LogStore implements Store, AutoCloseable {
                 index.visitStates(
                     keys,
                     (i, state) ->
-                        index.replaceState(keys.get(i), state, state.discardVersions(dots.get(i)))))
+                        index.dropVersions(keys.get(i), state, state.discardVersions(dots.get(i)))))
         .thenCompose(unused -> writeCheckpoint());
   }
 

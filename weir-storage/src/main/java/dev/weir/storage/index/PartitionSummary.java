@@ -70,7 +70,7 @@ public final class PartitionSummary {
   private long durableWatermarkMs;
   private long firstListedBucket;
   private long checkpointedEndMs;
-  private boolean hasDroppedKeys;
+  private boolean hasDroppedVersions;
   private boolean isDirty;
 
   static PartitionSummary decode(ByteBuf input) {
@@ -134,9 +134,9 @@ public final class PartitionSummary {
     return hasNewVersion;
   }
 
-  /** Records that a key was removed, although nothing had replaced or collected it. */
-  public void recordDroppedKey() {
-    hasDroppedKeys = true;
+  /** Records that versions were removed, although nothing had replaced or collected them. */
+  public void recordDroppedVersions() {
+    hasDroppedVersions = true;
   }
 
   /** Returns a time from which every version is dirty, and so in no write-time row. */
@@ -246,7 +246,7 @@ public final class PartitionSummary {
         keyCount,
         watermarkMs,
         firstListedBucket,
-        hasDroppedKeys ? tree.copyWithoutHistory() : tree.copy(),
+        hasDroppedVersions ? tree.copyWithoutHistory() : tree.copy(),
         fields,
         deleted,
         rewritten,
