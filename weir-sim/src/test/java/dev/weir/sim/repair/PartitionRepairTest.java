@@ -101,6 +101,18 @@ class PartitionRepairTest {
     assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
   }
 
+  @Test
+  void firstSyncOvertakesEarlierPulls() {
+    startCluster(16);
+    List<CompletableFuture<SyncResult>> earlier =
+        IntStream.range(0, 15).mapToObj(index -> addGoal(index, fixture.first, RECOVERY)).toList();
+
+    waitForResult(
+        addGoal(15, fixture.first, RECOVERY.withSnapshotAt(fixture.third.getLoop().getNanos())));
+
+    assertThat(earlier).filteredOn(CompletableFuture::isDone).hasSizeLessThan(8);
+  }
+
   /** Returns 4 s later. No page has arrived then, and 12 of the 16 syncs still wait for a slot. */
   private List<CompletableFuture<SyncResult>> addSnapshotGoals(long snapshotNanos) {
     cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
