@@ -39,6 +39,8 @@ class ProgressTest {
     if (isDiskLost) {
       fixture.third.replaceDisk(new DiskImage());
     }
+    // The keys are stamped 10 ms apart, and must all be above the watermark.
+    fixture.runSeconds(KEY_COUNT / 100.0);
     fixture.storeKeys("key", (int) KEY_COUNT, fixture.first, fixture.second);
     fixture.third.start();
     cluster.runUntil(() -> getStatus(fixture.third).keysRepaired() > KEY_COUNT / 2, TIMEOUT);
