@@ -28,13 +28,17 @@ class PartitionRepairTest {
   private SimulatedCluster cluster;
 
   private void startCluster(int partitionCount) {
+    startCluster(partitionCount, KEY_COUNT);
+  }
+
+  private void startCluster(int partitionCount, int keyCount) {
     fixture = new RepairFixture(RepairFixture.configureThreeNodes().partitionCount(partitionCount));
     cluster = fixture.cluster;
     // The watermark's first syncs are then over.
     fixture.waitUntil(
         () -> getStatus(fixture.third).oldestWatermarkMillis() > 0, Duration.ofMinutes(2));
     fixture.disableExchange();
-    fixture.storeKeys("key", KEY_COUNT, fixture.first, fixture.second);
+    fixture.storeKeys("key", keyCount, fixture.first, fixture.second);
   }
 
   @Test
@@ -59,7 +63,7 @@ class PartitionRepairTest {
 
   @Test
   void queuedSyncListsOnlyWhatTheSourceHeldAtItsSnapshot() {
-    startCluster(16);
+    startCluster(8);
     long snapshotNanos = fixture.third.getLoop().getNanos();
     List<CompletableFuture<SyncResult>> goals = addSnapshotGoals(snapshotNanos);
 
@@ -72,7 +76,7 @@ class PartitionRepairTest {
 
   @Test
   void queuedSyncFetchesKeysThatLeftItsSnapshot() {
-    startCluster(16);
+    startCluster(8);
     List<CompletableFuture<SyncResult>> goals =
         addSnapshotGoals(fixture.third.getLoop().getNanos());
 
@@ -89,16 +93,31 @@ class PartitionRepairTest {
 
   @Test
   void syncToSnapshotDoesNotSatisfyLaterGoal() {
-    startCluster(16);
+    startCluster(8);
     addSnapshotGoals(fixture.third.getLoop().getNanos());
     fixture.storeKeys("later", 200, fixture.first);
 
-    IntStream.range(0, 16)
+    IntStream.range(0, 8)
         .mapToObj(index -> addGoal(index, fixture.first, RECOVERY))
         .toList()
         .forEach(this::waitForResult);
 
     assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
+  }
+
+  @Test
+  void smallSyncsToSnapshotsRunAtOnce() {
+    startCluster(64, 640);
+    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 200);
+    SyncOptions options = RECOVERY.withSnapshotAt(fixture.third.getLoop().getNanos());
+
+    List<CompletableFuture<SyncResult>> goals =
+        IntStream.range(0, 64).mapToObj(index -> addGoal(index, fixture.first, options)).toList();
+    fixture.runSeconds(2);
+
+    // Four at a time, they would take 3.2 s.
+    assertThat(goals).allMatch(CompletableFuture::isDone);
+    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(640);
   }
 
   @Test
@@ -113,11 +132,11 @@ class PartitionRepairTest {
     assertThat(earlier).filteredOn(CompletableFuture::isDone).hasSizeLessThan(8);
   }
 
-  /** Returns 4 s later. No page has arrived then, and 12 of the 16 syncs still wait for a slot. */
+  /** Returns 4 s later. No page has arrived then, and 4 of the 8 syncs still wait for a slot. */
   private List<CompletableFuture<SyncResult>> addSnapshotGoals(long snapshotNanos) {
     cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
     List<CompletableFuture<SyncResult>> goals =
-        IntStream.range(0, 16)
+        IntStream.range(0, 8)
             .mapToObj(index -> addGoal(index, fixture.first, RECOVERY.withSnapshotAt(snapshotNanos)))
             .toList();
     fixture.runSeconds(4);

@@ -37,6 +37,7 @@ final class SyncRun {
   record Snapshot(SyncSession session, Description description, List<BucketDigest> buckets) {}
 
   private static final int MAX_TIME_PASS_COUNT = 4;
+  private static final int MAX_SMALL_KEY_COUNT = 4 * ScanRange.MAX_PAGE_KEY_COUNT;
 
   private final SyncSession session;
   private final EntryFetcher fetcher;
@@ -62,6 +63,12 @@ final class SyncRun {
                                 session,
                                 description,
                                 differences.stream().map(BucketDifference::remote).toList())));
+  }
+
+  /** Returns whether a sync to {@code snapshot} lists only a few pages. */
+  boolean isSmall(Snapshot snapshot) {
+    return !isBehindWatermark(snapshot.description().state())
+        && snapshot.buckets().stream().mapToLong(BucketDigest::versionCount).sum() <= MAX_SMALL_KEY_COUNT;
   }
 
   CompletableFuture<SyncResult> runSync() {
