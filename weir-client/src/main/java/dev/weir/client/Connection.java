@@ -33,8 +33,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   final InFlightTable inFlight = new InFlightTable();
   final ClockPoller clockPoller;
 
-  /** Whether the latest reply to a direct request had a vote. */
+  /** Whether the latest reply to a direct request had a full vote. */
   boolean isVoting = true;
+
+  /** Whether the latest reply to a direct write had a vote, which may be provisional. */
+  boolean isStoringCopies = true;
 
   /** The next command index to consider for a hedge. */
   long hedgeCursor;

@@ -168,8 +168,11 @@ final class DirectAttempt<T> {
       }
       return;
     }
-    connection.isVoting = parsed.vote() != Vote.NONE;
-    lacksVote |= !connection.isVoting;
+    connection.isVoting = Vote.isFull(parsed.vote());
+    if (command instanceof WriteCommand) {
+      connection.isStoringCopies = parsed.vote() != Vote.NONE;
+    }
+    lacksVote |= parsed.vote() == Vote.NONE;
     if (tryFinishCopy(copy)) {
       applyDecision(quorum.recordReply(connection, parsed, nowNanos), nowNanos);
     }
@@ -210,7 +213,7 @@ final class DirectAttempt<T> {
       // An invalid request waits for all refusals, so that it is not reported as possibly stored.
       hasFallenBack = true;
       if (lacksVote) {
-        dispatcher.directRouter.suspendRange(operation.slot, nowNanos);
+        dispatcher.directRouter.suspendRange(operation, nowNanos);
       }
       dispatcher.fallBack(operation, nowNanos);
     }

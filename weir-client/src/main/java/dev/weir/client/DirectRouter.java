@@ -33,8 +33,11 @@ final class DirectRouter {
   private final Dispatcher dispatcher;
   private final Router router;
 
-  /** By the replicas of a slot range, the time until which its operations use coordinators. */
-  private final IdentityHashMap<Node[], Long> suspensionEndNanos = new IdentityHashMap<>();
+  /** By the replicas of a slot range, the time until which its writes use coordinators. */
+  private final IdentityHashMap<Node[], Long> writeSuspensionEndNanos = new IdentityHashMap<>();
+
+  /** The same for reads, which need caught-up replicas. */
+  private final IdentityHashMap<Node[], Long> readSuspensionEndNanos = new IdentityHashMap<>();
 
   /** In the order of their start, until their quorum is late. */
   private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
@@ -112,7 +115,7 @@ final class DirectRouter {
         && !selected.isOverloaded(nowNanos)
         && operation.command instanceof DirectCommand<?> command
         && command.allowsDirect()
-        && !suspensionEndNanos.containsKey(router.getReplicas(operation.slot));
+        && !getSuspensions(operation).containsKey(router.getReplicas(operation.slot));
   }
 
   /** Includes a cooling node, since a late third reply delays nothing. */
@@ -128,7 +131,7 @@ final class DirectRouter {
 
   /** Returns whether the node is likely to vote in time. */
   private boolean isReliable(Connection connection, long nowNanos) {
-    return connection.isVoting && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
+    return connection.isStoringCopies && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
   }
 
   /**
@@ -205,9 +208,13 @@ final class DirectRouter {
   }
 
   /** A missing vote may also mean that the partition has moved. */
-  void suspendRange(int slot, long nowNanos) {
+  void suspendRange(Operation<?> operation, long nowNanos) {
     dispatcher.refreshRequester.run();
-    suspensionEndNanos.put(router.getReplicas(slot), nowNanos + SUSPENSION_NANOS);
+    getSuspensions(operation).put(router.getReplicas(operation.slot), nowNanos + SUSPENSION_NANOS);
+  }
+
+  private IdentityHashMap<Node[], Long> getSuspensions(Operation<?> operation) {
+    return operation.command instanceof WriteCommand ? writeSuspensionEndNanos : readSuspensionEndNanos;
   }
 
   void runTick(long nowNanos) {
@@ -218,6 +225,11 @@ final class DirectRouter {
         && nowNanos - attemptsWithFallback.element().startNanos >= lateNanos) {
       attemptsWithFallback.remove().handleLateQuorum(nowNanos);
     }
+    endSuspensions(writeSuspensionEndNanos, nowNanos);
+    endSuspensions(readSuspensionEndNanos, nowNanos);
+  }
+
+  private static void endSuspensions(IdentityHashMap<Node[], Long> suspensionEndNanos, long nowNanos) {
     if (!suspensionEndNanos.isEmpty()) {
       suspensionEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     }

@@ -93,9 +93,10 @@ public final class DirectClient {
                 request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
     var attempt =
         new Attempt<>(getLinks(replicas), fallback != null, call, DirectReply::ofWrite, callback);
+    attempt.hintedResult = WriteOutcome.HINTED;
     attempt.start();
     if (fallback != null) {
-      attempt.sendToFallback(fallback, WriteOutcome.HINTED);
+      attempt.sendToFallback(fallback);
     }
   }
 
@@ -161,8 +162,7 @@ public final class DirectClient {
           () -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT));
     }
 
-    void sendToFallback(Link link, T result) {
-      hintedResult = result;
+    void sendToFallback(Link link) {
       DirectClient.this.<R>sendMessage(
           link,
           onReply -> call.run(link, DirectRole.FALLBACK, onReply),

@@ -140,7 +140,7 @@ class DirectRequestTest {
   }
 
   @Test
-  void replicaThatIsCatchingUpStoresWritesButDoesNotVote() {
+  void replicaThatIsCatchingUpCountsAsCopyButForNoQuorum() {
     writeSequence(replicas, 1);
     third.crash();
     first.replaceDisk(new DiskImage());
@@ -148,7 +148,7 @@ class DirectRequestTest {
     cluster.runFor(Duration.ofSeconds(5));
     pollClocks();
 
-    assertNoResult(writeSequence(List.of(first, second), 2));
+    assertThat(writeSequence(List.of(first, second), 2).getResult()).isEqualTo(WriteOutcome.HINTED);
     assertNoResult(readKey(List.of(first, second)));
     cluster.runFor(Duration.ofMillis(20));
     assertThat(cluster.getDurableValues(first, KEY)).containsExactly("v2");

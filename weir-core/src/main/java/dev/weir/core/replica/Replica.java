@@ -92,6 +92,11 @@ public final class Replica {
         : ReplicaProtocol.NO_EPOCH;
   }
 
+  /** As {@link #getQuorumEpoch}, for counting as a durable copy, which needs no catch-up. */
+  long getCopyEpoch(int partitionIndex) {
+    return hasAddressConflict() ? ReplicaProtocol.NO_EPOCH : getReplyEpoch(partitionIndex);
+  }
+
   /**
    * Returns a watermark to which this copy was complete throughout a read that began at {@code
    * startWatermarkMs}. A loss of data meanwhile has lowered the store's.

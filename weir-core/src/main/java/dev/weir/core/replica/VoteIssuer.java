@@ -44,16 +44,25 @@ public final class VoteIssuer {
     return Hashing.xxh3_64().hashCharsToLong(node.name());
   }
 
-  /** As {@link #getVote}, for a write that the client has also sent to {@code fallbackHash}. */
+  /**
+   * As {@link #getVote}, for a write that the client has also sent to {@code fallbackHash}. The vote
+   * is provisional while the copy is not caught up.
+   */
   public long getWriteVote(int partitionIndex, long fallbackHash) {
     long vote = getVote(partitionIndex);
+    if (vote == Vote.NONE) {
+      vote = Vote.makeProvisional(createVote(partitionIndex, replica.getCopyEpoch(partitionIndex)));
+    }
     return fallbackHashes.contains(fallbackHash) ? Vote.approveFallback(vote) : vote;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Views are immutable.
   public long getVote(int partitionIndex) {
+    return createVote(partitionIndex, replica.getQuorumEpoch(partitionIndex));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Views are immutable.
+  private long createVote(int partitionIndex, long epoch) {
     ClusterView view = topology.getView();
-    long epoch = replica.getQuorumEpoch(partitionIndex);
     if (view == null || epoch == ReplicaProtocol.NO_EPOCH) {
       return Vote.NONE;
     }

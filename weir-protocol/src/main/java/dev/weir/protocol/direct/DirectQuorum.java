@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * leaves all others to a coordinator. It does no I/O and reads no clock, so the client and the
  * simulator both run it.
  *
- * <p>A write may also go to one fallback. Its copy counts once two votes are impossible or late.
+ * <p>A write may also go to one fallback. Its copy, like that of a replica with a provisional
+ * vote, counts once two full votes are impossible or late.
  *
  * <p>The caller records one reply or failure for each request, until the decision is final.
  *
@@ -42,10 +43,12 @@ public final class DirectQuorum<N, T> {
   private final List<Counted<N, T>> counted = new ArrayList<>(4);
   private @Nullable Counted<N, T> confirmed;
   private int pendingCount;
+  private int fullVoteCount;
   private int supersededCount;
   private boolean hasFetched;
   private boolean isFallbackPending;
   private long receipt = Vote.NONE;
+  private boolean hasTwoCopies;
   private boolean isLate;
 
   /** {@code startNanos} precedes the first send. */
@@ -63,7 +66,9 @@ public final class DirectQuorum<N, T> {
     for (int index = 0; index < counted.size(); index++) {
       tryConfirm(counted.get(index), latest);
       tryConfirm(latest, counted.get(index));
+      hasTwoCopies |= Vote.areTwoCopies(reply.vote(), counted.get(index).reply().vote());
     }
+    fullVoteCount += Vote.isFull(reply.vote()) ? 1 : 0;
     counted.add(latest);
     return finishRequest();
   }
@@ -119,18 +124,21 @@ public final class DirectQuorum<N, T> {
 
   private Decision decideWithoutQuorum() {
     boolean expectsQuorum =
-        pendingCount > 0 && Math.max(counted.size(), supersededCount) + pendingCount >= 2;
+        pendingCount > 0 && Math.max(fullVoteCount, supersededCount) + pendingCount >= 2;
     if (supersededCount > 0) {
       return expectsQuorum ? Decision.WAIT : Decision.FALL_BACK;
     }
-    if (receipt != Vote.NONE && (isLate || !expectsQuorum) && hasApprovedReceipt()) {
+    // Two full votes without a quorum are those of a read whose states differ.
+    boolean hasProvisionalPair = hasTwoCopies && fullVoteCount < counted.size();
+    if ((isLate || !expectsQuorum) && (hasProvisionalPair || (receipt != Vote.NONE && hasApprovedReceipt()))) {
       return Decision.HINTED;
     }
     boolean expectsHint =
         isFallbackPending
             ? pendingCount + counted.size() > 0
             : receipt != Vote.NONE && pendingCount > 0;
-    return expectsQuorum || expectsHint ? Decision.WAIT : Decision.FALL_BACK;
+    boolean expectsPair = pendingCount > 0 && counted.size() + pendingCount >= 2;
+    return expectsQuorum || expectsHint || expectsPair ? Decision.WAIT : Decision.FALL_BACK;
   }
 
   private boolean hasApprovedReceipt() {

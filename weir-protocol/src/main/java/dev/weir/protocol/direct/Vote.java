@@ -3,7 +3,8 @@ package dev.weir.protocol.direct;
 /**
  * What a node's reply to a direct request is worth, as one integer. The low 3 bits are the set of
  * the partition's replicas that are on this replica's host. The next bit approves the write's
- * fallback. The other bits identify the cluster and the placement epoch.
+ * fallback, and the one after it marks a <em>provisional</em> vote: that of a replica which is not
+ * caught up, and so counts as a copy but for no quorum. The other bits identify the cluster and the placement epoch.
  *
  * <p>A fallback's reply is a <em>receipt</em>, which has that bit and an empty set.
  */
@@ -13,7 +14,8 @@ public final class Vote {
 
   private static final long HOST_BITS = 0b111;
   private static final long FALLBACK_BIT = 0b1000;
-  private static final int EPOCH_SHIFT = 4;
+  private static final long PROVISIONAL_BIT = 0b10000;
+  private static final int EPOCH_SHIFT = 5;
   private static final long EPOCH_BITS = (1L << 44) - 1;
 
   private Vote() {}
@@ -28,12 +30,25 @@ public final class Vote {
     return vote == NONE ? NONE : vote | FALLBACK_BIT;
   }
 
+  public static long makeProvisional(long vote) {
+    return vote == NONE ? NONE : vote | PROVISIONAL_BIT;
+  }
+
+  /** Returns whether {@code vote} can be part of a quorum. */
+  public static boolean isFull(long vote) {
+    return (vote & HOST_BITS) != 0 && (vote & PROVISIONAL_BIT) == 0;
+  }
+
   public static long createReceipt(long clusterId, long placementEpoch) {
     return createVote(clusterId, placementEpoch, 0) | FALLBACK_BIT;
   }
 
-  /** Returns whether the votes come from replicas on two hosts, in one epoch. */
   public static boolean isQuorum(long leftVote, long rightVote) {
+    return isFull(leftVote) && isFull(rightVote) && areTwoCopies(leftVote, rightVote);
+  }
+
+  /** Returns whether the votes come from replicas on two hosts, in one epoch. */
+  public static boolean areTwoCopies(long leftVote, long rightVote) {
     return (leftVote & HOST_BITS) != 0
         && (rightVote & HOST_BITS) != 0
         && leftVote >> EPOCH_SHIFT == rightVote >> EPOCH_SHIFT
@@ -42,6 +57,6 @@ public final class Vote {
 
   /** Returns whether a replica and a fallback that it approves hold the write. */
   public static boolean isHinted(long vote, long receipt) {
-    return (vote & HOST_BITS) != 0 && (vote & FALLBACK_BIT) != 0 && receipt == (vote & ~HOST_BITS);
+    return (vote & HOST_BITS) != 0 && (vote & FALLBACK_BIT) != 0 && receipt == (vote & ~HOST_BITS & ~PROVISIONAL_BIT);
   }
 }

@@ -33,6 +33,31 @@ class DirectQuorumTest {
     assertThat(quorum.recordReply(2, createReply(vote), elapsedMs * 1_000_000)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 2, HINTED", "8, 2, WAIT", "7, 1, WAIT"})
+  void answersHintedForProvisionalVotesOfOneEpochFromTwoHosts(
+      long epoch, int hostMask, Decision expected) {
+    assertThat(quorum.recordReply(0, createProvisionalReply(7, 1), 0)).isEqualTo(Decision.WAIT);
+
+    assertThat(quorum.recordReply(1, createProvisionalReply(epoch, hostMask), 0)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, SUCCEED", "false, HINTED"})
+  void prefersSecondFullVoteToProvisionalOne(boolean doesThirdVote, Decision expected) {
+    quorum.recordReply(0, createProvisionalReply(7, 1), 0);
+    assertThat(quorum.recordReply(1, createReply(Vote.createVote(1000, 7, 2)), 0))
+        .isEqualTo(Decision.WAIT);
+
+    long vote = doesThirdVote ? Vote.createVote(1000, 7, 4) : Vote.NONE;
+
+    assertThat(quorum.recordReply(2, createReply(vote), 0)).isEqualTo(expected);
+  }
+
+  private static DirectReply<String> createProvisionalReply(long epoch, int hostMask) {
+    return createReply(Vote.makeProvisional(Vote.createVote(1000, epoch, hostMask)));
+  }
+
   @Test
   void fallsBackOnceNoQuorumIsPossible() {
     assertThat(quorum.recordFailure()).isEqualTo(Decision.WAIT);
