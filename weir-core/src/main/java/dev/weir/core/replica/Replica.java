@@ -200,6 +200,10 @@ public final class Replica {
     readProgress.recordStart(coordinator);
     if (findPlacement(coordinator, read.partitionIndex()) == null) {
       sendReadFailure(coordinator, read, ReplicaProtocol.NO_EPOCH);
+    } else if (!read.allowsStale() && !isCaughtUp.test(read.partitionIndex())) {
+      // The coordinator would discard the values, and it asks several times for each read.
+      long epoch = getReplyEpoch(read.partitionIndex());
+      sendReadReply(coordinator, read, epoch, ReadStatus.NOT_CAUGHT_UP, 0, KeyState.EMPTY);
     } else {
       countRead();
       runReadStep(coordinator, read, () -> startRead(coordinator, read));

@@ -58,6 +58,23 @@ class CatchUpTest {
   }
 
   @Test
+  void copyThatIsNotCaughtUpIsReadOnlyForStaleReads() {
+    storeAcknowledgedWrite();
+    holder.crash();
+    returning.cutPower();
+    returning.start();
+    fixture.runSeconds(3);
+
+    assertThat(cluster.waitForResponse(cluster.submitRead(thirdReplica, KEY, false)).isSuccess())
+        .isFalse();
+    assertThat(returning.getNode().getReplica().getStatus().readCount()).isZero();
+
+    assertThat(cluster.waitForResponse(cluster.submitRead(thirdReplica, KEY, true)).isSuccess())
+        .isTrue();
+    assertThat(returning.getNode().getReplica().getStatus().readCount()).isPositive();
+  }
+
+  @Test
   void replayCountsTowardsWaitForWritesInFlight() {
     storeAcknowledgedWrite();
     returning.cutPower();
