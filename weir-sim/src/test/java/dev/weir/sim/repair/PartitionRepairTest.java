@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import dev.weir.core.version.KeyState;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,17 +30,13 @@ class PartitionRepairTest {
   private SimulatedCluster cluster;
 
   private void startCluster(int partitionCount) {
-    startCluster(partitionCount, KEY_COUNT);
-  }
-
-  private void startCluster(int partitionCount, int keyCount) {
     fixture = new RepairFixture(RepairFixture.configureThreeNodes().partitionCount(partitionCount));
     cluster = fixture.cluster;
     // The watermark's first syncs are then over.
     fixture.waitUntil(
         () -> getStatus(fixture.third).oldestWatermarkMillis() > 0, Duration.ofMinutes(2));
     fixture.disableExchange();
-    fixture.storeKeys("key", keyCount, fixture.first, fixture.second);
+    fixture.storeKeys("key", KEY_COUNT, fixture.first, fixture.second);
   }
 
   @Test
@@ -62,86 +60,62 @@ class PartitionRepairTest {
   }
 
   @Test
-  void queuedSyncListsOnlyWhatTheSourceHeldAtItsSnapshot() {
-    startCluster(8);
-    long snapshotNanos = fixture.third.getLoop().getNanos();
-    List<CompletableFuture<SyncResult>> goals = addSnapshotGoals(snapshotNanos);
-
-    fixture.storeKeys("later", 200, fixture.first);
-    goals.forEach(this::waitForResult);
-
-    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT);
-    assertThat(goals).allMatch(goal -> goal.join().startNanos() - snapshotNanos >= 0);
-  }
-
-  @Test
-  void queuedSyncFetchesKeysThatLeftItsSnapshot() {
-    startCluster(8);
-    List<CompletableFuture<SyncResult>> goals =
-        addSnapshotGoals(fixture.third.getLoop().getNanos());
-
-    for (int i = 0; i < 200; i++) {
-      fixture.storeState(
-          "key" + i, RepairFixture.createWrite("writer", 2, fixture.getNowMs()), fixture.first);
-    }
-    goals.forEach(this::waitForResult);
-
-    for (int i = 0; i < 200; i++) {
-      assertThat(fixture.getValues(fixture.third, "key" + i)).containsExactly("writer:2");
-    }
-  }
-
-  @Test
-  void syncToSnapshotDoesNotSatisfyLaterGoal() {
-    startCluster(8);
-    addSnapshotGoals(fixture.third.getLoop().getNanos());
-    fixture.storeKeys("later", 200, fixture.first);
-
-    IntStream.range(0, 8)
-        .mapToObj(index -> addGoal(index, fixture.first, RECOVERY))
-        .toList()
-        .forEach(this::waitForResult);
-
-    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
-  }
-
-  @Test
-  void smallSyncsToSnapshotsRunAtOnce() {
-    startCluster(64, 640);
-    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 200);
-    SyncOptions options = RECOVERY.withSnapshotAt(fixture.third.getLoop().getNanos());
-
-    List<CompletableFuture<SyncResult>> goals =
-        IntStream.range(0, 64).mapToObj(index -> addGoal(index, fixture.first, options)).toList();
-    fixture.runSeconds(2);
-
-    // Four at a time, they would take 3.2 s.
-    assertThat(goals).allMatch(CompletableFuture::isDone);
-    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(640);
-  }
-
-  @Test
   void firstSyncOvertakesEarlierPulls() {
     startCluster(16);
     List<CompletableFuture<SyncResult>> earlier =
         IntStream.range(0, 15).mapToObj(index -> addGoal(index, fixture.first, RECOVERY)).toList();
 
-    waitForResult(
-        addGoal(15, fixture.first, RECOVERY.withSnapshotAt(fixture.third.getLoop().getNanos())));
+    waitForResult(addGoal(15, fixture.first, RECOVERY.withEarliestTime(getNanos())));
 
     assertThat(earlier).filteredOn(CompletableFuture::isDone).hasSizeLessThan(8);
   }
 
-  /** Returns 4 s later. No page has arrived then, and 4 of the 8 syncs still wait for a slot. */
-  private List<CompletableFuture<SyncResult>> addSnapshotGoals(long snapshotNanos) {
-    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
-    List<CompletableFuture<SyncResult>> goals =
-        IntStream.range(0, 8)
-            .mapToObj(index -> addGoal(index, fixture.first, RECOVERY.withSnapshotAt(snapshotNanos)))
-            .toList();
-    fixture.runSeconds(4);
-    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 0);
-    return goals;
+  @ParameterizedTest
+  @CsvSource({"0, 0", "4000, 200"})
+  void firstSyncNeedsOnlyWhatSourceRecoveredAfterEarliestTime(long offsetMs, long laterKeyCount) {
+    long earliestNanos = restartSourceAndStoreLaterKeys() + offsetMs * 1_000_000;
+
+    waitForResult(addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos)));
+
+    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + laterKeyCount);
+  }
+
+  @Test
+  void firstSyncFetchesRecoveredKeysThatSourceHasOverwritten() {
+    long earliestNanos = restartSourceAndStoreLaterKeys();
+    KeyState overwrite = RepairFixture.createWrite("writer", 2, fixture.getNowMs());
+    fixture.storeState("key0", overwrite, fixture.first);
+    fixture.storeState("later0", overwrite, fixture.first);
+
+    waitForResult(addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos)));
+
+    assertThat(fixture.getValues(fixture.third, "key0")).containsExactly("writer:2");
+    assertThat(fixture.getValues(fixture.third, "later0")).isEmpty();
+  }
+
+  @Test
+  void firstSyncSatisfiesNoOtherGoal() {
+    long earliestNanos = restartSourceAndStoreLaterKeys();
+    addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos));
+
+    waitForResult(addGoal(0, fixture.first, ROUTINE));
+
+    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
+  }
+
+  /** Returns the time of the restart, on the third node's clock. */
+  private long restartSourceAndStoreLaterKeys() {
+    startCluster(1);
+    long restartNanos = getNanos();
+    fixture.first.crash();
+    fixture.first.start();
+    fixture.runSeconds(7);
+    fixture.storeKeys("later", 200, fixture.first);
+    return restartNanos;
+  }
+
+  private long getNanos() {
+    return fixture.third.getLoop().getNanos();
   }
 
   /** {@code timeout} covers all 32 syncs. */

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * Pulls data from other nodes. The puller asks for more only when what it has is durable, so no
@@ -108,29 +107,13 @@ public final class PartitionSync {
    */
   public CompletableFuture<SyncResult> syncFrom(
       int partitionIndex, NodeId source, SyncOptions options) {
+    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
     Scope scope = options.comparesLeaves() ? Scope.LEAVES : Scope.ALL_BUCKETS;
+    var goal =
+        new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync());
     return orphanCheck
         .checkPartition(partitionIndex)
-        .thenCompose(checked -> addGoal(
-        partitionIndex,
-        new SyncGoal(source, scope, options, createSyncPull(partitionIndex, source, options))));
-  }
-
-  private Function<SyncSession, CompletableFuture<SyncResult>> createSyncPull(
-      int partitionIndex, NodeId source, SyncOptions options) {
-    Puller puller = getPuller(options.workClass());
-    if (options.snapshotNanos().isEmpty()) {
-      return session -> new SyncRun(session, puller.fetcher).runSync();
-    }
-    var snapshot =
-        new ScheduledSnapshot(
-            context.loop(),
-            options.snapshotNanos().getAsLong(),
-            () ->
-                new SyncRun(
-                    new SyncSession(context, puller.getSource(source), partitionIndex, options),
-                    puller.fetcher));
-    return session -> snapshot.runSync(new SyncRun(session, puller.fetcher));
+        .thenCompose(checked -> addGoal(partitionIndex, goal));
   }
 
   /**

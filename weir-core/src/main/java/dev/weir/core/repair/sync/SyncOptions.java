@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * @param comparesLeaves whether to compare by key hash, which also covers data below the watermark,
  *     at a higher cost than by write time
  * @param progressListener called after each page of keys has been compared and repaired
- * @param snapshotNanos if the sync is still queued at this time, it covers only what the source
- *     holds then, so that its cost does not grow with its wait
+ * @param earliestNanos set for a first sync, which may cover the source as of any time from then
+ *     on, instead of as of its own start
  * @param isCancelled polled before each page; true makes the sync fail
  */
 public record SyncOptions(
@@ -22,7 +22,7 @@ public record SyncOptions(
     long minPlacementEpoch,
     boolean comparesLeaves,
     Consumer<SyncProgress> progressListener,
-    OptionalLong snapshotNanos,
+    OptionalLong earliestNanos,
     BooleanSupplier isCancelled) {
 
   public static SyncOptions of(WorkClass workClass) {
@@ -30,23 +30,23 @@ public record SyncOptions(
   }
 
   public SyncOptions withMinPlacementEpoch(long epoch) {
-    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, snapshotNanos, isCancelled);
+    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, earliestNanos, isCancelled);
   }
 
   public SyncOptions withLeafComparison() {
-    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, snapshotNanos, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, earliestNanos, isCancelled);
   }
 
   public SyncOptions withProgressListener(Consumer<SyncProgress> listener) {
-    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, snapshotNanos, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, earliestNanos, isCancelled);
   }
 
-  public SyncOptions withSnapshotAt(long nanos) {
+  public SyncOptions withEarliestTime(long nanos) {
     return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, progressListener, OptionalLong.of(nanos), isCancelled);
   }
 
   public SyncOptions withCancellation(BooleanSupplier condition) {
     return new SyncOptions(
-        workClass, minPlacementEpoch, comparesLeaves, progressListener, snapshotNanos, condition);
+        workClass, minPlacementEpoch, comparesLeaves, progressListener, earliestNanos, condition);
   }
 }

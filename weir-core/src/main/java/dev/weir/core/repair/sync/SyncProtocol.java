@@ -35,13 +35,13 @@ final class SyncProtocol {
       long watermarkMs,
       long completeTimeMs) {}
 
-  /** Asks for the leaves, or for the buckets from {@code fromMs}. */
+  /** Asks for the leaves, or for the buckets from {@code fromMs} as of up to {@code maxAgeMs} ago. */
   record DescribeRequest(
       int partitionIndex,
       WorkClass workClass,
       long minPlacementEpoch,
       ScanRange.Dimension dimension,
-      long fromMs) {}
+      long fromMs, long maxAgeMs) {}
 
   /** Identifies a point in the overwrite log of one tree object. */
   record OverwriteMark(long treeId, long sequence) {}
@@ -154,7 +154,7 @@ final class SyncProtocol {
                 output.writeByte(request.workClass().ordinal());
                 output.writeLong(request.minPlacementEpoch());
                 output.writeByte(request.dimension().ordinal());
-                output.writeLong(request.fromMs());
+                output.writeLong(request.fromMs()).writeLong(request.maxAgeMs());
               },
               input ->
                   new DescribeRequest(
@@ -162,7 +162,7 @@ final class SyncProtocol {
                       Wire.readEnum(input, WORK_CLASSES),
                       input.readLong(),
                       Wire.readEnum(input, DIMENSIONS),
-                      input.readLong())),
+                      input.readLong(), input.readLong())),
           Codec.of(SyncProtocol::writeDescription, SyncProtocol::readDescription));
 
   static final RpcMethod<ScanRequest, ScanPage> SCAN =

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -28,16 +29,7 @@ import java.util.function.BiConsumer;
  * source keeps no time index below its watermark.
  */
 final class SyncRun {
-  /**
-   * What a sync must cover.
-   *
-   * @param session the session that requested {@code description}
-   * @param buckets those of its buckets that this node may lack
-   */
-  record Snapshot(SyncSession session, Description description, List<BucketDigest> buckets) {}
-
   private static final int MAX_TIME_PASS_COUNT = 4;
-  private static final int MAX_SMALL_KEY_COUNT = 4 * ScanRange.MAX_PAGE_KEY_COUNT;
 
   private final SyncSession session;
   private final EntryFetcher fetcher;
@@ -51,55 +43,31 @@ final class SyncRun {
     this.partitionIndex = session.partitionIndex;
   }
 
-  /** Describes the source for a later run, and keeps only the buckets that differ now. */
-  CompletableFuture<Snapshot> takeSnapshot() {
-    return describeSource()
-        .thenCompose(
-            description ->
-                findMissingBuckets(description.buckets())
-                    .thenApply(
-                        differences ->
-                            new Snapshot(
-                                session,
-                                description,
-                                differences.stream().map(BucketDifference::remote).toList())));
-  }
-
-  /** Returns whether a sync to {@code snapshot} lists only a few pages. */
-  boolean isSmall(Snapshot snapshot) {
-    return !isBehindWatermark(snapshot.description().state())
-        && snapshot.buckets().stream().mapToLong(BucketDigest::versionCount).sum() <= MAX_SMALL_KEY_COUNT;
-  }
-
   CompletableFuture<SyncResult> runSync() {
     return describeSource()
         .thenCompose(
-            description -> runSync(new Snapshot(session, description, description.buckets())));
-  }
-
-  CompletableFuture<SyncResult> runSync(Snapshot snapshot) {
-    Description description = snapshot.description();
-    SourceState source = description.state();
-    snapshot.session().checkLocalState();
-    session.checkSourceState(source);
-    if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
-      context.store().prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
-    }
-    return checkForOldWrites(source)
-        .thenCompose(
-            result ->
-                session.options.comparesLeaves()
-                    ? runHashPass(description)
-                    : runTimePass(description, snapshot.buckets(), 1))
-        .thenCompose(result -> syncStore(description))
-        .thenApply(
-            result -> {
-              session.checkLocalState();
-              if (isBehindWatermark(source) || !context.partitions().isHeld(source.completeTimeMs())) {
-              context.partitions().raiseCompleteTime(partitionIndex, source.completeTimeMs());
+            description -> {
+              SourceState source = description.state();
+              if (description.keyCount() > 2 * context.store().getKeyCount(partitionIndex)) {
+                context
+                    .store()
+                    .prepareFill(partitionIndex, description.keyCount(), source.watermarkMs());
               }
-              context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
-              return createResult(source, snapshot.session());
+              return checkForOldWrites(source)
+                  .thenCompose(result -> runPasses(description))
+                  .thenCompose(result -> syncStore(description))
+                  .thenApply(
+                      result -> {
+                        session.checkLocalState();
+                        if (isBehindWatermark(source)
+                            || !context.partitions().isHeld(source.completeTimeMs())) {
+                          context
+                              .partitions()
+                              .raiseCompleteTime(partitionIndex, source.completeTimeMs());
+                        }
+                        context.partitions().raiseWatermark(partitionIndex, source.watermarkMs());
+                        return createResult(source);
+                      });
             });
   }
 
@@ -128,7 +96,7 @@ final class SyncRun {
                       result ->
                           session.finishPass(
                               description.buckets().isEmpty() ? null : OverwriteQuery.of(description.mark(), List.of())))
-                  .thenApply(response -> createResult(description.state(), session));
+                  .thenApply(response -> createResult(description.state()));
             });
   }
 
@@ -139,14 +107,16 @@ final class SyncRun {
         : Long.compare(first.startMs(), second.startMs());
   }
 
-  private static SyncResult createResult(SourceState source, SyncSession describer) {
+  private SyncResult createResult(SourceState source) {
     return new SyncResult(
-        source.caughtUp(), source.copyLost(), source.placementEpoch(), describer.startNanos);
+        source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
   }
 
   private CompletableFuture<Description> describeSource() {
+    long earliestNanos = session.options.earliestNanos().orElse(session.startNanos);
     return session.describeSource(
-        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME);
+        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME,
+        TimeUnit.NANOSECONDS.toMillis(session.startNanos - earliestNanos));
   }
 
   /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
@@ -168,9 +138,13 @@ final class SyncRun {
             });
   }
 
-  /** {@code buckets} are those of {@code description} that may differ. */
-  private CompletableFuture<Void> runTimePass(
-      Description description, List<BucketDigest> buckets, int passNumber) {
+  private CompletableFuture<Void> runPasses(Description description) {
+    return session.options.comparesLeaves()
+        ? runHashPass(description)
+        : runTimePass(description, 1);
+  }
+
+  private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
     if (isBehindWatermark(description.state())) {
       return runHashPass();
     }
@@ -178,14 +152,14 @@ final class SyncRun {
       return session.finishPass().thenApply(response -> null);
     }
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
-    return findMissingBuckets(buckets)
+    return session
+        .readLocalTree(tree -> tree.findDifferences(description.buckets()))
+        .thenApply(this::dropOverwriteDifferences)
         .thenCompose(
             differences ->
                 session
                     .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
-                    .thenCompose(
-                        result ->
-                            session.finishPass(OverwriteQuery.of(description.mark(), differences)))
+                    .thenCompose(result -> session.finishPass(OverwriteQuery.of(description.mark(), differences)))
                     .thenApply(
                         response ->
                             differences.isEmpty()
@@ -201,7 +175,7 @@ final class SyncRun {
                   ? runHashPass()
                   : session
                       .describeSource(Dimension.WRITE_TIME)
-                      .thenCompose(next -> runTimePass(next, next.buckets(), passNumber + 1));
+                      .thenCompose(next -> runTimePass(next, passNumber + 1));
             });
   }
 
@@ -209,17 +183,10 @@ final class SyncRun {
    * Equal additions prove that this node once held each state of the source's bucket. It still
    * holds it or a successor, unless it has lost or handed off data of the partition.
    */
-  private CompletableFuture<List<BucketDifference>> findMissingBuckets(List<BucketDigest> buckets) {
-    if (buckets.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return session
-        .readLocalTree(tree -> tree.findDifferences(buckets))
-        .thenApply(
-            differences ->
-                context.partitions().mayHaveDroppedKeys(partitionIndex)
-                    ? differences
-                    : differences.stream().filter(each -> !each.hasEqualAdditions()).toList());
+  private List<BucketDifference> dropOverwriteDifferences(List<BucketDifference> differences) {
+    return context.partitions().mayHaveDroppedKeys(partitionIndex)
+        ? differences
+        : differences.stream().filter(difference -> !difference.hasEqualAdditions()).toList();
   }
 
   private CompletableFuture<Void> fetchOverwrittenKeys(List<Key> keys) {

@@ -114,6 +114,10 @@ final class SyncSession {
   }
 
   CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
+    return describeSource(dimension, 0);
+  }
+
+  CompletableFuture<Description> describeSource(ScanRange.Dimension dimension, long maxAgeMs) {
     checkLocalState();
     var request =
         new DescribeRequest(
@@ -121,7 +125,7 @@ final class SyncSession {
             options.workClass(),
             options.minPlacementEpoch(),
             dimension,
-            getLocalWatermarkMs());
+            getLocalWatermarkMs(), maxAgeMs);
     return target
         .source()
         .callMethod(SyncProtocol.DESCRIBE, request)

@@ -44,6 +44,7 @@ public final class SyncSource {
   private final RepairContext context;
   private final Store store;
   private final OrphanCheck orphanCheck;
+  private final StartDescriptions startDescriptions;
   private final IntPredicate isCaughtUp;
   private final IntPredicate isCopyLost;
   private final IntPredicate isSynced;
@@ -56,6 +57,7 @@ public final class SyncSource {
       IntPredicate isSynced) {
     this.context = context;
     this.orphanCheck = orphanCheck;
+    this.startDescriptions = new StartDescriptions(context);
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
     this.isCopyLost = isCopyLost;
@@ -63,6 +65,7 @@ public final class SyncSource {
   }
 
   public void start() {
+    startDescriptions.start(index -> describeCopy(index, ScanRange.Dimension.WRITE_TIME, 0));
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
     rpc.registerQuery(
@@ -98,29 +101,36 @@ public final class SyncSource {
     return submitStep(
         request.workClass(),
         0,
-        () -> {
-          SourceState state = getState(partitionIndex);
-          return store
-              .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
-              .thenApply(
-                  snapshot ->
-                      new Description(
-                          state,
-                          new OverwriteMark(
-                              context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
-                              snapshot.overwriteSequence()),
-                          store.getKeyCount(partitionIndex),
-                          snapshot.buckets(),
-                          snapshot.leaves()));
-        });
+        () ->
+            describeCopy(partitionIndex, request.dimension(), request.fromMs())
+                .thenApply(
+                    current ->
+                        startDescriptions.selectDescription(partitionIndex, request.maxAgeMs(), current)));
+  }
+
+  private CompletableFuture<Description> describeCopy(
+      int partitionIndex, ScanRange.Dimension dimension, long fromMs) {
+    SourceState state = getState(partitionIndex);
+    return store
+        .readTree(partitionIndex, tree -> takeSnapshot(tree, dimension, Math.max(fromMs, state.watermarkMs())))
+        .thenApply(
+            snapshot ->
+                new Description(
+                    state,
+                    new OverwriteMark(
+                        context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
+                        snapshot.overwriteSequence()),
+                    store.getKeyCount(partitionIndex),
+                    snapshot.buckets(),
+                    snapshot.leaves()));
   }
 
   private static TreeSnapshot takeSnapshot(
-      HashTree tree, DescribeRequest request, long watermarkMs) {
-    if (request.dimension() == ScanRange.Dimension.KEY_HASH) {
+      HashTree tree, ScanRange.Dimension dimension, long fromMs) {
+    if (dimension == ScanRange.Dimension.KEY_HASH) {
       return new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves());
     }
-    List<BucketDigest> buckets = tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0);
+    List<BucketDigest> buckets = tree.listBuckets(fromMs, 0);
     long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
     return new TreeSnapshot(tree, overwriteSequence, buckets, new long[0]);
   }
