@@ -131,7 +131,8 @@ final class DirectRouter {
 
   /** Returns whether the node is likely to vote in time. */
   private boolean isReliable(Connection connection, long nowNanos) {
-    return connection.isStoringCopies && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
+    return connection.isStoringCopies
+        && connection.getUnreadAgeNanos(nowNanos) < getHedgeDelayNanos();
   }
 
   /**
@@ -214,7 +215,9 @@ final class DirectRouter {
   }
 
   private IdentityHashMap<Node[], Long> getSuspensions(Operation<?> operation) {
-    return operation.command instanceof WriteCommand ? writeSuspensionEndNanos : readSuspensionEndNanos;
+    return operation.command instanceof WriteCommand
+        ? writeSuspensionEndNanos
+        : readSuspensionEndNanos;
   }
 
   void runTick(long nowNanos) {
@@ -229,7 +232,8 @@ final class DirectRouter {
     endSuspensions(readSuspensionEndNanos, nowNanos);
   }
 
-  private static void endSuspensions(IdentityHashMap<Node[], Long> suspensionEndNanos, long nowNanos) {
+  private static void endSuspensions(
+      IdentityHashMap<Node[], Long> suspensionEndNanos, long nowNanos) {
     if (!suspensionEndNanos.isEmpty()) {
       suspensionEndNanos.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     }

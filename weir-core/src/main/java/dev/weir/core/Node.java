@@ -88,7 +88,7 @@ public final class Node {
             repair.getPartitionSync()::isRecoveringWithoutFailures,
             () ->
                 !repair.getPartitionSync().hasRecentInterruption()
-                    && (repair.getCatchUp().isCatchingUp() || repair.isFarBehind()));
+                    && repair.getCatchUp().isCatchingUp());
     replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);

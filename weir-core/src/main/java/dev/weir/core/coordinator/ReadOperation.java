@@ -393,7 +393,8 @@ final class ReadOperation extends Operation<ReadResult> {
   private void sendRead(Peer peer, long nowNanos) {
     Attempt attempt = addAttempt(peer);
     var read =
-        new ReplicaProtocol.Read(attempt.requestId, placement.partitionIndex(), key, maxValueBytes, allowsStale);
+        new ReplicaProtocol.Read(
+            attempt.requestId, placement.partitionIndex(), key, maxValueBytes, allowsStale);
     dispatcher.sendAttempt(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
   }
 }

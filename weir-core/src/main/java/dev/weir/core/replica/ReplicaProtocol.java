@@ -97,7 +97,8 @@ public final class ReplicaProtocol {
    * Larger values than {@code maxValueBytes} in total are not sent. A copy that is not caught up is
    * read only if the request {@code allowsStale}.
    */
-  public record Read(long requestId, int partitionIndex, Key key, long maxValueBytes, boolean allowsStale) {
+  public record Read(
+      long requestId, int partitionIndex, Key key, long maxValueBytes, boolean allowsStale) {
     private void encode(ByteBuf output) {
       Key.CODEC.encode(key, output.writeLong(requestId).writeShort(partitionIndex));
       Wire.writeVarLong(output, maxValueBytes);
@@ -109,7 +110,8 @@ public final class ReplicaProtocol {
           input.readLong(),
           input.readUnsignedShort(),
           Key.CODEC.decode(input),
-          Wire.readVarLong(input), input.readBoolean());
+          Wire.readVarLong(input),
+          input.readBoolean());
     }
   }
 

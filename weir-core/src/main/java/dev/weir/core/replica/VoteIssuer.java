@@ -45,8 +45,8 @@ public final class VoteIssuer {
   }
 
   /**
-   * As {@link #getVote}, for a write that the client has also sent to {@code fallbackHash}. The vote
-   * is provisional while the copy is not caught up.
+   * As {@link #getVote}, for a write that the client has also sent to {@code fallbackHash}. The
+   * vote is provisional while the copy is not caught up.
    */
   public long getWriteVote(int partitionIndex, long fallbackHash) {
     long vote = getVote(partitionIndex);

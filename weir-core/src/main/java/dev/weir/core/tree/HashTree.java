@@ -80,7 +80,7 @@ public final class HashTree {
     }
     leaves[leafIndex] += computeMarkerTerm(key, newState) - computeMarkerTerm(key, oldState);
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
-      overwriteLog.recordOverwrite(key, oldVersions);
+      overwriteLog.recordOverwrite(key);
     }
   }
 

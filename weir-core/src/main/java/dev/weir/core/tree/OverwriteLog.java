@@ -1,7 +1,6 @@
 package dev.weir.core.tree;
 
 import dev.weir.core.version.Key;
-import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,10 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class OverwriteLog {
   static final int CAPACITY = 4096;
 
-  /** The range of the timestamps that {@code key} had before an overwrite, inclusive. */
-  private record Overwrite(Key key, long firstMs, long lastMs) {}
-
-  private Overwrite @Nullable [] overwrites;
+  private Key @Nullable [] keys;
   private long sequence;
   private long firstSequence;
   private long stopSequence;
@@ -29,8 +25,8 @@ public final class OverwriteLog {
 
   /** Returns the argument for {@link #finishRecording}. */
   public long startRecording() {
-    if (overwrites == null) {
-      overwrites = new Overwrite[CAPACITY];
+    if (keys == null) {
+      keys = new Key[CAPACITY];
       firstSequence = sequence;
       readerCount = 0;
     }
@@ -39,38 +35,26 @@ public final class OverwriteLog {
     return sequence;
   }
 
-  /**
-   * Returns the distinct keys overwritten since {@code startSequence} that may have had a version
-   * from {@code fromMs} to {@code toMs}, exclusive, or null on overflow.
-   */
-  public @Nullable List<Key> finishRecording(long startSequence, long fromMs, long toMs) {
-    if (overwrites == null || startSequence < firstSequence || sequence - startSequence > CAPACITY) {
+  /** Returns the distinct keys overwritten since {@code startSequence}, or null on overflow. */
+  public @Nullable List<Key> finishRecording(long startSequence) {
+    if (keys == null || startSequence < firstSequence || sequence - startSequence > CAPACITY) {
       return null;
     }
     Set<Key> distinctKeys = new LinkedHashSet<>();
     for (long i = startSequence; i < sequence; i++) {
-      Overwrite overwrite = overwrites[(int) (i % CAPACITY)];
-      if (overwrite.firstMs() < toMs && overwrite.lastMs() >= fromMs) {
-        distinctKeys.add(overwrite.key());
-      }
+      distinctKeys.add(keys[(int) (i % CAPACITY)]);
     }
     if (--readerCount == 0) {
-      overwrites = null;
+      keys = null;
     }
     return new ArrayList<>(distinctKeys);
   }
 
-  void recordOverwrite(Key key, List<Version> oldVersions) {
+  void recordOverwrite(Key key) {
     if (sequence >= stopSequence) {
-      overwrites = null;
-    } else if (overwrites != null) {
-      long firstMs = Long.MAX_VALUE;
-      long lastMs = Long.MIN_VALUE;
-      for (Version version : oldVersions) {
-        firstMs = Math.min(firstMs, version.timestampMs());
-        lastMs = Math.max(lastMs, version.timestampMs());
-      }
-      overwrites[(int) (sequence % CAPACITY)] = new Overwrite(key, firstMs, lastMs);
+      keys = null;
+    } else if (keys != null) {
+      keys[(int) (sequence % CAPACITY)] = key;
     }
     sequence++;
   }

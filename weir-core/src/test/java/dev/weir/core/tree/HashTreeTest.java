@@ -25,9 +25,6 @@ class HashTreeTest {
   private static final long YEAR_MS = 365L * 86_400_000;
   private static final Key KEY = Key.of("key");
 
-  private static final List<Version> OLD_VERSIONS =
-      createWrite("writer", 1, NOW_MS, VersionVector.EMPTY).versions();
-
   private record Write(Key key, KeyState delta) {}
 
   @Property(tries = 30, seed = "1")
@@ -118,44 +115,28 @@ class HashTreeTest {
   @Test
   void overwriteLogListsKeysUntilItOverflows() {
     var log = new OverwriteLog();
-    log.recordOverwrite(Key.of("earlier"), OLD_VERSIONS);
+    log.recordOverwrite(Key.of("earlier"));
     long startSequence = log.startRecording();
     for (int i = 0; i < OverwriteLog.CAPACITY; i++) {
-      log.recordOverwrite(KEY, OLD_VERSIONS);
+      log.recordOverwrite(KEY);
     }
 
     long laterSequence = log.startRecording();
-    assertThat(log.finishRecording(startSequence, 0, Long.MAX_VALUE)).containsExactly(KEY);
-    log.recordOverwrite(Key.of("later"), OLD_VERSIONS);
-    assertThat(log.finishRecording(startSequence, 0, Long.MAX_VALUE)).isNull();
-    assertThat(log.finishRecording(laterSequence, 0, Long.MAX_VALUE)).containsExactly(Key.of("later"));
-  }
-
-  @Test
-  void overwriteLogListsOnlyKeysThatHadVersionInRange() {
-    var log = new OverwriteLog();
-    long startSequence = log.startRecording();
-    for (int offsetMs = -1; offsetMs <= 2; offsetMs++) {
-      log.recordOverwrite(
-          Key.of("key" + offsetMs),
-          createWrite("writer", 1, NOW_MS + offsetMs, VersionVector.EMPTY).versions());
-    }
-    KeyState older = createWrite("other", 1, NOW_MS - 9, VersionVector.EMPTY);
-    log.recordOverwrite(KEY, List.of(older.versions().get(0), OLD_VERSIONS.get(0)));
-
-    assertThat(log.finishRecording(startSequence, NOW_MS, NOW_MS + 2))
-        .containsExactly(Key.of("key0"), Key.of("key1"), KEY);
+    assertThat(log.finishRecording(startSequence)).containsExactly(KEY);
+    log.recordOverwrite(Key.of("later"));
+    assertThat(log.finishRecording(startSequence)).isNull();
+    assertThat(log.finishRecording(laterSequence)).containsExactly(Key.of("later"));
   }
 
   @Test
   void overwriteLogNeverReportsAcrossGapInRecording() {
     var log = new OverwriteLog();
     long startSequence = log.startRecording();
-    assertThat(log.finishRecording(startSequence, 0, Long.MAX_VALUE)).isEmpty();
-    log.recordOverwrite(KEY, OLD_VERSIONS);
+    assertThat(log.finishRecording(startSequence)).isEmpty();
+    log.recordOverwrite(KEY);
     log.startRecording();
 
-    assertThat(log.finishRecording(startSequence, 0, Long.MAX_VALUE)).isNull();
+    assertThat(log.finishRecording(startSequence)).isNull();
   }
 
   /** Returns overwrites and siblings over enough distinct times that buckets are merged. */

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * leaves all others to a coordinator. It does no I/O and reads no clock, so the client and the
  * simulator both run it.
  *
- * <p>A write may also go to one fallback. Its copy, like that of a replica with a provisional
- * vote, counts once two full votes are impossible or late.
+ * <p>A write may also go to one fallback. Its copy, like that of a replica with a provisional vote,
+ * counts once two full votes are impossible or late.
  *
  * <p>The caller records one reply or failure for each request, until the decision is final.
  *
@@ -130,7 +130,8 @@ public final class DirectQuorum<N, T> {
     }
     // Two full votes without a quorum are those of a read whose states differ.
     boolean hasProvisionalPair = hasTwoCopies && fullVoteCount < counted.size();
-    if ((isLate || !expectsQuorum) && (hasProvisionalPair || (receipt != Vote.NONE && hasApprovedReceipt()))) {
+    if ((isLate || !expectsQuorum)
+        && (hasProvisionalPair || (receipt != Vote.NONE && hasApprovedReceipt()))) {
       return Decision.HINTED;
     }
     boolean expectsHint =

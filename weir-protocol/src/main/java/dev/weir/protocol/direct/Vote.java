@@ -4,7 +4,8 @@ package dev.weir.protocol.direct;
  * What a node's reply to a direct request is worth, as one integer. The low 3 bits are the set of
  * the partition's replicas that are on this replica's host. The next bit approves the write's
  * fallback, and the one after it marks a <em>provisional</em> vote: that of a replica which is not
- * caught up, and so counts as a copy but for no quorum. The other bits identify the cluster and the placement epoch.
+ * caught up, and so counts as a copy but for no quorum. The other bits identify the cluster and the
+ * placement epoch.
  *
  * <p>A fallback's reply is a <em>receipt</em>, which has that bit and an empty set.
  */
@@ -57,6 +58,8 @@ public final class Vote {
 
   /** Returns whether a replica and a fallback that it approves hold the write. */
   public static boolean isHinted(long vote, long receipt) {
-    return (vote & HOST_BITS) != 0 && (vote & FALLBACK_BIT) != 0 && receipt == (vote & ~HOST_BITS & ~PROVISIONAL_BIT);
+    return (vote & HOST_BITS) != 0
+        && (vote & FALLBACK_BIT) != 0
+        && receipt == (vote & ~HOST_BITS & ~PROVISIONAL_BIT);
   }
 }

@@ -39,7 +39,8 @@ class DirectQuorumTest {
       long epoch, int hostMask, Decision expected) {
     assertThat(quorum.recordReply(0, createProvisionalReply(7, 1), 0)).isEqualTo(Decision.WAIT);
 
-    assertThat(quorum.recordReply(1, createProvisionalReply(epoch, hostMask), 0)).isEqualTo(expected);
+    assertThat(quorum.recordReply(1, createProvisionalReply(epoch, hostMask), 0))
+        .isEqualTo(expected);
   }
 
   @ParameterizedTest

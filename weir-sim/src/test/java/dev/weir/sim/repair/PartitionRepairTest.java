@@ -12,9 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import dev.weir.core.version.KeyState;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,65 +54,6 @@ class PartitionRepairTest {
     syncFromBothSources(Duration.ofSeconds(100));
 
     assertThat(getStatus(fixture.third).keysScanned()).isEqualTo(KEY_COUNT);
-  }
-
-  @Test
-  void firstSyncOvertakesEarlierPulls() {
-    startCluster(16);
-    List<CompletableFuture<SyncResult>> earlier =
-        IntStream.range(0, 15).mapToObj(index -> addGoal(index, fixture.first, RECOVERY)).toList();
-
-    waitForResult(addGoal(15, fixture.first, RECOVERY.withEarliestTime(getNanos())));
-
-    assertThat(earlier).filteredOn(CompletableFuture::isDone).hasSizeLessThan(8);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 0", "4000, 200"})
-  void firstSyncNeedsOnlyWhatSourceRecoveredAfterEarliestTime(long offsetMs, long laterKeyCount) {
-    long earliestNanos = restartSourceAndStoreLaterKeys() + offsetMs * 1_000_000;
-
-    waitForResult(addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos)));
-
-    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + laterKeyCount);
-  }
-
-  @Test
-  void firstSyncFetchesRecoveredKeysThatSourceHasOverwritten() {
-    long earliestNanos = restartSourceAndStoreLaterKeys();
-    KeyState overwrite = RepairFixture.createWrite("writer", 2, fixture.getNowMs());
-    fixture.storeState("key0", overwrite, fixture.first);
-    fixture.storeState("later0", overwrite, fixture.first);
-
-    waitForResult(addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos)));
-
-    assertThat(fixture.getValues(fixture.third, "key0")).containsExactly("writer:2");
-    assertThat(fixture.getValues(fixture.third, "later0")).isEmpty();
-  }
-
-  @Test
-  void firstSyncSatisfiesNoOtherGoal() {
-    long earliestNanos = restartSourceAndStoreLaterKeys();
-    addGoal(0, fixture.first, RECOVERY.withEarliestTime(earliestNanos));
-
-    waitForResult(addGoal(0, fixture.first, ROUTINE));
-
-    assertThat(getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT + 200);
-  }
-
-  /** Returns the time of the restart, on the third node's clock. */
-  private long restartSourceAndStoreLaterKeys() {
-    startCluster(1);
-    long restartNanos = getNanos();
-    fixture.first.crash();
-    fixture.first.start();
-    fixture.runSeconds(7);
-    fixture.storeKeys("later", 200, fixture.first);
-    return restartNanos;
-  }
-
-  private long getNanos() {
-    return fixture.third.getLoop().getNanos();
   }
 
   /** {@code timeout} covers all 32 syncs. */

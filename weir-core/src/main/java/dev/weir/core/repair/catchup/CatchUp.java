@@ -313,7 +313,6 @@ public final class CatchUp {
     SyncOptions options =
         SyncOptions.of(WorkClass.CATCH_UP)
             .withMinPlacementEpoch(attempt.placementEpoch)
-            .withEarliestTime(attempt.earliestStartNanos)
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
     return sync.syncFrom(partitionIndex, source, options)
         .thenApply(

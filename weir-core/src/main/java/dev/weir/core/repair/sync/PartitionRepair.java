@@ -173,7 +173,7 @@ final class PartitionRepair {
           context.getOtherReplicas(partitionIndex).stream().filter(context.isPeerUsable()).count();
       this.slotRequest =
           slots.createRequest(
-              goal.options().earliestNanos().isPresent(), (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos);
+              (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos);
     }
 
     boolean isRunning() {
@@ -209,9 +209,7 @@ final class PartitionRepair {
     private void startSession() {
       var started = new SyncSession(context, source, partitionIndex, goal.options());
       session = started;
-      // A first sync can cover less than the other goals need.
-      List<Pull> earlierPulls =
-          goal.options().earliestNanos().isPresent() ? List.of(this) : List.copyOf(pulls);
+      List<Pull> earlierPulls = List.copyOf(pulls);
       boolean wasSourceUsable = isSourceUsable();
       Futures.handleOutcome(
           context.loop(),

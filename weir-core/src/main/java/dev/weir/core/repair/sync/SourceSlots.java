@@ -18,14 +18,12 @@ final class SourceSlots {
   private static final int SLOT_COUNT = 4;
 
   /**
-   * A request for a slot. First syncs are served first, since their copies count for no quorum
-   * meanwhile. Then comes the partition with the fewest usable copies, and then the one that has been
-   * busy longest, so that partitions become complete one after another.
+   * A request for a slot. The partition with the fewest usable copies is served first, and then the
+   * one that has been busy longest, so that partitions become complete one after another.
    *
    * @param sequence unique, and increasing with the time of the request
    */
   record Request(
-      boolean isFirstSync,
       int usableCopyCount,
       long busySinceNanos,
       long sequence,
@@ -35,8 +33,7 @@ final class SourceSlots {
   private final EventLoop loop;
   private final TreeSet<Request> queued =
       new TreeSet<>(
-          Comparator.comparing((Request request) -> !request.isFirstSync())
-.thenComparingInt(Request::usableCopyCount)
+          Comparator.comparingInt(Request::usableCopyCount)
               .thenComparingLong(Request::busySinceNanos)
               .thenComparingLong(Request::sequence));
   private final Set<Request> granted = new HashSet<>();
@@ -47,8 +44,8 @@ final class SourceSlots {
   }
 
   Request createRequest(
-      boolean isFirstSync, int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos) {
-    return new Request(isFirstSync, usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos);
+      int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos) {
+    return new Request(usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos);
   }
 
   /** Returns the highest latency per page of the running pulls, or 0 without any. */

@@ -1,7 +1,6 @@
 package dev.weir.core.repair.sync;
 
 import dev.weir.core.scheduler.WorkClass;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -13,8 +12,6 @@ import java.util.function.Consumer;
  * @param comparesLeaves whether to compare by key hash, which also covers data below the watermark,
  *     at a higher cost than by write time
  * @param progressListener called after each page of keys has been compared and repaired
- * @param earliestNanos set for a first sync, which may cover the source as of any time from then
- *     on, instead of as of its own start
  * @param isCancelled polled before each page; true makes the sync fail
  */
 public record SyncOptions(
@@ -22,31 +19,26 @@ public record SyncOptions(
     long minPlacementEpoch,
     boolean comparesLeaves,
     Consumer<SyncProgress> progressListener,
-    OptionalLong earliestNanos,
     BooleanSupplier isCancelled) {
 
   public static SyncOptions of(WorkClass workClass) {
-    return new SyncOptions(workClass, 0, false, progress -> {}, OptionalLong.empty(), () -> false);
+    return new SyncOptions(workClass, 0, false, progress -> {}, () -> false);
   }
 
   public SyncOptions withMinPlacementEpoch(long epoch) {
-    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, earliestNanos, isCancelled);
+    return new SyncOptions(workClass, epoch, comparesLeaves, progressListener, isCancelled);
   }
 
   public SyncOptions withLeafComparison() {
-    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, earliestNanos, isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, true, progressListener, isCancelled);
   }
 
   public SyncOptions withProgressListener(Consumer<SyncProgress> listener) {
-    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, earliestNanos, isCancelled);
-  }
-
-  public SyncOptions withEarliestTime(long nanos) {
-    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, progressListener, OptionalLong.of(nanos), isCancelled);
+    return new SyncOptions(workClass, minPlacementEpoch, comparesLeaves, listener, isCancelled);
   }
 
   public SyncOptions withCancellation(BooleanSupplier condition) {
     return new SyncOptions(
-        workClass, minPlacementEpoch, comparesLeaves, progressListener, earliestNanos, condition);
+        workClass, minPlacementEpoch, comparesLeaves, progressListener, condition);
   }
 }

@@ -7,7 +7,6 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
-import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -35,13 +34,13 @@ final class SyncProtocol {
       long watermarkMs,
       long completeTimeMs) {}
 
-  /** Asks for the leaves, or for the buckets from {@code fromMs} as of up to {@code maxAgeMs} ago. */
+  /** Asks for the leaves, or for the buckets from {@code fromMs}. */
   record DescribeRequest(
       int partitionIndex,
       WorkClass workClass,
       long minPlacementEpoch,
       ScanRange.Dimension dimension,
-      long fromMs, long maxAgeMs) {}
+      long fromMs) {}
 
   /** Identifies a point in the overwrite log of one tree object. */
   record OverwriteMark(long treeId, long sequence) {}
@@ -67,21 +66,8 @@ final class SyncProtocol {
       long valuesBeforeMs,
       long valueCostBytes) {}
 
-  /** Selects the keys that, since {@code mark}, may have left a range of write times. */
-  record OverwriteQuery(OverwriteMark mark, long fromMs, long toMs) {
-    /** Covers the sorted {@code differences}. A key that has left any other bucket was equal. */
-    static OverwriteQuery of(OverwriteMark mark, List<BucketDifference> differences) {
-      return differences.isEmpty()
-          ? new OverwriteQuery(mark, 0, 0)
-          : new OverwriteQuery(
-              mark,
-              differences.get(0).remote().startMs(),
-              differences.get(differences.size() - 1).remote().endMs());
-    }
-  }
-
-  /** Ends a pass. */
-  record FinishRequest(int partitionIndex, @Nullable OverwriteQuery query) {}
+  /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
+  record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
 
   /** {@code overwrittenKeys} is null if the source no longer knows them all. */
   record FinishResponse(SourceState state, @Nullable List<Key> overwrittenKeys) {}
@@ -154,7 +140,7 @@ final class SyncProtocol {
                 output.writeByte(request.workClass().ordinal());
                 output.writeLong(request.minPlacementEpoch());
                 output.writeByte(request.dimension().ordinal());
-                output.writeLong(request.fromMs()).writeLong(request.maxAgeMs());
+                output.writeLong(request.fromMs());
               },
               input ->
                   new DescribeRequest(
@@ -162,7 +148,7 @@ final class SyncProtocol {
                       Wire.readEnum(input, WORK_CLASSES),
                       input.readLong(),
                       Wire.readEnum(input, DIMENSIONS),
-                      input.readLong(), input.readLong())),
+                      input.readLong())),
           Codec.of(SyncProtocol::writeDescription, SyncProtocol::readDescription));
 
   static final RpcMethod<ScanRequest, ScanPage> SCAN =
@@ -184,16 +170,15 @@ final class SyncProtocol {
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
-                OverwriteQuery query = request.query();
-                output.writeBoolean(query != null);
-                if (query != null) {
-                  MARK.encode(query.mark(), output);
-                  output.writeLong(query.fromMs()).writeLong(query.toMs());
+                OverwriteMark mark = request.mark();
+                output.writeBoolean(mark != null);
+                if (mark != null) {
+                  MARK.encode(mark, output);
                 }
               },
               input ->
                   new FinishRequest(
-                      Wire.readVarInt(input), input.readBoolean() ? new OverwriteQuery(MARK.decode(input), input.readLong(), input.readLong()) : null)),
+                      Wire.readVarInt(input), input.readBoolean() ? MARK.decode(input) : null)),
           Codec.of(
               (response, output) -> {
                 STATE.encode(response.state(), output);

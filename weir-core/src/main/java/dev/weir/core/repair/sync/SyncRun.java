@@ -3,7 +3,6 @@ package dev.weir.core.repair.sync;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
-import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
@@ -95,7 +93,7 @@ final class SyncRun {
                   .thenCompose(
                       result ->
                           session.finishPass(
-                              description.buckets().isEmpty() ? null : OverwriteQuery.of(description.mark(), List.of())))
+                              description.buckets().isEmpty() ? null : description.mark()))
                   .thenApply(response -> createResult(description.state()));
             });
   }
@@ -113,10 +111,8 @@ final class SyncRun {
   }
 
   private CompletableFuture<Description> describeSource() {
-    long earliestNanos = session.options.earliestNanos().orElse(session.startNanos);
     return session.describeSource(
-        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME,
-        TimeUnit.NANOSECONDS.toMillis(session.startNanos - earliestNanos));
+        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME);
   }
 
   /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
@@ -149,7 +145,7 @@ final class SyncRun {
       return runHashPass();
     }
     if (description.buckets().isEmpty()) {
-      return session.finishPass().thenApply(response -> null);
+      return session.finishPass(null).thenApply(response -> null);
     }
     long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
     return session
@@ -159,7 +155,7 @@ final class SyncRun {
             differences ->
                 session
                     .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
-                    .thenCompose(result -> session.finishPass(OverwriteQuery.of(description.mark(), differences)))
+                    .thenCompose(result -> session.finishPass(description.mark()))
                     .thenApply(
                         response ->
                             differences.isEmpty()
@@ -198,7 +194,7 @@ final class SyncRun {
             EntryFetcher.splitIntoPages(keys),
             2,
             page -> session.runPage(() -> fetchKeys(page)))
-        .thenCompose(result -> session.finishPass())
+        .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }
 
@@ -226,7 +222,7 @@ final class SyncRun {
     return session
         .findSourceRanges(description)
         .thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
-        .thenCompose(result -> session.finishPass())
+        .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }
 

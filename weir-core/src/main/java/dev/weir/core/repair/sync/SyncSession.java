@@ -5,7 +5,7 @@ import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
-import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
+import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
@@ -114,10 +114,6 @@ final class SyncSession {
   }
 
   CompletableFuture<Description> describeSource(ScanRange.Dimension dimension) {
-    return describeSource(dimension, 0);
-  }
-
-  CompletableFuture<Description> describeSource(ScanRange.Dimension dimension, long maxAgeMs) {
     checkLocalState();
     var request =
         new DescribeRequest(
@@ -125,7 +121,7 @@ final class SyncSession {
             options.workClass(),
             options.minPlacementEpoch(),
             dimension,
-            getLocalWatermarkMs(), maxAgeMs);
+            getLocalWatermarkMs());
     return target
         .source()
         .callMethod(SyncProtocol.DESCRIBE, request)
@@ -137,15 +133,10 @@ final class SyncSession {
   }
 
   /** Confirms that the source was intact throughout the requests so far. */
-  CompletableFuture<FinishResponse> finishPass() {
-    return finishPass(null);
-  }
-
-  /** Also lists the overwrites of {@code query}. */
-  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteQuery query) {
+  CompletableFuture<FinishResponse> finishPass(@Nullable OverwriteMark mark) {
     return target
         .source()
-        .callMethod(SyncProtocol.FINISH, new FinishRequest(partitionIndex, query))
+        .callMethod(SyncProtocol.FINISH, new FinishRequest(partitionIndex, mark))
         .thenApply(
             response -> {
               checkSourceState(response.state());

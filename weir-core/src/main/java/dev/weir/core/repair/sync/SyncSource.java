@@ -9,7 +9,6 @@ import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
-import dev.weir.core.repair.sync.SyncProtocol.OverwriteQuery;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
@@ -44,7 +43,6 @@ public final class SyncSource {
   private final RepairContext context;
   private final Store store;
   private final OrphanCheck orphanCheck;
-  private final StartDescriptions startDescriptions;
   private final IntPredicate isCaughtUp;
   private final IntPredicate isCopyLost;
   private final IntPredicate isSynced;
@@ -57,7 +55,6 @@ public final class SyncSource {
       IntPredicate isSynced) {
     this.context = context;
     this.orphanCheck = orphanCheck;
-    this.startDescriptions = new StartDescriptions(context);
     this.store = context.store();
     this.isCaughtUp = isCaughtUp;
     this.isCopyLost = isCopyLost;
@@ -65,7 +62,6 @@ public final class SyncSource {
   }
 
   public void start() {
-    startDescriptions.start(index -> describeCopy(index, ScanRange.Dimension.WRITE_TIME, 0));
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
     rpc.registerQuery(
@@ -101,36 +97,29 @@ public final class SyncSource {
     return submitStep(
         request.workClass(),
         0,
-        () ->
-            describeCopy(partitionIndex, request.dimension(), request.fromMs())
-                .thenApply(
-                    current ->
-                        startDescriptions.selectDescription(partitionIndex, request.maxAgeMs(), current)));
-  }
-
-  private CompletableFuture<Description> describeCopy(
-      int partitionIndex, ScanRange.Dimension dimension, long fromMs) {
-    SourceState state = getState(partitionIndex);
-    return store
-        .readTree(partitionIndex, tree -> takeSnapshot(tree, dimension, Math.max(fromMs, state.watermarkMs())))
-        .thenApply(
-            snapshot ->
-                new Description(
-                    state,
-                    new OverwriteMark(
-                        context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
-                        snapshot.overwriteSequence()),
-                    store.getKeyCount(partitionIndex),
-                    snapshot.buckets(),
-                    snapshot.leaves()));
+        () -> {
+          SourceState state = getState(partitionIndex);
+          return store
+              .readTree(partitionIndex, tree -> takeSnapshot(tree, request, state.watermarkMs()))
+              .thenApply(
+                  snapshot ->
+                      new Description(
+                          state,
+                          new OverwriteMark(
+                              context.partitions().getTreeId(partitionIndex, snapshot.liveTree()),
+                              snapshot.overwriteSequence()),
+                          store.getKeyCount(partitionIndex),
+                          snapshot.buckets(),
+                          snapshot.leaves()));
+        });
   }
 
   private static TreeSnapshot takeSnapshot(
-      HashTree tree, ScanRange.Dimension dimension, long fromMs) {
-    if (dimension == ScanRange.Dimension.KEY_HASH) {
+      HashTree tree, DescribeRequest request, long watermarkMs) {
+    if (request.dimension() == ScanRange.Dimension.KEY_HASH) {
       return new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves());
     }
-    List<BucketDigest> buckets = tree.listBuckets(fromMs, 0);
+    List<BucketDigest> buckets = tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0);
     long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
     return new TreeSnapshot(tree, overwriteSequence, buckets, new long[0]);
   }
@@ -185,20 +174,20 @@ public final class SyncSource {
   /** Bypasses the scheduler, because a queue would let the overwrite log overflow. */
   private CompletableFuture<FinishResponse> finishPass(FinishRequest request) {
     int partitionIndex = request.partitionIndex();
-    OverwriteQuery query = request.query();
-    if (query == null) {
+    OverwriteMark mark = request.mark();
+    if (mark == null) {
       return CompletableFuture.completedFuture(
           new FinishResponse(getState(partitionIndex), List.of()));
     }
     return store
         .readTree(
             partitionIndex,
-            tree -> new Overwrites(tree, tree.getOverwriteLog().finishRecording(query.mark().sequence(), query.fromMs(), query.toMs())))
+            tree -> new Overwrites(tree, tree.getOverwriteLog().finishRecording(mark.sequence())))
         .thenApply(
             overwrites -> {
               long treeId = context.partitions().getTreeId(partitionIndex, overwrites.liveTree());
               return new FinishResponse(
-                  getState(partitionIndex), treeId == query.mark().treeId() ? overwrites.keys() : null);
+                  getState(partitionIndex), treeId == mark.treeId() ? overwrites.keys() : null);
             });
   }
 

@@ -29,7 +29,7 @@ final class VerifyRun {
     return session
         .describeSource(ScanRange.Dimension.KEY_HASH)
         .thenCompose(description -> session.scanSourceByLeaves(description, this::collectSuspects))
-        .thenCompose(result -> session.finishPass())
+        .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
   }
 
