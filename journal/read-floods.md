@@ -45,3 +45,34 @@ Wrong guesses, in order:
 4. The client was short of CPU. Cores of its own changed nothing.
 
 The cost: where writes always take 80 ms, a node's ordered connections share 128 running reads, beyond 16 each. That case was not measured.
+
+## When the disk is the limit
+
+Pipelined reads of cold keys sometimes got `UNAVAILABLE` in a cluster without faults. To reproduce that, `tools/disk-delay` added a delay to every disk read of four
+small nodes with 60,000 keys. Sixteen ordered connections each sent 400 `KV.GET` or a `KV.MGET` of 1,000 keys at a time, for 5 s. The table has successful reads per second and
+the failed share, from one run each on a machine with a load average of 17 to 80. Each row includes the changes above it.
+
+| Build | `KV.GET`, 2 ms | `KV.MGET`, 2 ms | `KV.GET`, 8 ms | `KV.MGET`, 8 ms | `KV.GET`, 2 ms, one node empty |
+|---|---|---|---|---|---|
+| Before | 1,154; 67% | 141; 98% | 4; 99.9% | 3; 100% | 15; 99.6% |
+| The backlog limit follows read latency; a retry keeps slow replies | 2,250; 0 | 1,024; 78% | 66; 98% | 35; 99% | 43; 99% |
+| Values have their own threads; `DiskReadQueue` | 2,730; 11% | 2,655; 27% | 728; 77% | 695; 75% | 2,623; 13% |
+| Replicas report progress | 1,561; 0 | 1,880; 0 | 650; 50% | 652; 83% | 1,427; 31% |
+| The limit grows slowly above 50 ms | 2,070; 0 | 1,875; 0 | 647; 75% | 573; 0 | 1,691; 0 |
+FINAL
+
+It was a congestion collapse with four causes.
+
+1. Only the latency of writes limited the running reads, so a node with fast syncs queued seconds of disk reads.
+2. A replica served up to 32,768 queued reads in order, long after their deadlines. One overload spoiled the following minute.
+3. A coordinator took a replica that had not answered it for 100 ms for stalled, and lifted the backpressure. That happened behind a burst of lookups, which shared a queue with
+   the values of earlier reads, and behind the reads of other coordinators. My first guess was that the limit alone would be enough; this feedback defeated it.
+4. If one replica failed or was catching up, each new round discarded the pending requests to the other two and sent them again.
+
+Not built: a limit on running reads inside the store's event loop, which would tie their rate to the length of a loop pass. A stall time that follows the coordinator's own read latency would
+not help a coordinator that has had no reply yet.
+
+## A range read behind a slow write
+
+`RangeCommandTest` once got `OVERLOADED` on a busy machine. A pipelined command's deadline starts with the last write that it waited for, and a range read could queue only during the first half
+of its timeout, so after a sync of 750 ms it could not queue at all. That cause is inferred. It now queues for half of its remaining time.

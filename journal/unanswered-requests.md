@@ -17,3 +17,9 @@ A paused node is allowed to be silent. The client already sends `PING` on a sile
 A node whose event loop hangs looks like a paused one. The demo and the fault tests therefore declare the nodes that they pause, and every other node counts as running.
 
 In a demo in which one node was stopped from outside for 2.6 s, hedges kept the slowest result at 416 ms, which the earlier check accepted. The promise now failed for the 2 requests that the node had not answered.
+
+## Early `UNAVAILABLE` in the triple fault
+
+About 10 of 2.4 million writes got `UNAVAILABLE` long before their deadline, and the generator kept no error text. It now logs the first message of each kind. Two local runs with 95,000 writes to shared keys
+during a fault had no error, so the guess of a refusal that was not final stayed unconfirmed for that build. On later builds, every sampled message on 12 machines was a superseded write to a shared key whose other
+attempt had not been answered. The client reported an unknown outcome at the first `SUPERSEDED`. It now waits for the other attempts, and reports `SUPERSEDED` if they are refused too.

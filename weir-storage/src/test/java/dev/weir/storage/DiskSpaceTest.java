@@ -74,6 +74,16 @@ class DiskSpaceTest extends StoreTestBase {
     assertThat(isAccepted(2, DELETE, Origin.REPAIR)).isTrue();
   }
 
+  @Test
+  void keepsRoomForDeletesFromProcessThatTakesEveryFreeByte() {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    for (int attempt = 0; attempt < 20; attempt++) {
+      measureDisk(1);
+      fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    }
+    waitUntil(() -> isAccepted(0, DELETE, Origin.CLIENT));
+  }
+
   private void measureDisk(int measurementCount) {
     for (int i = 0; i < measurementCount; i++) {
       fixture.loop.call(fixture.store.diskSpace::awaitMeasurement);
@@ -81,11 +91,12 @@ class DiskSpaceTest extends StoreTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"CLIENT, 20", "HINT, 20", "REPAIR, 20", "HINT, 1", "REPAIR, 2"})
+  @CsvSource({"HINT, 1", "REPAIR, 2"})
   void acceptsDeleteTwoMeasurementsAfterAnotherProcessStopsTakingEveryFreeByte(
       Origin origin, int fillCount) {
     fixture.writeKeys(0, 1000, number -> PUT);
-    // A spare segment that is still being written would overfill the volume.
+    // The volume cannot fail a checkpoint, or a spare segment that is already being written.
+    CompletableFuture<Void> release = blockThreads(fixture.store.resources.checkpointThread);
     var threadBarrier = new Phaser(2);
     IoExecutor fileThreads = fixture.store.resources.fileThread;
     fixture.loop.call(
@@ -100,7 +111,9 @@ class DiskSpaceTest extends StoreTestBase {
     }
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     measureDisk(2);
-    assertThat(isAccepted(0, DELETE, origin)).isTrue();
+    boolean isAccepted = isAccepted(0, DELETE, origin);
+    release.complete(null);
+    assertThat(isAccepted).isTrue();
   }
 
   @Test
