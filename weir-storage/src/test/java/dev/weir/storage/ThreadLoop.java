@@ -18,6 +18,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
+  /** A timer that is set meanwhile never fires. */
+  volatile boolean dropsTimers;
+
+  volatile long passIntervalNanos;
+
   ThreadLoop() {
     thread.setRemoveOnCancelPolicy(true);
   }
@@ -71,6 +76,9 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
+    if (dropsTimers && delayNanos > 0) {
+      return () -> {};
+    }
     Runnable guarded =
         () -> {
           try {
@@ -81,6 +89,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
         };
     var future = thread.schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getPassIntervalNanos() {
+    return passIntervalNanos;
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,32 @@ class WritePathTest extends StoreTestBase {
     fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, entries));
     emptyCaches();
     assertThat(fixture.countFilterMatches(0, 500)).isEqualTo(500);
+  }
+
+  @Test
+  void commitWaitsForNoTimerWhileTheLoopBatches() throws IOException {
+    fixture.settings.put("storage.commit_interval_us", "100000");
+    fixture.restart();
+    fixture.loop.passIntervalNanos = TimeUnit.MILLISECONDS.toNanos(200);
+    fixture.loop.dropsTimers = true;
+
+    fixture.writeKeysInBursts(0, 200, 10, StoreTestBase::createFirstPut);
+
+    assertThat(fixture.read(0, StoreFixture.getKey(199)).isEmpty()).isFalse();
+  }
+
+  @Test
+  void writeStartsADueCommitAheadOfItsTimer() throws Exception {
+    fixture.settings.put("storage.commit_interval_us", "100000");
+    fixture.restart();
+    fixture.loop.dropsTimers = true;
+    fixture.writeKeysInBursts(0, 10, 10, StoreTestBase::createFirstPut);
+    var paced = fixture.startApply(0, StoreFixture.getKey(10), createFirstPut(10), Origin.CLIENT);
+    Thread.sleep(100);
+
+    fixture.writeKeys(11, 12, StoreTestBase::createFirstPut);
+
+    assertThat(fixture.loop.await(paced)).isEqualTo(ApplyResult.DURABLE);
   }
 
   @Test

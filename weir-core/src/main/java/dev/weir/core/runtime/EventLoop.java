@@ -47,6 +47,11 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} once, after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 
+  /** Returns the interval at which the loop batches its work, or 0. A timer can be that late. */
+  default long getPassIntervalNanos() {
+    return 0;
+  }
+
   /** Stops the node because an invariant was violated. A task that throws has the same effect. */
   void fail(Throwable cause);
 

@@ -253,6 +253,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return () -> timer.cancel(false);
   }
 
+  @Override
+  public long getPassIntervalNanos() {
+    return intervalNanos;
+  }
+
   /**
    * Rounds each run to a multiple of {@code intervalMs} since the loop started, so that the
    * periodic tasks share their wake-ups and their packets. Runs are at least half an interval

@@ -77,9 +77,8 @@ public final class CommitLog {
     if (recordCount++ == 0) {
       writer.reserveSequence();
     }
-    boolean needsCheck =
-        timer == null || appender.getCommitBytes() + byteCount >= FULL_COMMIT_BYTES;
-    if (needsCheck && !isFlushQueued && writer.getSubmittedBytes() == 0) {
+    // Also while the timer is set: a pass that starts just before it is due would not run it.
+    if (!isFlushQueued && writer.getSubmittedBytes() == 0) {
       isFlushQueued = true;
       loop.execute(flushTask);
     }
@@ -115,8 +114,8 @@ public final class CommitLog {
       return;
     }
     long delayNanos = isPaced ? earliestFlushNanos - loop.getNanos() : 0;
-    // An event loop that runs once per interval would turn a short timer into a whole interval.
-    if (delayNanos <= intervalNanos / 4 || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
+    // A timer waits for the loop's next pass, so the commit starts in the nearer of the two.
+    if (delayNanos <= Math.max(intervalNanos / 4, loop.getPassIntervalNanos() / 2) || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
       flush();
     } else if (timer == null) {
       timer = loop.schedule(delayNanos, this::flush);
