@@ -24,6 +24,7 @@ import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.scheduler.QuorumRole;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.transfer.TransferExecutor;
@@ -105,7 +106,7 @@ public final class Node {
     new StampTrailer(context).start();
     topology.start();
     operations.start();
-    scheduler.start(this::isFillingBesideQuorum);
+    scheduler.start(this::getQuorumRole);
     health.start(() -> repair.isFarBehind() && health.areOtherReplicasUsable());
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
@@ -124,10 +125,15 @@ public final class Node {
     new ExpiryClock(context).start();
   }
 
-  /** Returns whether this node pulls data in bulk, while its peers can form quorums without it. */
-  private boolean isFillingBesideQuorum() {
-    return (repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget())
-        && health.areOtherReplicasUsable();
+  private QuorumRole getQuorumRole() {
+    if (health.isRequiredByQuorum()) {
+      return QuorumRole.REQUIRED;
+    }
+    boolean isFilling =
+        repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget();
+    return isFilling && health.areOtherReplicasUsable()
+        ? QuorumRole.FILLING
+        : QuorumRole.REDUNDANT;
   }
 
   public NodeContext getContext() {

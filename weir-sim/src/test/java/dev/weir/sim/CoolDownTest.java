@@ -35,6 +35,18 @@ class CoolDownTest {
   }
 
   @Test
+  void quorumsRequireOnlyThePeersOfACooledNode() {
+    runLoad(1_000);
+    assertThat(observer.getNode().getHealth().isRequiredByQuorum()).isFalse();
+    faultyHost.getDisk().setSyncLatency(Duration.ofMillis(40));
+
+    runLoad(1_000);
+
+    assertThat(observer.getNode().getHealth().isRequiredByQuorum()).isTrue();
+    assertThat(faultyHost.getNode().getHealth().isRequiredByQuorum()).isFalse();
+  }
+
+  @Test
   void stalledDiskIsCooledWithin500Ms() {
     runLoad(1_000);
     faultyHost.getDisk().setCondition(SimulatedDisk.Condition.STALLED);

@@ -7,6 +7,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.scheduler.QuorumRole;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.DiskLineage;
@@ -44,7 +45,7 @@ class SchedulerTest {
   private long syncLatencyNanos = 1_000_000;
   private long pendingSyncMs;
   private double maintenanceBacklog;
-  private boolean isFilling;
+  private QuorumRole role = QuorumRole.REDUNDANT;
   private Scheduler scheduler;
 
   @Test
@@ -152,6 +153,37 @@ class SchedulerTest {
     assertThat(completedBytes.get(WorkClass.TRANSFER)).isGreaterThan(10 * 200 * MIB);
   }
 
+  @ParameterizedTest
+  @CsvSource({"TRANSFER, 1, 5", "REBUILD, 0.4, 1", "CATCH_UP, 200, 400"})
+  void yieldsAllButRecoveryToShortPausesWhileQuorumsRequireTheNode(
+      WorkClass workClass, double minMib, double maxMib) {
+    role = QuorumRole.REQUIRED;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    loop.scheduleRepeating(200, () -> scheduler.recordForegroundWrite(0, 15_000_000));
+    startBackgroundWork(workClass);
+    measureFor(Duration.ofSeconds(10));
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(workClass) / 10.0 / MIB).isBetween(minMib, maxMib);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "12"})
+  void keepsTransferRateWithoutPausesWhileQuorumsRequireTheNode(long syncMs) {
+    role = QuorumRole.REQUIRED;
+    syncLatencyNanos = syncMs * 1_000_000;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.TRANSFER);
+    measureFor(Duration.ofSeconds(10));
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(WorkClass.TRANSFER)).isGreaterThan(10 * 100 * MIB);
+  }
+
   @Test
   void startsCatchUpGraduallyAfterLightWork() {
     startScheduler(Map.of());
@@ -208,7 +240,7 @@ class SchedulerTest {
   @ParameterizedTest
   @CsvSource({"CATCH_UP", "TRANSFER"})
   void keepsRateWhileLoopOfFillingNodeLags(WorkClass workClass) {
-    isFilling = true;
+    role = QuorumRole.FILLING;
     startScheduler(Map.of());
     startForegroundWrites();
     startLoopLag();
@@ -353,7 +385,7 @@ class SchedulerTest {
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false)));
-    scheduler.start(() -> isFilling);
+    scheduler.start(() -> role);
   }
 
   /** Returns a store with the only two methods that the scheduler calls. */

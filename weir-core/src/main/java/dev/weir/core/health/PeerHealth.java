@@ -168,6 +168,16 @@ public final class PeerHealth {
     return replicationPeers.stream().allMatch(this::isUsable);
   }
 
+  /** Returns whether a partition of this node has another replica that is cooled down. */
+  public boolean isRequiredByQuorum() {
+    ClusterView view = topology.getView();
+    return view != null
+        && !areOtherReplicasUsable() // That also covers transfer targets, but is much cheaper.
+        && view.getOwnedPartitions(context.selfId()).stream()
+            .flatMap(partitionIndex -> view.getPlacement(partitionIndex).replicas().stream())
+            .anyMatch(replica -> !replica.equals(context.selfId()) && !isUsable(replica));
+  }
+
   public boolean isLocalDiskSlow() {
     return !isUsable(context.selfId())
         && getPeer(context.selfId()).getReason() != CoolDownReason.FAR_BEHIND;

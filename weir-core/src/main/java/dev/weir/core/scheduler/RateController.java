@@ -3,7 +3,7 @@ package dev.weir.core.scheduler;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sets the rates of background work by three rules (journal/background-slices.md).
+ * Sets the rates of background work by four rules (journal/background-slices.md).
  *
  * <ol>
  *   <li>One limit follows the foreground's delay, with additive increase and multiplicative
@@ -13,11 +13,16 @@ import java.util.concurrent.TimeUnit;
  *       has neither limit nor cap, because no quorum waits for it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
+ *   <li>While quorums require this node, the first limit also follows its slowest writes, and
+ *       transfers get no more than that limit (journal/fault-latency.md).
  * </ol>
  */
 final class RateController {
   private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
   private static final double INCREASE_BYTES_PER_SECOND = 4 << 20;
+
+  /** Under rule 4, a pause that repeats every second leaves about 10 MiB/s. */
+  private static final double REQUIRED_INCREASE_BYTES_PER_SECOND = 1 << 20;
 
   /** A limit that is far above the rate in use would admit the next burst unthrottled. */
   private static final double MAX_UNUSED_RATIO = 1.5;
@@ -41,10 +46,11 @@ final class RateController {
    * What the node did in one interval.
    *
    * @param writeNanos the mean time until a write was durable, or the age of an overdue sync
+   * @param maxWriteNanos the longest time until a write was durable
    * @param lagNanos the mean delay of the event loop's timers
    */
   record Interval(
-      double usedBytesPerSecond, double clientBytesPerSecond, double writeNanos, double lagNanos) {
+      double usedBytesPerSecond, double clientBytesPerSecond, double writeNanos, double maxWriteNanos, double lagNanos) {
     double getDelayNanos() {
       return writeNanos + lagNanos;
     }
@@ -57,7 +63,7 @@ final class RateController {
 
   private final double floorBytesPerSecond;
   private final double limitNanos;
-  private Interval last = new Interval(0, 0, 0, 0);
+  private Interval last = new Interval(0, 0, 0, 0, 0);
   private double limitBytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double recoveryBytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double transferCapBytesPerSecond;
@@ -84,8 +90,8 @@ final class RateController {
     };
   }
 
-  /** A delay counts only if two intervals in a row have it, so a short pause changes no rate. */
-  void closeInterval(Interval interval, boolean isFilling) {
+  /** A mean delay counts only if two intervals in a row have it, so a short pause does not. */
+  void closeInterval(Interval interval, QuorumRole role) {
     meanUsedBytesPerSecond += MEAN_WEIGHT * (interval.usedBytesPerSecond - meanUsedBytesPerSecond);
     meanClientBytesPerSecond +=
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
@@ -94,7 +100,8 @@ final class RateController {
     last = interval;
     boolean isIdle = interval.clientBytesPerSecond == 0;
     boolean isOverLimit = delayNanos > limitNanos;
-    if (isFilling && !isDiskSlow) {
+    boolean isRequired = role == QuorumRole.REQUIRED && !isIdle;
+    if (role == QuorumRole.FILLING && !isDiskSlow) {
       recoveryBytesPerSecond = FILL_BYTES_PER_SECOND;
       transferCapBytesPerSecond = FILL_BYTES_PER_SECOND;
     } else if (isOverLimit) {
@@ -104,14 +111,21 @@ final class RateController {
       transferCapBytesPerSecond = 0;
     } else {
       recoveryBytesPerSecond = increaseRate(recoveryBytesPerSecond, isIdle);
-      transferCapBytesPerSecond = TRANSFER_CAP_FLOOR_FACTOR * floorBytesPerSecond;
+      transferCapBytesPerSecond = isRequired ? 0 : TRANSFER_CAP_FLOOR_FACTOR * floorBytesPerSecond;
     }
 
     boolean isNearFloor =
         interval.usedBytesPerSecond <= floorBytesPerSecond * WorkClass.values().length;
-    if (isOverLimit || (!isIdle && delayNanos > Math.max(limitNanos / 4, 1.5 * baselineNanos))) {
+    boolean isSlow = !isIdle && delayNanos > Math.max(limitNanos / 4, 1.5 * baselineNanos);
+    boolean hasPaused = interval.maxWriteNanos > Math.max(limitNanos / 2, 3 * baselineNanos);
+    if (isOverLimit || isSlow || (isRequired && hasPaused)) {
       limitBytesPerSecond = Math.max(floorBytesPerSecond, decreaseRate(limitBytesPerSecond));
       backoffCount += isNearFloor ? 0 : 1;
+    } else if (isRequired) {
+      limitBytesPerSecond =
+          Math.min(
+              limitBytesPerSecond + REQUIRED_INCREASE_BYTES_PER_SECOND,
+              increaseRate(limitBytesPerSecond, isIdle));
     } else {
       limitBytesPerSecond = increaseRate(limitBytesPerSecond, isIdle);
     }

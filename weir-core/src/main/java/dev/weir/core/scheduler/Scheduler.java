@@ -17,7 +17,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +97,7 @@ public final class Scheduler {
   private final Map<Priority, TokenBucket> buckets = new EnumMap<>(Priority.class);
   private final List<ClassQueue> queues;
 
-  private BooleanSupplier isFilling = () -> false;
+  private Supplier<QuorumRole> roleSupplier = () -> QuorumRole.REDUNDANT;
   private long runningBytes;
   private long maxRunningBytes = MAX_RUNNING_BYTES;
   private boolean isDispatchQueued;
@@ -125,9 +124,8 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  /** {@code isFilling} tells whether this node pulls data in bulk, and no quorum needs it. */
-  public void start(BooleanSupplier isFilling) {
-    this.isFilling = isFilling;
+  public void start(Supplier<QuorumRole> roleSupplier) {
+    this.roleSupplier = roleSupplier;
     startInterval();
     loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
   }
@@ -335,15 +333,16 @@ public final class Scheduler {
     maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
-    boolean isFillingNow = isFilling.getAsBoolean();
-    maxRunningBytes = isFillingNow ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES;
+    QuorumRole role = roleSupplier.get();
+    maxRunningBytes = role == QuorumRole.FILLING ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES;
     controller.closeInterval(
         new RateController.Interval(
             intervalBytes / elapsedSeconds,
             intervalClientBytes / elapsedSeconds,
             Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
+            Math.max(0, writeNanos.getMax()),
             lagNanos.getAverage()),
-        isFillingNow);
+        role);
     startInterval();
   }
 
