@@ -44,11 +44,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Output is flushed after this much work on tasks. */
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /**
-   * Background tasks get this long in each pass, or twice the foreground's time if that is more.
-   */
-  private static final long BACKGROUND_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   /** The kernel's default timer slack; a shorter sleep would overshoot. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
@@ -72,6 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final ArrayDeque<Runnable> deferredTasks = new ArrayDeque<>();
   private final DeduplicatingLog requestFailureLog = new DeduplicatingLog(NettyEventLoop.class);
   private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
+  private final BackgroundSlice backgroundSlice = new BackgroundSlice(creationNanos);
 
   /** Another thread has queued a task since the loop last ran its tasks. */
   private volatile boolean hasCompletions;
@@ -131,8 +127,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     runQueuedTasks();
     if (!backgroundTasks.isEmpty()) {
-      runBackgroundTasks(
-          Math.max(BACKGROUND_SLICE_NANOS, 2 * (System.nanoTime() - busySinceNanos)));
+      runBackgroundTasks(backgroundSlice.computeNanos(busySinceNanos, System.nanoTime()));
+    }
+    if (backgroundTasks.isEmpty()) {
+      backgroundSlice.recordEmptyQueue(System.nanoTime());
     }
     passCount++;
     return startNanos;
