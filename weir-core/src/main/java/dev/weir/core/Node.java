@@ -131,9 +131,7 @@ public final class Node {
     }
     boolean isFilling =
         repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget();
-    return isFilling && health.areOtherReplicasUsable()
-        ? QuorumRole.FILLING
-        : QuorumRole.REDUNDANT;
+    return isFilling && health.areOtherReplicasUsable() ? QuorumRole.FILLING : QuorumRole.REDUNDANT;
   }
 
   public NodeContext getContext() {

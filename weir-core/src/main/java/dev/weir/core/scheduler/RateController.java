@@ -50,7 +50,11 @@ final class RateController {
    * @param lagNanos the mean delay of the event loop's timers
    */
   record Interval(
-      double usedBytesPerSecond, double clientBytesPerSecond, double writeNanos, double maxWriteNanos, double lagNanos) {
+      double usedBytesPerSecond,
+      double clientBytesPerSecond,
+      double writeNanos,
+      double maxWriteNanos,
+      double lagNanos) {
     double getDelayNanos() {
       return writeNanos + lagNanos;
     }

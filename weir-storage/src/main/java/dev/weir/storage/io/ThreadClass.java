@@ -1,6 +1,6 @@
 package dev.weir.storage.io;
 
-/** How a thread competes for a core. It affects latency only (journal/thread-scheduling.md). */
+/** How a thread competes for a core. It affects latency only (journal/fault-latency.md). */
 public enum ThreadClass {
   /** A client waits for its short tasks, so it preempts the other classes when it wakes. */
   FOREGROUND,

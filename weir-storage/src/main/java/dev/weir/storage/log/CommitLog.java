@@ -115,7 +115,8 @@ public final class CommitLog {
     }
     long delayNanos = isPaced ? earliestFlushNanos - loop.getNanos() : 0;
     // A timer waits for the loop's next pass, so the commit starts in the nearer of the two.
-    if (delayNanos <= Math.max(intervalNanos / 4, loop.getPassIntervalNanos() / 2) || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
+    if (delayNanos <= Math.max(intervalNanos / 4, loop.getPassIntervalNanos() / 2)
+        || appender.getCommitBytes() >= FULL_COMMIT_BYTES) {
       flush();
     } else if (timer == null) {
       timer = loop.schedule(delayNanos, this::flush);
