@@ -87,6 +87,18 @@ class HandoffTest {
 
   @Test
   void offersEachHintOnceToLiveReplicasDuringOutage() {
+    crashReplicas(1, 2);
+    writeKeys(0, 1_000);
+    cluster.runFor(ONE_SECOND);
+    long confirmedCount = getStatus().confirmedCount();
+    writeKeys(1_000, 1_100);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(getStatus().hintCount()).isEqualTo(1_100);
+    assertThat(getStatus().confirmedCount() - confirmedCount).isEqualTo(100);
+  }
+
+  @Test
+  void offersNoSpareCopyUntilTheOutageEnds() {
     crashReplicas(2);
     writeKeys(0, 1_000);
     cluster.runFor(ONE_SECOND);
@@ -94,7 +106,7 @@ class HandoffTest {
     writeKeys(1_000, 1_100);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(getStatus().hintCount()).isEqualTo(1_100);
-    assertThat(getStatus().confirmedCount() - confirmedCount).isEqualTo(2 * 100);
+    assertThat(getStatus().confirmedCount()).isEqualTo(confirmedCount);
 
     replicas.get(2).start();
     assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
@@ -171,17 +183,18 @@ class HandoffTest {
   }
 
   @Test
-  void offersSpareCopiesOncePerSecond() {
+  void offersSpareCopyOnceAReplicaThatWasSentTheWriteFails() {
     crashReplicas(2);
     writeKeys(0, 1);
-    cluster.runFor(Duration.ofSeconds(30));
-    long responseCount = cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID);
-    for (int i = 1; i <= 100; i++) {
-      writeKeys(i, i + 1);
-      cluster.runFor(Duration.ofMillis(100));
-    }
-    assertThat(cluster.getNetwork().getFrameCount(OFFER_RESPONSE_ID) - responseCount)
-        .isBetween(2 * 8L, 2 * 12L);
+    cluster.runFor(Duration.ofSeconds(5));
+    replicas.get(1).getLoop().pause();
+    assertThat(cluster.writeValue(fallback, KEY, "a")).isEqualTo(WriteOutcome.HINTED);
+
+    crashReplicas(0, 1);
+    replicas.get(1).start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).containsExactly("a");
   }
 
   @Test

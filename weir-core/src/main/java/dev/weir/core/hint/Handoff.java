@@ -43,9 +43,6 @@ public final class Handoff {
   private static final long TIMER_INTERVAL_MS = 100;
   private static final int BATCH_KEY_COUNT = 256;
 
-  /** Each offer costs every owner a lookup and a sync, so spare copies wait for a larger batch. */
-  private static final long SPARE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** One index entry: its bytes, and the CPU time to look it up and to encode it. */
   private static final long KEY_COST_BYTES = 128;
 
@@ -89,13 +86,13 @@ public final class Handoff {
   /**
    * Reports a completed write to a partition that this node does not own.
    *
-   * @param isSpare whether two replicas were sent the write too, so that its offer can wait
+   * @param isSpare whether two replicas were sent the write too
    */
   public void recordHint(int partitionIndex, Key key, boolean isSpare) {
     HintedPartition partition = partitions.get(partitionIndex);
     // The first scan covers a partition that is not listed yet.
-    if (partition != null) {
-      partition.addNewKey(key, loop.getNanos() + (isSpare ? SPARE_DELAY_NANOS : 0));
+    if (partition != null && !(isSpare && partition.tryLeaveSpareToScan())) {
+      partition.addNewKey(key);
     }
   }
 
@@ -146,6 +143,7 @@ public final class Handoff {
     }
     for (HintedPartition partition : partitions.values()) {
       partition.isScanDeferred = false;
+      partition.updateUnresponsiveOwners(this::isResponsive);
       offerNewKeys(partition);
       partition.owners.forEach(owner -> probeIfDue(partition, owner));
     }
@@ -207,7 +205,7 @@ public final class Handoff {
   }
 
   private void offerNewKeys(HintedPartition partition) {
-    if (partition.isOfferingNewKeys || !partition.hasDueKeys(loop.getNanos(), BATCH_KEY_COUNT)) {
+    if (partition.isOfferingNewKeys || !partition.hasNewKeys()) {
       return;
     }
     partition.isOfferingNewKeys = true;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The handoff progress of one partition at one placement epoch. Nothing here is durable.
  *
  * <p>Invariant: an owner outside {@link #laggingOwners} has confirmed every hint, except those in
- * {@link #newKeys}, in flight or ahead of a scan that it takes part in.
+ * {@link #newKeys}, in flight or ahead of a scan that it takes part in, and spare copies of writes
+ * that were sent to it too.
  */
 final class HintedPartition {
   /** Beyond this a scan is cheaper than the list, and the list would be unbounded. */
@@ -41,8 +42,12 @@ final class HintedPartition {
   /** The time of the first deferral since the last scan that all owners confirmed. */
   @Nullable Long deferredSinceNanos;
 
+  private List<NodeId> unresponsiveOwners = List.of();
+
+  /** Owners that were not offered some spare copies. They lag once one of them fails. */
+  private final Set<NodeId> unofferedOwners = new LinkedHashSet<>();
+
   private final Set<Key> newKeys = new LinkedHashSet<>();
-  private long newKeysDueNanos;
   boolean isOfferingNewKeys;
 
   /** The owners that the running scan serves; empty between scans. */
@@ -93,10 +98,29 @@ final class HintedPartition {
         && !(scanOwners.contains(owner) && scanLaggingOwners.contains(owner));
   }
 
-  void addNewKey(Key key, long dueNanos) {
-    if (newKeys.isEmpty() || dueNanos - newKeysDueNanos < 0) {
-      newKeysDueNanos = dueNanos;
+  void updateUnresponsiveOwners(Predicate<NodeId> isResponsive) {
+    unresponsiveOwners = owners.stream().filter(isResponsive.negate()).toList();
+    if (unresponsiveOwners.stream().anyMatch(unofferedOwners::contains)) {
+      laggingOwners.addAll(unofferedOwners);
+      unofferedOwners.clear();
     }
+  }
+
+  /**
+   * Leaves a spare copy to the scan if exactly one owner is unresponsive, and returns whether it
+   * did. The other two were sent the write, and an offer could not free the hint.
+   */
+  boolean tryLeaveSpareToScan() {
+    if (unresponsiveOwners.size() != 1) {
+      return false;
+    }
+    for (NodeId owner : owners) {
+      (unresponsiveOwners.contains(owner) ? laggingOwners : unofferedOwners).add(owner);
+    }
+    return true;
+  }
+
+  void addNewKey(Key key) {
     newKeys.add(key);
     if (newKeys.size() > MAX_NEW_KEY_COUNT) {
       newKeys.clear();
@@ -104,9 +128,8 @@ final class HintedPartition {
     }
   }
 
-  boolean hasDueKeys(long nowNanos, int batchKeyCount) {
-    return newKeys.size() >= batchKeyCount
-        || (!newKeys.isEmpty() && nowNanos - newKeysDueNanos >= 0);
+  boolean hasNewKeys() {
+    return !newKeys.isEmpty();
   }
 
   List<Key> takeNewKeys(int limit) {
