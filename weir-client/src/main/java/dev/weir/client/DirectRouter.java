@@ -42,6 +42,7 @@ final class DirectRouter {
   /** In the order of their start, until their quorum is late. */
   private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
 
+  private int sampleCount;
   private long smoothedLatencyNanos = MIN_LATE_NANOS;
   private long lateNanos = MAX_LATE_NANOS;
 
@@ -86,8 +87,9 @@ final class DirectRouter {
       return false;
     }
     movePrimaryFirst(recipients, selected, nowNanos);
+    // With three voters, a pause of two is rare and not worth the weaker HINTED answer.
     Connection fallback =
-        isWrite && reliableCount > 0 && (reliableCount < 2 || voterCount < REPLICA_COUNT)
+        isWrite && reliableCount > 0 && voterCount < REPLICA_COUNT
             ? findFallback(replicas, recipients, operation.slot, nowNanos)
             : null;
     if (!(fallback != null || hasPromptQuorum(recipients, nowNanos))
@@ -204,8 +206,9 @@ final class DirectRouter {
   }
 
   void recordLatency(long latencyNanos) {
+    sampleCount = Math.min(sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
     smoothedLatencyNanos +=
-        (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / SMOOTHING_SAMPLE_COUNT;
+        (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / sampleCount;
   }
 
   /** A missing vote may also mean that the partition has moved. */
