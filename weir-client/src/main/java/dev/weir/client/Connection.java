@@ -124,10 +124,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void send(Operation<?> operation, long nowNanos) {
-    if (isReady() && !isBacklogged()) {
-      sendAttempt(operation, nowNanos);
-    } else if (!dispatcher.directRouter.tryStartAttempt(
-        operation, node, /* isAdmitted= */ false, nowNanos)) {
+    if (!trySend(operation, /* isNext= */ unsentOperations.isEmpty(), nowNanos)) {
       unsentOperations.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
@@ -135,19 +132,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void sendQueued(long nowNanos) {
     Operation<?> operation;
-    while (!closed && isReady() && (operation = unsentOperations.peek()) != null) {
-      if (!operation.done && window.isOpen()) {
-        unsentOperations.poll();
-        sendAttempt(operation, nowNanos);
-      } else if (operation.done
-          || dispatcher.directRouter.tryStartAttempt(
-              operation, node, /* isAdmitted= */ false, nowNanos)) {
-        unsentOperations.poll();
-      } else {
-        break;
-      }
+    while (!closed
+        && isReady()
+        && (operation = unsentOperations.peek()) != null
+        && (operation.done || trySend(operation, /* isNext= */ true, nowNanos))) {
+      unsentOperations.poll();
     }
     probeWindow(nowNanos);
+  }
+
+  /** An operation that is not the next in the queue can pass it only as a direct attempt. */
+  private boolean trySend(Operation<?> operation, boolean isNext, long nowNanos) {
+    boolean mayUseWindow = isNext && isReady();
+    DirectRouter.Result result =
+        dispatcher.directRouter.tryStartAttempt(
+            operation, node, mayUseWindow && window.isOpen(), nowNanos);
+    if (result != DirectRouter.Result.NEEDS_COORDINATOR
+        || !(mayUseWindow && window.hasRoomForOperation())) {
+      return result == DirectRouter.Result.STARTED;
+    }
+    operation.sentAttemptCount++;
+    operation.possiblyStoredCount++;
+    writeRequest(operation, mayDelayRequest() && operation.sentAttemptCount == 1, nowNanos);
+    return true;
   }
 
   /** A node answers a PING as soon as it reads it, however long the earlier requests take. */
@@ -192,17 +199,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       writeRequest(copy, mayDelay && mayDelayRequest(), nowNanos);
     }
-  }
-
-  private void sendAttempt(Operation<?> operation, long nowNanos) {
-    if (dispatcher.directRouter.tryStartAttempt(
-        operation, node, /* isAdmitted= */ true, nowNanos)) {
-      return;
-    }
-    operation.sentAttemptCount++;
-    operation.possiblyStoredCount++;
-    boolean mayDelay = mayDelayRequest() && operation.sentAttemptCount == 1;
-    writeRequest(operation, mayDelay, nowNanos);
   }
 
   private void writeRequest(OutboundRequest request, boolean mayDelay, long nowNanos) {

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether an operation is sent to its replicas directly, and to which. Event loop only. */
 final class DirectRouter {
+  enum Result {
+    STARTED,
+    NEEDS_ROOM,
+    NEEDS_COORDINATOR
+  }
+
   /** After a fallback, the cause usually lasts: a fenced transfer, a ban or a catch-up. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -57,12 +63,11 @@ final class DirectRouter {
    *
    * @param isAdmitted whether the window of {@code selected} is open. If not, any two recipients
    *     must have room: the copies of other operations could keep that window closed indefinitely.
-   * @return false if the caller must send or queue the operation itself
    */
-  <T> boolean tryStartAttempt(
+  <T> Result tryStartAttempt(
       Operation<T> operation, Node selected, boolean isAdmitted, long nowNanos) {
     if (!isEligible(operation, selected, nowNanos)) {
-      return false;
+      return Result.NEEDS_COORDINATOR;
     }
     var command = (DirectCommand<T>) operation.command;
     boolean isWrite = command instanceof WriteCommand;
@@ -84,7 +89,7 @@ final class DirectRouter {
     }
     // With two replicas out of its reach, the client may be cut off where a coordinator is not.
     if (recipients.isEmpty() || recipients.size() + slowDiskCount < 2) {
-      return false;
+      return Result.NEEDS_COORDINATOR;
     }
     movePrimaryFirst(recipients, selected, nowNanos);
     // With three voters, a pause of two is rare and not worth the weaker HINTED answer.
@@ -92,10 +97,14 @@ final class DirectRouter {
         isWrite && reliableCount > 0 && voterCount < REPLICA_COUNT
             ? findFallback(replicas, recipients, operation.slot, nowNanos)
             : null;
-    if (!(fallback != null || hasPromptQuorum(recipients, nowNanos))
-        || !(isAdmitted || countWithRoom(recipients) + (fallback == null ? 0 : 1) >= 2)
-        || !dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
-      return false;
+    if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
+      return Result.NEEDS_COORDINATOR;
+    }
+    if (!isAdmitted && countWithRoom(recipients) + (fallback == null ? 0 : 1) < 2) {
+      return Result.NEEDS_ROOM;
+    }
+    if (!dispatcher.congestion.tryReserveDirectRequest(isWrite)) {
+      return Result.NEEDS_COORDINATOR;
     }
     operation.replaceWithDirectAttempt(selected);
     var attempt =
@@ -106,7 +115,7 @@ final class DirectRouter {
     } else if (fallback != null) {
       attemptsWithFallback.add(attempt);
     }
-    return true;
+    return Result.STARTED;
   }
 
   /** In a sustained overload, copies that pass the windows would turn refusals into timeouts. */

@@ -19,6 +19,7 @@ final class SendWindow {
   private long limitBytes = MIN_LIMIT_BYTES;
   private long firstUnreadIndex;
   private long unreadBytes;
+  private long unreadCopyBytes;
   private long intervalStartNanos;
   private long servedBytes;
 
@@ -32,6 +33,11 @@ final class SendWindow {
 
   boolean isOpen() {
     return unreadBytes + refusedBytes < limitBytes;
+  }
+
+  /** Copies do not count here: they pass a closed window, and would keep it closed. */
+  boolean hasRoomForOperation() {
+    return unreadBytes - unreadCopyBytes + refusedBytes < limitBytes;
   }
 
   /** A direct write takes room in the windows of three nodes instead of one. */
@@ -58,13 +64,19 @@ final class SendWindow {
   }
 
   void recordSend(OutboundRequest request) {
-    unreadBytes += request.getWeightBytes();
+    addUnreadBytes(request, request.getWeightBytes());
+  }
+
+  private void addUnreadBytes(OutboundRequest request, int deltaBytes) {
+    unreadBytes += deltaBytes;
+    unreadCopyBytes += request instanceof DirectAttempt.Copy ? deltaBytes : 0;
   }
 
   /** Call before {@code index} is removed from the in-flight table. */
   void recordReply(long index, OutboundRequest request, boolean isOverloaded) {
     for (; firstUnreadIndex <= index; firstUnreadIndex++) {
-      unreadBytes -= Objects.requireNonNull(inFlight.get(firstUnreadIndex)).getWeightBytes();
+      OutboundRequest unread = Objects.requireNonNull(inFlight.get(firstUnreadIndex));
+      addUnreadBytes(unread, -unread.getWeightBytes());
     }
     if (isOverloaded) {
       refusedBytes += request.getWeightBytes();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,30 @@ class ClientDirectTest extends ClientTestBase {
     replicas.forEach(node -> node.setFrozen(false));
     writes.forEach(CompletableFuture::join);
     waitUntil(() -> replicas.stream().allMatch(node -> countDirectWrites(node) > writeCount));
+  }
+
+  @Test
+  void sendsACoordinatedWriteThroughAWindowThatCopiesHaveClosed() throws Exception {
+    byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
+    int writeCount = (int) (2 * SendWindow.MIN_LIMIT_BYTES / value.length);
+    byte[] otherKey = cluster.createKey(0, "coordinated");
+    replicas.forEach(node -> node.setFrozen(true));
+
+    var write =
+        client
+            .eventLoops
+            .submit(
+                () -> {
+                  IntStream.range(0, writeCount).forEach(unused -> client.put(key, value, WRITER));
+                  return client.put(otherKey, VALUE, WriteOptions.NONE);
+                })
+            .get();
+
+    // A queued write would move to the fourth node once the replicas count as silent.
+    waitUntil(() -> cluster.nodes.get(3).commands.size() >= writeCount);
+    replicas.forEach(node -> node.setFrozen(false));
+    write.join();
+    assertThat(cluster.nodes.get(3).commands).noneMatch(command -> command.contains("coordinated"));
   }
 
   @Test
