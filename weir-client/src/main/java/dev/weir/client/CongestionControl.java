@@ -44,7 +44,7 @@ final class CongestionControl {
   private static final int PROBE_SAMPLE_COUNT = 4;
 
   // A link's queue integrates its excess load, so its control is proportional and integral.
-  private static final long LINK_TARGET_NANOS = MILLISECONDS.toNanos(15);
+  private static final long LINK_TARGET_NANOS = MILLISECONDS.toNanos(10);
   private static final long LINK_BAND_NANOS = MILLISECONDS.toNanos(100);
   private static final long LINK_INTEGRATION_NANOS = MILLISECONDS.toNanos(400);
 
