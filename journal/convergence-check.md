@@ -46,3 +46,8 @@ A probe of scheduling delay or sync latency was rejected, because Weir's own rep
 
 The first version counted only the CPUs that the demo may use. That was wrong: on 2 otherwise unused CPUs of a busy host it measured 0%, while the p99 was 34 ms healthy and 92 ms in the fault, against 26 ms in `demo.md`.
 The disk and the physical cores are shared, so it now counts all CPUs too. A neighbour that uses the disk and little CPU time is noticed only through the baseline.
+
+## Its own threads
+
+The check ran on the generator's threads, and made them send up to 72 ms late. Bounding each scan had only halved that, probably because class loading and interpreted code cannot be sliced.
+It now has its own threads. The history's methods take a lock for one key at a time, and the write log can be read without one. The checks are unchanged.

@@ -1,0 +1,31 @@
+# A fallback for direct writes
+
+## Problem
+
+With one slow disk, a quarter of the keys of 12 nodes need both other replicas, so every pause of those two reached the p99. With a second node down, 6% of the keys had one replica, and
+went to a coordinator that waited for the slow disk before it answered `HINTED`. The primary already forwarded a spare copy to a fallback, but the client could not count it.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Hedge sooner to a coordinator | Reasoned only. It takes the hedge delay plus two round trips, and adds the costliest requests when nodes are short of CPU time. |
+| A second reply from the primary, once its spare copy is durable | Reasoned only. It does not help when the primary pauses. |
+| Fallbacks in `CLUSTER SLOTTABLE` | The released client parses that table. Any active member can hold a hint, so the client picks a peer of the replicas. |
+| **The client sends the spare copy, and counts it once the second replica is late** | Chosen. It is two of three again, in one round trip, and no server forwards. |
+
+A removed fallback may not know of its removal, and the client has no view. So the header names the fallback, and the replica's vote approves it if the replica's
+view has it as an active member on another host. A single replica suffices only if another one reports a slow disk. Otherwise the client may be the one that is cut off.
+
+The first version also used a fallback beside three voters, if one was late or cooling. In a burst, 14% more bytes then went to saturated nodes, and a healthy cluster gave `HINTED`. That was removed.
+
+## Spare copies need no offer
+
+A fallback offered each spare copy to the two replicas that had been sent the write. In a burst, those offers and their lookups were about 12% of a server loop's profile, and
+they cannot free a hint while the third replica is out. They are now left to the scan, which also starts if one of those two fails.
+
+## Measurements
+
+The method is that of [client-congestion.md](client-congestion.md), with 4-core generators.
+
+MEASUREMENTS
