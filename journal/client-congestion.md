@@ -55,7 +55,3 @@ With the client relieved, the servers' loops were the limit, and the client adde
 - It hedged direct attempts after at most 50 ms, and so sent its whole budget of 5% to coordinators, which asked the same replicas. The delay is now 6 times the
   average. With fewer copies for fallbacks and the higher limit above, the burst's median fell from 49 to 18 ms and its p99 from 215 to 150, in one run each.
 - Copies pass a closed window, so they kept it closed to hedges and writes with a context. Those waited for 950 ms and were refused. They now have their own room.
-
-## Results
-
-RESULTS

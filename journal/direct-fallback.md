@@ -23,9 +23,3 @@ The first version also used a fallback beside three voters, if one was late or c
 
 A fallback offered each spare copy to the two replicas that had been sent the write. In a burst, those offers and their lookups were about 12% of a server loop's profile, and
 they cannot free a hint while the third replica is out. They are now left to the scan, which also starts if one of those two fails.
-
-## Measurements
-
-The method is that of [client-congestion.md](client-congestion.md), with 4-core generators.
-
-MEASUREMENTS

@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
-
-  /** A connection counts towards the flush interval for this long after a request. */
-  private static final long ACTIVITY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   private final RefusedException fallBackRefusal =
       new RefusedException(
           ErrorCode.OVERLOADED, "the replicas gave no quorum, and no node accepts another attempt");
@@ -38,6 +34,7 @@ final class Dispatcher {
   private final Admission admission;
   final Runnable refreshRequester;
   final CongestionControl congestion;
+  private final CongestionSampler congestionSampler;
 
   private final SubmissionQueue submissions;
   private final PendingOperations pending = new PendingOperations();
@@ -49,8 +46,6 @@ final class Dispatcher {
   private final Router router = new Router(address -> new Node(address, this));
 
   final DirectRouter directRouter = new DirectRouter(this, router);
-
-  private int probedNodeIndex;
 
   Dispatcher(
       SingleThreadEventLoop eventLoop,
@@ -64,6 +59,7 @@ final class Dispatcher {
     this.admission = admission;
     this.refreshRequester = refreshRequester;
     this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
+    this.congestionSampler = new CongestionSampler(congestion);
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
 
@@ -277,7 +273,7 @@ final class Dispatcher {
     }
     directRouter.runTick(nowNanos);
     List<Node> nodes = router.getNodes();
-    controlCongestion(nodes, nowNanos);
+    congestionSampler.runTick(nodes, nowNanos);
     Node healthiest = null;
     for (Node node : nodes) {
       node.runTick(nowNanos);
@@ -299,22 +295,6 @@ final class Dispatcher {
       connection.directHedgeCursor =
           sendHedges(
               connection.inFlight, connection.directHedgeCursor, /* isDirect= */ true, nowNanos);
-    }
-  }
-
-  private void controlCongestion(List<Node> nodes, long nowNanos) {
-    int activeCount = 0;
-    for (Node node : nodes) {
-      Connection connection = node.getConnection();
-      activeCount +=
-          connection != null && connection.wasUsedWithin(ACTIVITY_NANOS, nowNanos) ? 1 : 0;
-    }
-    boolean needsProbe = congestion.recordTick(activeCount, nowNanos);
-    for (int step = 0; needsProbe && step < nodes.size(); step++) {
-      probedNodeIndex = (probedNodeIndex + 1) % nodes.size();
-      Connection connection = nodes.get(probedNodeIndex).getConnection();
-      needsProbe =
-          connection == null || connection.inFlight.isEmpty() || !connection.trySendProbe(nowNanos);
     }
   }
 

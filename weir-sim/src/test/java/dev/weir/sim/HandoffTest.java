@@ -88,29 +88,28 @@ class HandoffTest {
   @Test
   void offersEachHintOnceToLiveReplicasDuringOutage() {
     crashReplicas(1, 2);
-    writeKeys(0, 1_000);
-    cluster.runFor(ONE_SECOND);
-    long confirmedCount = getStatus().confirmedCount();
-    writeKeys(1_000, 1_100);
-    cluster.runFor(Duration.ofSeconds(30));
-    assertThat(getStatus().hintCount()).isEqualTo(1_100);
-    assertThat(getStatus().confirmedCount() - confirmedCount).isEqualTo(100);
+    assertThat(countConfirmationsOfNewHints()).isEqualTo(100);
   }
 
   @Test
   void offersNoSpareCopyUntilTheOutageEnds() {
     crashReplicas(2);
+    assertThat(countConfirmationsOfNewHints()).isZero();
+
+    replicas.get(2).start();
+    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
+    assertThat(getStatus().removedCount()).isEqualTo(1_100);
+  }
+
+  /** Adds 100 hints to 1,000 older ones. */
+  private long countConfirmationsOfNewHints() {
     writeKeys(0, 1_000);
     cluster.runFor(ONE_SECOND);
     long confirmedCount = getStatus().confirmedCount();
     writeKeys(1_000, 1_100);
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(getStatus().hintCount()).isEqualTo(1_100);
-    assertThat(getStatus().confirmedCount()).isEqualTo(confirmedCount);
-
-    replicas.get(2).start();
-    assertThat(cluster.waitUntilConverged()).isLessThan(Duration.ofSeconds(5));
-    assertThat(getStatus().removedCount()).isEqualTo(1_100);
+    return getStatus().confirmedCount() - confirmedCount;
   }
 
   @Test
