@@ -74,7 +74,7 @@ final class DirectRouter {
     Node[] replicas = router.getReplicas(operation.slot);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     int reliableCount = 0;
-    int voterCount = 0;
+    int storingCount = 0;
     int slowDiskCount = 0;
     // Before the first topology, the replicas of every slot are the seeds.
     for (int index = 0; index < Math.min(REPLICA_COUNT, replicas.length); index++) {
@@ -83,7 +83,7 @@ final class DirectRouter {
         slowDiskCount++;
       } else if (connection != null) {
         recipients.add(connection);
-        voterCount += connection.isVoting ? 1 : 0;
+        storingCount += connection.isStoringCopies ? 1 : 0;
         reliableCount += isReliable(connection, nowNanos) ? 1 : 0;
       }
     }
@@ -92,9 +92,10 @@ final class DirectRouter {
       return Result.NEEDS_COORDINATOR;
     }
     movePrimaryFirst(recipients, selected, nowNanos);
-    // With three voters, a pause of two is rare and not worth the weaker HINTED answer.
+    // While three replicas store copies, a pause of two is rare and not worth the weaker HINTED
+    // answer.
     Connection fallback =
-        isWrite && reliableCount > 0 && voterCount < REPLICA_COUNT
+        isWrite && reliableCount > 0 && storingCount < REPLICA_COUNT
             ? findFallback(replicas, recipients, operation.slot, nowNanos)
             : null;
     if (fallback == null && !hasPromptQuorum(recipients, nowNanos)) {
