@@ -65,6 +65,16 @@ final class Keys implements AutoCloseable {
     client =
         Waits.waitForResult(
             Waits.TIMEOUT, WeirClient.builder().seeds(seeds).eventLoopThreadCount(1)::build);
+    warmUpHttpClient();
+  }
+
+  /** The first request loads this JVM's HTTP classes, which must not count as a node's time. */
+  private void warmUpHttpClient() {
+    int httpPort = nodes.cluster.getNode(nodes.listNames().get(0)).httpPort();
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + httpPort + "/v1/node"));
+    http.sendAsync(request.timeout(Waits.TIMEOUT).build(), HttpResponse.BodyHandlers.ofString())
+        .join();
+    parseCode("{}");
   }
 
   static List<String> createKeys(String prefix, int count) {
