@@ -28,9 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A pass reads the ready sockets, runs tasks and timers, flushes each {@link OutputBuffer} once,
  * and then runs a slice of background tasks. Between passes the thread waits for the next event or,
- * while {@link BatchingPolicy} asks for it, ignores the sockets for a fixed interval, in which it
- * runs further background tasks. A foreground disk completion is answered at once, also during that
- * interval or the slice.
+ * while {@link BatchingPolicy} asks for it, ignores the sockets for a fixed interval. A foreground
+ * disk completion is answered at once, also during that interval or the slice.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public static final Setting<Integer> BATCH_INTERVAL_US =
@@ -141,8 +140,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         !isStopping && (sleepNanos = deadlineNanos - System.nanoTime()) >= MIN_SLEEP_NANOS; ) {
       if (hasCompletions) {
         runQueuedTasks();
-      } else if (!backgroundTasks.isEmpty()) {
-        runBackgroundTasks(sleepNanos);
       } else {
         LockSupport.parkNanos(sleepNanos);
       }
