@@ -173,7 +173,7 @@ final class PartitionRepair {
           context.getOtherReplicas(partitionIndex).stream().filter(context.isPeerUsable()).count();
       this.slotRequest =
           slots.createRequest(
-              (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos);
+              (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos, () -> session == null ? 0 : session.getRemainingKeyCount());
     }
 
     boolean isRunning() {

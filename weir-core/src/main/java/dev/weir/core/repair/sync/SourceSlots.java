@@ -14,8 +14,16 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the event loop.
  */
 final class SourceSlots {
-  /** With {@link ScanRange#PARALLEL_RANGE_COUNT} pages each, these fill the source's window. */
+  /** Short pulls mostly wait for round trips, which this many overlap. */
   private static final int SLOT_COUNT = 4;
+
+  /**
+   * The same while a long pull runs. Two keep the source busy, and more would only keep their
+   * partitions from a source that finishes earlier.
+   */
+  private static final int LONG_PULL_SLOT_COUNT = 2;
+
+  private static final long LONG_PULL_KEY_COUNT = 16 * ScanRange.MAX_PAGE_KEY_COUNT;
 
   /**
    * A request for a slot. The partition with the fewest usable copies is served first, and then the
@@ -28,7 +36,8 @@ final class SourceSlots {
       long busySinceNanos,
       long sequence,
       Runnable onGrant,
-      LongSupplier latencyNanos) {}
+      LongSupplier latencyNanos,
+      LongSupplier remainingKeyCount) {}
 
   private final EventLoop loop;
   private final TreeSet<Request> queued =
@@ -44,8 +53,8 @@ final class SourceSlots {
   }
 
   Request createRequest(
-      int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos) {
-    return new Request(usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos);
+      int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos, LongSupplier remainingKeyCount) {
+    return new Request(usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos, remainingKeyCount);
   }
 
   /** Returns the highest latency per page of the running pulls, or 0 without any. */
@@ -78,11 +87,18 @@ final class SourceSlots {
 
   /** Grants one slot per task, so that idle sources take turns. */
   private void grantSlot() {
-    if (granted.size() < SLOT_COUNT && !queued.isEmpty()) {
+    if (!queued.isEmpty() && granted.size() < getSlotCount()) {
       Request request = queued.first();
       queued.remove(request);
       granted.add(request);
       request.onGrant().run();
+      loop.execute(this::grantSlot);
     }
+  }
+
+  private int getSlotCount() {
+    return granted.stream().anyMatch(it -> it.remainingKeyCount().getAsLong() > LONG_PULL_KEY_COUNT)
+        ? LONG_PULL_SLOT_COUNT
+        : SLOT_COUNT;
   }
 }

@@ -69,6 +69,11 @@ final class SyncSession {
         : lastPageDurationNanos;
   }
 
+  /** Estimates the keys that the running listing has yet to pass. */
+  long getRemainingKeyCount() {
+    return expectedKeyCount - scannedKeyCount;
+  }
+
   /** Lets the pages in flight finish, and starts no other until {@link #resume}. */
   void suspend() {
     isSuspended = true;
