@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The repair that an operator starts: each owned partition is synced from both other replicas. A
- * full repair first rebuilds the partition's tree, and then compares by key hash.
+ * full repair first rebuilds the partition's tree, and covers the data below the watermark too.
  *
  * <p>Thread ownership: the event loop.
  */

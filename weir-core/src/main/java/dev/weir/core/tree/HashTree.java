@@ -146,6 +146,15 @@ public final class HashTree {
     return leaves.clone();
   }
 
+  /** Returns the sum of all terms that are in no bucket from {@code timeMs} on. */
+  public long computeDigestBefore(long timeMs) {
+    return Arrays.stream(leaves).sum()
+        - listBuckets(timeMs, 0).stream()
+            .filter(bucket -> bucket.startMs() >= timeMs)
+            .mapToLong(BucketDigest::hash)
+            .sum();
+  }
+
   /** Returns a lower bound of all timestamps, or {@link Long#MAX_VALUE} for an empty tree. */
   public long getOldestTimeMs() {
     return buckets.getOldestTimeMs();

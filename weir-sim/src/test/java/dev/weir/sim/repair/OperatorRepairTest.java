@@ -125,6 +125,36 @@ class OperatorRepairTest {
     throttled.waitUntilWatermarkPasses("key0", throttled.getNowMs());
   }
 
+  @Test
+  void fullRepairOfRecentWriteListsNoOlderKeysOfItsTag() {
+    fixture.storeKeys("{vehicle}:old", 2_000, first, second, third);
+    fixture.runSeconds(20);
+    fixture.storeKeys("{vehicle}:new", 1, first);
+
+    runRepair(third, /* isFull= */ true);
+
+    assertThat(getStatus(third).keysRepaired()).isEqualTo(1);
+    // The rebuild counts each stored key once.
+    assertThat(getStatus(third).keysScanned()).isBetween(2_001L, 2_010L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyFullRepairFindsKeyBelowTheWatermark(boolean isFull) {
+    var aged =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes()
+                .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS)));
+    long oldTimeMs = aged.getNowMs();
+    aged.waitUntilWatermarkPasses("old", oldTimeMs + 5_000);
+    aged.storeState("old", RepairFixture.createWrite("writer", 1, oldTimeMs), aged.first);
+
+    aged.third.getNode().getRepair().startRepair(isFull);
+    aged.runSeconds(1);
+
+    assertThat(aged.getValues(aged.third, "old")).hasSize(isFull ? 1 : 0);
+  }
+
   private VerifyResult verifyHost(SimulatedHost host) {
     return fixture.cluster.callNode(host, node -> node.getRepair().verifyReplicas());
   }

@@ -176,7 +176,7 @@ class PartitionSyncTest {
               return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
             });
 
-    runSync(OPTIONS.withLeafComparison());
+    runHashPass();
 
     assertThat(getStatus(puller).keysRepaired()).isEqualTo(8_000);
     assertThat(fixture.cluster.getDurableValues(puller, "old7")).containsExactly("writer:1");
@@ -189,7 +189,7 @@ class PartitionSyncTest {
     fixture.storeKeys("shared", 10_000, source, puller);
     fixture.storeKeys("missing", 1_000, source);
 
-    runSync(OPTIONS.withLeafComparison());
+    runHashPass();
 
     assertThat(getStatus(source).bytesSent()).isEqualTo(1_000L * "writer:1".length());
   }
@@ -227,9 +227,15 @@ class PartitionSyncTest {
               return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
             });
 
-    runSync(OPTIONS.withLeafComparison());
+    runHashPass();
 
     assertThat(puller.getStore().getKeyCount(0)).isEqualTo(source.getStore().getKeyCount(0));
+  }
+
+  /** A copy that is not complete to its source's watermark compares by key hash. */
+  private void runHashPass() {
+    fixture.cluster.callNode(source, node -> source.getStore().setWatermarkMs(0, 1));
+    runSync(OPTIONS);
   }
 
   private SyncResult runSync(SyncOptions options) {

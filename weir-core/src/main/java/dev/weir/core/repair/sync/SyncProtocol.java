@@ -45,12 +45,17 @@ final class SyncProtocol {
   /** Identifies a point in the overwrite log of one tree object. */
   record OverwriteMark(long treeId, long sequence) {}
 
-  /** Holds either {@code buckets} or {@code leaves}; the other is empty. */
+  /**
+   * Holds either {@code buckets} or {@code leaves}; the other is empty.
+   *
+   * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark
+   */
   record Description(
       SourceState state,
       OverwriteMark mark,
       long keyCount,
       List<BucketDigest> buckets,
+      long oldDigest,
       long[] leaves) {}
 
   /**
@@ -284,7 +289,7 @@ final class SyncProtocol {
     MARK.encode(description.mark(), output);
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
-    output.writeBoolean(description.leaves().length > 0);
+    output.writeLong(description.oldDigest()).writeBoolean(description.leaves().length > 0);
     Arrays.stream(description.leaves()).forEach(output::writeLong);
   }
 
@@ -293,8 +298,9 @@ final class SyncProtocol {
     OverwriteMark mark = MARK.decode(input);
     long keyCount = Wire.readVarLong(input);
     List<BucketDigest> buckets = BUCKETS.decode(input);
+    long oldDigest = input.readLong();
     long[] leaves = new long[input.readBoolean() ? HashTree.LEAF_COUNT : 0];
     Arrays.setAll(leaves, index -> input.readLong());
-    return new Description(state, mark, keyCount, buckets, leaves);
+    return new Description(state, mark, keyCount, buckets, oldDigest, leaves);
   }
 }

@@ -42,7 +42,7 @@ final class SyncRun {
   }
 
   CompletableFuture<SyncResult> runSync() {
-    return describeSource()
+    return session.describeSource(Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               SourceState source = description.state();
@@ -73,7 +73,7 @@ final class SyncRun {
   CompletableFuture<SyncResult> pullBuckets(
       List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
     fetcher.checkStoreAccepts();
-    return describeSource()
+    return session.describeSource(Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               List<BucketDigest> current =
@@ -110,11 +110,6 @@ final class SyncRun {
         source.caughtUp(), source.copyLost(), source.placementEpoch(), session.startNanos);
   }
 
-  private CompletableFuture<Description> describeSource() {
-    return session.describeSource(
-        session.options.comparesLeaves() ? Dimension.KEY_HASH : Dimension.WRITE_TIME);
-  }
-
   /** Runs before the passes, so that a new copy does not offer what it has just fetched. */
   private CompletableFuture<Void> checkForOldWrites(SourceState source) {
     if (!isBehindWatermark(source)
@@ -134,10 +129,19 @@ final class SyncRun {
             });
   }
 
+  /**
+   * A write in flight makes its leaf differ, and that leaf holds the whole history of a hash tag. So
+   * leaves are compared only for a difference that a pass by write time does not reach.
+   */
   private CompletableFuture<Void> runPasses(Description description) {
-    return session.options.comparesLeaves()
-        ? runHashPass(description)
-        : runTimePass(description, 1);
+    if (!session.options.comparesLeaves()) {
+      return runTimePass(description, 1);
+    }
+    long fromMs = Math.max(session.getLocalWatermarkMs(), description.state().watermarkMs());
+    return session
+        .readLocalTree(tree -> tree.computeDigestBefore(fromMs))
+        .thenCompose(
+            digest -> digest == description.oldDigest() ? runTimePass(description, 1) : runHashPass());
   }
 
   private CompletableFuture<Void> runTimePass(Description description, int passNumber) {
@@ -215,12 +219,9 @@ final class SyncRun {
   }
 
   private CompletableFuture<Void> runHashPass() {
-    return session.describeSource(Dimension.KEY_HASH).thenCompose(this::runHashPass);
-  }
-
-  private CompletableFuture<Void> runHashPass(Description description) {
     return session
-        .findSourceRanges(description)
+        .describeSource(Dimension.KEY_HASH)
+        .thenCompose(session::findSourceRanges)
         .thenCompose(ranges -> session.pullRanges(ranges, createPuller()))
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);

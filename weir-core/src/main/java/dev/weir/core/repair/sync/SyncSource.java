@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SyncSource {
   private record TreeSnapshot(
-      HashTree liveTree, long overwriteSequence, List<BucketDigest> buckets, long[] leaves) {}
+      HashTree liveTree, long overwriteSequence, List<BucketDigest> buckets, long oldDigest, long[] leaves) {}
 
   private record Overwrites(HashTree liveTree, @Nullable List<Key> keys) {}
 
@@ -110,6 +110,7 @@ public final class SyncSource {
                               snapshot.overwriteSequence()),
                           store.getKeyCount(partitionIndex),
                           snapshot.buckets(),
+snapshot.oldDigest(),
                           snapshot.leaves()));
         });
   }
@@ -117,11 +118,12 @@ public final class SyncSource {
   private static TreeSnapshot takeSnapshot(
       HashTree tree, DescribeRequest request, long watermarkMs) {
     if (request.dimension() == ScanRange.Dimension.KEY_HASH) {
-      return new TreeSnapshot(tree, 0, List.of(), tree.copyLeaves());
+      return new TreeSnapshot(tree, 0, List.of(), 0, tree.copyLeaves());
     }
-    List<BucketDigest> buckets = tree.listBuckets(Math.max(request.fromMs(), watermarkMs), 0);
+    long fromMs = Math.max(request.fromMs(), watermarkMs);
+    List<BucketDigest> buckets = tree.listBuckets(fromMs, 0);
     long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
-    return new TreeSnapshot(tree, overwriteSequence, buckets, new long[0]);
+    return new TreeSnapshot(tree, overwriteSequence, buckets, tree.computeDigestBefore(fromMs), new long[0]);
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
