@@ -335,6 +335,23 @@ class SchedulerTest {
         .isGreaterThan(10 * completedBytes.get(WorkClass.HANDOFF));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.55, 200, 400", "1, 0, 20"})
+  void fillYieldsToMaintenanceOnlyAtFullBacklog(double backlog, long minMib, long maxMib) {
+    role = QuorumRole.FILLING;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    maintenanceBacklog = backlog;
+    measureFor(Duration.ofSeconds(2));
+
+    measureFor(Duration.ofSeconds(5));
+
+    assertThat(completedBytes.get(WorkClass.CATCH_UP))
+        .isBetween(5 * minMib * MIB, 5 * maxMib * MIB);
+    assertThat(completedBytes.get(WorkClass.MAINTENANCE)).isGreaterThan(5 * 15 * MIB);
+  }
+
   @Test
   void reportsOperatingErrorAndStopsNodeOnBug() {
     startScheduler(Map.of());

@@ -43,6 +43,9 @@ final class Maintenance {
     this.collector = collector;
     this.jobs =
         List.of(
+            // Three turns, because only the cleaner's backlog holds recovery back.
+            cleaner::runStep,
+            cleaner::runStep,
             cleaner::runStep,
             maxBytes ->
                 diskSpace.hasQuota(SpaceUse.DELETION)

@@ -68,6 +68,11 @@ public final class Scheduler {
   /** From this maintenance backlog on, urgent work is held to the routine limit too. */
   private static final double MAX_URGENT_BACKLOG = 0.5;
 
+  /**
+   * The same on a node that is filling. A fill adds garbage to the log, and outranks its removal.
+   */
+  private static final double MAX_FILL_BACKLOG = 1;
+
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Step<?>> steps = new ArrayDeque<>();
@@ -103,6 +108,7 @@ public final class Scheduler {
   private boolean isDispatchQueued;
   private boolean isTimerSet;
   private double maintenanceBacklog;
+  private double maxUrgentBacklog = MAX_URGENT_BACKLOG;
   private double maintenanceFloorFactor = 1;
   private long lastRefillNanos;
   private long intervalStartNanos;
@@ -197,7 +203,7 @@ public final class Scheduler {
     return Math.min(
         (double) maxBytesPerSecond,
         controller.getBytesPerSecond(
-            maintenanceBacklog < MAX_URGENT_BACKLOG ? priority : Priority.ROUTINE));
+            maintenanceBacklog < maxUrgentBacklog ? priority : Priority.ROUTINE));
   }
 
   private void requestDispatch() {
@@ -335,6 +341,7 @@ public final class Scheduler {
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
     QuorumRole role = roleSupplier.get();
     maxRunningBytes = role == QuorumRole.FILLING ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES;
+    maxUrgentBacklog = role == QuorumRole.FILLING ? MAX_FILL_BACKLOG : MAX_URGENT_BACKLOG;
     controller.closeInterval(
         new RateController.Interval(
             intervalBytes / elapsedSeconds,

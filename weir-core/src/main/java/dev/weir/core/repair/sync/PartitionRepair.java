@@ -173,7 +173,11 @@ final class PartitionRepair {
           context.getOtherReplicas(partitionIndex).stream().filter(context.isPeerUsable()).count();
       this.slotRequest =
           slots.createRequest(
-              (int) usableCopyCount, creationNanos, this::run, this::getSessionLatencyNanos, () -> session == null ? 0 : session.getRemainingKeyCount());
+              (int) usableCopyCount,
+              creationNanos,
+              this::run,
+              this::getSessionLatencyNanos,
+              () -> session == null ? 0 : session.getRemainingKeyCount());
     }
 
     boolean isRunning() {

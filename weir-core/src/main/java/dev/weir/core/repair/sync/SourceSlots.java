@@ -53,8 +53,13 @@ final class SourceSlots {
   }
 
   Request createRequest(
-      int usableCopyCount, long busySinceNanos, Runnable onGrant, LongSupplier latencyNanos, LongSupplier remainingKeyCount) {
-    return new Request(usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos, remainingKeyCount);
+      int usableCopyCount,
+      long busySinceNanos,
+      Runnable onGrant,
+      LongSupplier latencyNanos,
+      LongSupplier remainingKeyCount) {
+    return new Request(
+        usableCopyCount, busySinceNanos, ++requestCount, onGrant, latencyNanos, remainingKeyCount);
   }
 
   /** Returns the highest latency per page of the running pulls, or 0 without any. */

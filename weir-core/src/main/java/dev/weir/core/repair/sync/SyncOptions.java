@@ -9,7 +9,8 @@ import java.util.function.Consumer;
  *
  * @param minPlacementEpoch the sync fails unless the source has persisted this placement epoch
  *     before it describes its data
- * @param comparesLeaves whether to cover the data below the watermark too, by key hash if it differs
+ * @param comparesLeaves whether to cover the data below the watermark too, by key hash if it
+ *     differs
  * @param progressListener called after each page of keys has been compared and repaired
  * @param isCancelled polled before each page; true makes the sync fail
  */

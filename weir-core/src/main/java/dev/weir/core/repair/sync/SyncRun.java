@@ -42,7 +42,8 @@ final class SyncRun {
   }
 
   CompletableFuture<SyncResult> runSync() {
-    return session.describeSource(Dimension.WRITE_TIME)
+    return session
+        .describeSource(Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               SourceState source = description.state();
@@ -73,7 +74,8 @@ final class SyncRun {
   CompletableFuture<SyncResult> pullBuckets(
       List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
     fetcher.checkStoreAccepts();
-    return session.describeSource(Dimension.WRITE_TIME)
+    return session
+        .describeSource(Dimension.WRITE_TIME)
         .thenCompose(
             description -> {
               List<BucketDigest> current =
@@ -130,8 +132,8 @@ final class SyncRun {
   }
 
   /**
-   * A write in flight makes its leaf differ, and that leaf holds the whole history of a hash tag. So
-   * leaves are compared only for a difference that a pass by write time does not reach.
+   * A write in flight makes its leaf differ, and that leaf holds the whole history of a hash tag.
+   * So leaves are compared only for a difference that a pass by write time does not reach.
    */
   private CompletableFuture<Void> runPasses(Description description) {
     if (!session.options.comparesLeaves()) {
@@ -141,7 +143,8 @@ final class SyncRun {
     return session
         .readLocalTree(tree -> tree.computeDigestBefore(fromMs))
         .thenCompose(
-            digest -> digest == description.oldDigest() ? runTimePass(description, 1) : runHashPass());
+            digest ->
+                digest == description.oldDigest() ? runTimePass(description, 1) : runHashPass());
   }
 
   private CompletableFuture<Void> runTimePass(Description description, int passNumber) {

@@ -36,7 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SyncSource {
   private record TreeSnapshot(
-      HashTree liveTree, long overwriteSequence, List<BucketDigest> buckets, long oldDigest, long[] leaves) {}
+      HashTree liveTree,
+      long overwriteSequence,
+      List<BucketDigest> buckets,
+      long oldDigest,
+      long[] leaves) {}
 
   private record Overwrites(HashTree liveTree, @Nullable List<Key> keys) {}
 
@@ -110,7 +114,7 @@ public final class SyncSource {
                               snapshot.overwriteSequence()),
                           store.getKeyCount(partitionIndex),
                           snapshot.buckets(),
-snapshot.oldDigest(),
+                          snapshot.oldDigest(),
                           snapshot.leaves()));
         });
   }
@@ -123,7 +127,8 @@ snapshot.oldDigest(),
     long fromMs = Math.max(request.fromMs(), watermarkMs);
     List<BucketDigest> buckets = tree.listBuckets(fromMs, 0);
     long overwriteSequence = buckets.isEmpty() ? 0 : tree.getOverwriteLog().startRecording();
-    return new TreeSnapshot(tree, overwriteSequence, buckets, tree.computeDigestBefore(fromMs), new long[0]);
+    return new TreeSnapshot(
+        tree, overwriteSequence, buckets, tree.computeDigestBefore(fromMs), new long[0]);
   }
 
   private CompletableFuture<ScanPage> scanRange(ScanRequest request) {
