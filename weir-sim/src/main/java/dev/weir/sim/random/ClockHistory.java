@@ -167,7 +167,7 @@ final class ClockHistory {
     if (hadWrongWallTime) {
       interval.recordClockFault(ClockFault.EARLIER_WRONG_WALL_TIME);
     }
-    if (cluster.getHosts().size() - uninterruptedHosts.size() > 1) {
+    if (hadRepeatedInterruption || cluster.getHosts().size() - uninterruptedHosts.size() > 1) {
       interval.recordLag(Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos);
       if (hadRepeatedInterruption) {
         interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
