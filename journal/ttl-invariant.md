@@ -74,6 +74,8 @@ virtual machine would then delay freeing in the whole cluster, and its values co
 - *Every accepted write belongs in the range.* A write from a confirmed coordinator that was ahead stretched the range over the healthy nodes' writes.
 - *An unnoticed stop needs two paused hosts.* One is enough if it confirms a restarted node.
 - *Sampling can wait for the latest timestamp to be read.* One seed in 24,000 failed that read, and the node never got a clock. Only the start of a first clock waits now.
+- *One lag is enough for all the writes.* A pair that jumped twice gave its later writes the sum. The record now also has the highest true difference between stamp and wall time,
+  which gives each write its own lag under correct clocks.
 - In 20 of 8,000 seeds a value outlasted its TTL under correct clocks. The ten that were traced had a second stop, or a suspended node that read an unconfirmed peer's
   old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks.
 

@@ -3,6 +3,7 @@ package dev.weir.core.context;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriteRange;
 
 /**
  * Tells the store up to which time it may free values. That cannot be undone, so the stamp clock
@@ -40,10 +41,10 @@ public final class ExpiryClock {
    */
   private ExpiryTime computeExpiryTime(StampLag lag) {
     long stampMs = context.stamps().getMillis();
-    if (lag.lagMs() == 0) {
+    if (lag.writes().equals(WriteRange.EMPTY)) {
       return new ExpiryTime(wallMs, stampMs);
     }
-    long maxWallMs = stampMs - lag.lagMs() - lag.writes().maxOffsetMs();
+    long maxWallMs = stampMs - lag.offsetMs();
     return wallMs - maxWallMs < lag.lagMs()
         ? new ExpiryTime(Math.min(wallMs, maxWallMs), stampMs)
         : new ExpiryTime(wallMs, stampMs - lag.lagMs());

@@ -78,7 +78,9 @@ final class LagTracker {
         && unconfirmed.hasWrites()
         && unconfirmed.timelineId() != peerTimelineId) {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
-      lag = lag.merge(new StampLag(unconfirmed.writes(), lagMs));
+      long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
+      long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
+      lag = lag.merge(new StampLag(unconfirmed.writes(), lagMs, offsetMs));
       unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
     }
   }

@@ -134,6 +134,11 @@ public final class StampClock {
     return new WriteTime(getMillis(), horizonMs, wallClock.getWriteMillis());
   }
 
+  /** Returns whether {@link #getReadTime} hides every value that has expired. */
+  public boolean canDetectExpiry() {
+    return wallClock.isConfirmed() && (countsDowntime || hasHeardFromPeer);
+  }
+
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
     long stampMs = getMillis();

@@ -58,7 +58,7 @@ final class RangeOperation {
     this.receivedNanos = receivedNanos;
     this.timeoutNanos = timeoutNanos;
     tag = query.tagKey().getTag();
-    isClockConfirmed = context.clock().isConfirmed();
+    isClockConfirmed = context.stamps().canDetectExpiry();
     time = context.stamps().getReadTime();
     counter =
         new PageLimit.Counter(

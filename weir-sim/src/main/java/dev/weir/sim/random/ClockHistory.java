@@ -167,14 +167,16 @@ final class ClockHistory {
     if (hadWrongWallTime) {
       interval.recordClockFault(ClockFault.EARLIER_WRONG_WALL_TIME);
     }
-    if (hadRepeatedInterruption || cluster.getHosts().size() - uninterruptedHosts.size() > 1) {
+    int interruptedCount = cluster.getHosts().size() - uninterruptedHosts.size();
+    // A node takes a forward step of its wall clock for a suspension.
+    if (interruptedCount > (hadRepeatedInterruption || hadWrongWallTime ? 0 : 1)) {
       interval.recordLag(Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos);
-      if (hadRepeatedInterruption) {
-        interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
-      }
-      if (!unawareHosts.isEmpty()) {
-        interval.recordClockFault(ClockFault.UNDETECTABLE_STOP);
-      }
+    }
+    if (hadRepeatedInterruption) {
+      interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
+    }
+    if (interruptedCount > 1 && !unawareHosts.isEmpty()) {
+      interval.recordClockFault(ClockFault.UNDETECTABLE_STOP);
     }
     // Only a peer that kept running can tell how long the coordinator's clock has stopped.
     if (!uninterruptedHosts.contains(coordinator)

@@ -163,6 +163,29 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void earlierJumpProlongsNoLaterWriteUnderCorrectClocks() {
+    pair.forEach(SimulatedHost::crash);
+    fixture.runSeconds(40);
+    third.crash();
+    fixture.runSeconds(10);
+    separateHosts(pair);
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    fixture.deleteKey(first, KEY, 1);
+    cluster.getNetwork().heal();
+    separateFallbacks();
+    third.start();
+    fixture.runSeconds(3);
+    putSequence(first, 2, 10).getResult();
+    healFaults();
+    fixture.runSeconds(8);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
+
+    fixture.runSeconds(3);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void downtimeOfOneNodeProlongsNoValueWhileAnotherStaysDownAfterAnOutage() {
     cluster.getHosts().forEach(SimulatedHost::cutPower);
     replicas.forEach(SimulatedHost::start);
