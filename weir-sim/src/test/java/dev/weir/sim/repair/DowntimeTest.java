@@ -7,8 +7,10 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,10 +48,30 @@ class DowntimeTest {
     assertThat(readValues()).isEmpty();
   }
 
+  @Test
+  void nodeWithoutStampClockRefusesQuorumReadIfDowntimeDoesNotCount() {
+    writeValueAndCutPower(false);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(5));
+    List<SimulatedHost> fallbacks = cluster.getFallbacks(KEY);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != SingleKeyScenario.GET_TIME_MESSAGE_ID
+                    || fallbacks.contains(cluster.getHost(to)));
+    fallbacks.forEach(host -> host.replaceDisk(new DiskImage()));
+    fallbacks.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    var read = cluster.waitForResponse(cluster.submitRead(fallbacks.get(0), KEY, false));
+    assertThat(read.getErrorMessage()).contains("clock");
+  }
+
   private void writeValueAndCutPower(boolean countsDowntime) {
     cluster =
         SimulatedCluster.builder()
-            .nodeCount(3)
+            .nodeCount(5).partitionCount(1)
             .setting("tombstone.grace_ms", "5000")
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
             .build();
