@@ -76,6 +76,8 @@ virtual machine would then delay freeing in the whole cluster, and its values co
 - *Sampling can wait for the latest timestamp to be read.* One seed in 24,000 failed that read, and the node never got a clock. Only the start of a first clock waits now.
 - *One lag is enough for all the writes.* A pair that jumped twice gave its later writes the sum. The record now also has the highest true difference between stamp and wall time,
   which gives each write its own lag under correct clocks.
+- *Only acknowledged writes matter.* In 1 of 4,000 seeds of the new profile, a resumed node that was cut off stored its own lagging write. That write replaced an
+  acknowledged value, and then expired early. A resumed node now stores its own writes only after it has heard a peer, as after a start, and tracks them.
 - In 20 of 8,000 seeds a value outlasted its TTL under correct clocks. The ten that were traced had a second stop, or a suspended node that read an unconfirmed peer's
   old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks.
 

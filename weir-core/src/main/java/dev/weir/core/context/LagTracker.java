@@ -29,8 +29,8 @@ final class LagTracker {
   private @Nullable Unconfirmed durable;
   private StampLag lag;
 
-  /** A lagging stamp is acknowledged only among unconfirmed clocks: any other refuses it. */
-  private boolean hasUnconfirmedPeer;
+  /** Only an unconfirmed coordinator, which may be this node, issues a stamp that lags. */
+  private boolean isTracking;
 
   LagTracker(Timeline saved) {
     unconfirmed = saved.unconfirmed();
@@ -56,7 +56,7 @@ final class LagTracker {
   /** Records that the clock may have stopped. */
   void startTimeline(long newTimelineId) {
     timelineId = newTimelineId;
-    hasUnconfirmedPeer = false;
+    isTracking = false;
     if (unconfirmed == null) {
       unconfirmed = Unconfirmed.EMPTY;
     }
@@ -64,7 +64,7 @@ final class LagTracker {
 
   void confirmClock() {
     unconfirmed = null;
-    hasUnconfirmedPeer = false;
+    isTracking = false;
   }
 
   /** Forgets the writes of an old disk. A later process on the newer disk accounted for them. */
@@ -106,7 +106,9 @@ final class LagTracker {
   boolean mergeTimeline(Timeline peer, long peerLagMs, long horizonMs) {
     lag = lag.merge(peer.lag().dropIfPassed(horizonMs));
     Unconfirmed other = peer.unconfirmed();
-    hasUnconfirmedPeer |= other != null && unconfirmed != null;
+    if (other != null) {
+      startTracking();
+    }
     if (other == null || !other.hasWrites()) {
       return true;
     }
@@ -117,9 +119,13 @@ final class LagTracker {
     return true;
   }
 
+  void startTracking() {
+    isTracking = unconfirmed != null;
+  }
+
   /** Returns whether the acknowledgement of a write needs {@link #recordWrite} and a save. */
   boolean tracksWrites() {
-    return hasUnconfirmedPeer;
+    return isTracking;
   }
 
   /** Adds a write to the unconfirmed ones, and returns whether they covered it durably before. */

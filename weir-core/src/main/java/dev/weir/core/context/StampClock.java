@@ -97,14 +97,19 @@ public final class StampClock {
     lags = new LagTracker(savedTimeline);
     downtimes = new DowntimeTracker(wallClock, saved.downtime());
     lags.startTimeline(createTimelineId());
-    wallClock.setStepListener(() -> lags.startTimeline(createTimelineId()));
+    wallClock.setStepListener(this::handleSuspension);
+  }
+
+  private void handleSuspension() {
+    lags.startTimeline(createTimelineId());
+    hasHeardFromPeer = false;
   }
 
   public boolean isStarted() {
     return baseMs != 0;
   }
 
-  /** Returns whether this process has adopted a peer's state, which replaces an old disk's. */
+  /** Returns whether the clock has adopted a peer's state since its start or last suspension. */
   public boolean hasHeardFromPeer() {
     return hasHeardFromPeer;
   }
@@ -182,6 +187,14 @@ public final class StampClock {
       raiseHorizon(writeHorizonMs);
     }
     return true;
+  }
+
+  /** Returns whether this node may store a write that it has stamped itself. */
+  public boolean tryAcceptOwnStamp() {
+    if (hasHeardFromPeer) {
+      lags.startTracking();
+    }
+    return hasHeardFromPeer;
   }
 
   /** Returns what must complete before an accepted write is acknowledged, or null. */

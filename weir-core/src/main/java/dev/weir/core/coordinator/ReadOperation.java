@@ -240,7 +240,8 @@ final class ReadOperation extends Operation<ReadResult> {
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */
   private void finishWithQuorum(long nowNanos) {
     KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
-    boolean lacksClock = !dispatcher.context.stamps().canDetectExpiry() && merged.hasExpiringVersion();
+    boolean lacksClock =
+        !dispatcher.context.stamps().canDetectExpiry() && merged.hasExpiringVersion();
     boolean isStaleDue = allowsStale && nowNanos - startNanos >= STALE_DELAY_NANOS;
     if (lacksClock && !isStaleDue && !isOverdue(nowNanos)) {
       return;

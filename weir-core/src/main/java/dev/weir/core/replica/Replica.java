@@ -114,9 +114,9 @@ public final class Replica {
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
-    // An old disk would otherwise both stamp a write too low and accept it.
+    // An old disk or a stopped clock would otherwise both stamp a write too low and accept it.
     boolean isUnchecked =
-        !context.stamps().hasHeardFromPeer() && coordinator.equals(context.selfId());
+        coordinator.equals(context.selfId()) && !context.stamps().tryAcceptOwnStamp();
     if (isUnchecked || hasAddressConflict() || (!isOwner && !isActiveMember())) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;

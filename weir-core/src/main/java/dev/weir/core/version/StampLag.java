@@ -17,14 +17,20 @@ public record StampLag(WriteRange writes, long lagMs, long offsetMs) {
             WriteRange.CODEC.encode(lag.writes, output);
             output.writeLong(lag.lagMs).writeLong(lag.offsetMs);
           },
-          input -> new StampLag(WriteRange.CODEC.decode(input), input.readLong(), input.readLong()));
+          input ->
+              new StampLag(WriteRange.CODEC.decode(input), input.readLong(), input.readLong()));
 
   public long getLagMs(Version version) {
-    return writes.contains(version) ? Math.min(lagMs, Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs())) : 0;
+    return writes.contains(version)
+        ? Math.min(lagMs, Math.max(0, version.writtenAtMs() + offsetMs - version.timestampMs()))
+        : 0;
   }
 
   public StampLag merge(StampLag other) {
-    return new StampLag(writes.merge(other.writes), Math.max(lagMs, other.lagMs), Math.max(offsetMs, other.offsetMs));
+    return new StampLag(
+        writes.merge(other.writes),
+        Math.max(lagMs, other.lagMs),
+        Math.max(offsetMs, other.offsetMs));
   }
 
   /** Returns {@link #NONE} if {@code horizonMs} has passed the bounds of all the writes. */

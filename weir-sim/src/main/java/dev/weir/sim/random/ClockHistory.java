@@ -41,6 +41,7 @@ final class ClockHistory {
   /** The hosts whose wall clocks hid a suspension, until they have met all the others again. */
   private final Set<SimulatedHost> unawareHosts = new HashSet<>();
 
+  private final Set<SimulatedHost> knownHosts;
   private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
 
   /** The hosts and clones that have started or resumed since the cluster was last healthy. */
@@ -63,6 +64,7 @@ final class ClockHistory {
     this.health = health;
     this.countsDowntime = countsDowntime;
     this.uninterruptedHosts = new HashSet<>(cluster.getHosts());
+    this.knownHosts = new HashSet<>(cluster.getHosts());
     this.formationNanos = simulator.getNanos();
   }
 
@@ -70,7 +72,7 @@ final class ClockHistory {
   void recordState() {
     List<SimulatedHost> hosts = cluster.getHosts();
     cluster.getHostsAndClones().stream()
-        .filter(host -> host.isRunning() && !hosts.contains(host))
+        .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
         .forEach(resumedHosts::add);
     for (SimulatedHost host : hosts) {
       recordInterruption(host);

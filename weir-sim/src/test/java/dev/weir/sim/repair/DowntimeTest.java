@@ -71,7 +71,8 @@ class DowntimeTest {
   private void writeValueAndCutPower(boolean countsDowntime) {
     cluster =
         SimulatedCluster.builder()
-            .nodeCount(5).partitionCount(1)
+            .nodeCount(5)
+            .partitionCount(1)
             .setting("tombstone.grace_ms", "5000")
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
             .build();

@@ -132,6 +132,18 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void resumedNodeStoresNoOwnWriteWhileItIsCutOff() {
+    first.getLoop().suspend();
+    cluster.isolateHost(first);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    first.getLoop().resume();
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 1, TTL_SECONDS).isSuccess()).isFalse();
+    assertThat(getState(first).isEmpty()).isTrue();
+  }
+
+  @Test
   void laterStartUnderFastClocksFreesNothingEarly() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
