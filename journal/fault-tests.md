@@ -271,3 +271,9 @@ are flat; the largest part, a fifth, is the JSON codec. A single pass of over a 
 - Nodes whose disks were filled once reclaimed about 100 MB each and went on accepting writes. The test now takes the freed space again before each attempt.
 
 **The 64-tree restart had a p99 of 57.6 ms** in the first 6 s of the convergence check. Nothing was changed for it.
+
+## A late reply that was the test's own
+
+The loss of all processes once failed before its restart: 20 HTTP writes to nodes with blocked syncs took 1,882 to 2,023 ms, against a deadline of 1,500. They were the test JVM's first use of
+`java.net.http`. On a busy machine, 20 such writes to a healthy node took 352 to 506 ms from a cold client, and 97 to 346 ms after one earlier request. `Keys` now sends one `GET /v1/node` first.
+The limit is unchanged, and the node's write route is still cold.

@@ -59,7 +59,18 @@ the failed share, from one run each on a machine with a load average of 17 to 80
 | Values have their own threads; `DiskReadQueue` | 2,730; 11% | 2,655; 27% | 728; 77% | 695; 75% | 2,623; 13% |
 | Replicas report progress | 1,561; 0 | 1,880; 0 | 650; 50% | 652; 83% | 1,427; 31% |
 | The limit grows slowly above 50 ms | 2,070; 0 | 1,875; 0 | 647; 75% | 573; 0 | 1,691; 0 |
-FINAL
+| No budgeted hedges at the limit, which starts at 64 | 2,699; 0 | 2,638; 0 | 631 and 742; 0 | 649 and 639; 34 and 39% | 689; 46% |
+
+In the last row's run the machine was so short of CPU time that reads without any delay failed too, so its remaining failures are not attributed. The old and the new build then ran
+alternately, twice each, with all nodes and clients on 2 otherwise idle cores. The new one also has other changes of that day.
+
+| Reads per second; failed share | Old | New |
+|---|---|---|
+| `KV.GET`, 2 ms | 1,655; 31% and 1,249; 59% | 2,875; 0 and 3,075; 0 |
+| `KV.GET`, no delay | 13,867 and 15,866 | 9,837 and 9,107 |
+| `KV.MGET`, no delay | 10,905 and 18,121 | 11,230 and 9,623 |
+
+So pipelined reads on nodes that are short of CPU time are about a third slower. The likely cause is that a lower limit makes batches smaller; it was not isolated.
 
 It was a congestion collapse with four causes.
 
