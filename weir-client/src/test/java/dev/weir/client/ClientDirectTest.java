@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators answer {@code HINTED} here, so an {@code OK} is a direct result. */
 class ClientDirectTest extends ClientTestBase {
+  /** Distinguishes a test's write from those of the set-up. */
+  private static final WriteOptions LATE_WRITER = WriteOptions.ofWriter("late", 1);
+
   private final List<MockNode> replicas = cluster.nodes.subList(0, 3);
 
   @BeforeEach
@@ -195,7 +198,7 @@ class ClientDirectTest extends ClientTestBase {
                     Arrays.equals(arguments[0], "KV.PUT".getBytes(US_ASCII))
                         && silentNode.complete(node));
     var result = putSupersededValue(term);
-    waitUntil(() -> countCoordinatedWrites() >= 2);
+    waitUntil(() -> countCoordinatedLateWrites() >= 2);
 
     silentNode.join().kill();
 
@@ -213,17 +216,18 @@ class ClientDirectTest extends ClientTestBase {
       node.replyGate = gate;
     }
 
-    var result = client.put(key, VALUE, isRefusedDirectly ? WRITER : WRITER.withContext("seen"));
-    waitUntil(() -> countCoordinatedWrites() >= (isRefusedDirectly ? 1 : 2));
+    var result =
+        client.put(key, VALUE, isRefusedDirectly ? LATE_WRITER : LATE_WRITER.withContext("seen"));
+    waitUntil(() -> countCoordinatedLateWrites() >= (isRefusedDirectly ? 1 : 2));
     gate.complete(null);
 
     assertFailure(result, ConflictException.class, ErrorCode.SUPERSEDED);
   }
 
-  private long countCoordinatedWrites() {
+  private long countCoordinatedLateWrites() {
     return cluster.nodes.stream()
         .flatMap(node -> node.commands.stream())
-        .filter(command -> command.startsWith("KV.PUT"))
+        .filter(command -> command.startsWith("KV.PUT") && command.contains("WRITER late"))
         .count();
   }
 
@@ -234,7 +238,7 @@ class ClientDirectTest extends ClientTestBase {
   private CompletableFuture<WriteOutcome> putSupersededValue(SupersededTerm term) {
     cluster.nodes.forEach(
         node -> node.fixedReply = "-SUPERSEDED " + describeSuperseded(term) + "\r\n");
-    return client.put(key, VALUE, WRITER);
+    return client.put(key, VALUE, LATE_WRITER);
   }
 
   private void assertSupersededOutcome(
