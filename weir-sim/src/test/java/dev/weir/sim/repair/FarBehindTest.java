@@ -6,7 +6,6 @@ import dev.weir.core.health.PeerState;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -31,24 +30,6 @@ class FarBehindTest {
     fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(10));
     fixture.waitUntil(() -> !fixture.getValues(returning, "key").isEmpty(), Duration.ofSeconds(10));
     assertThat(RepairFixture.getStatus(returning).keysRepaired()).isGreaterThanOrEqualTo(3_001);
-  }
-
-  @Test
-  void getsNoClientWritesWhileItRefillsBelowTheWatermark() {
-    fixture.storeKeys("old", 3_000, fixture.first, fixture.second, returning);
-    fixture.runSeconds(400);
-    assertThat(fixture.getWatermarkMs(fixture.first, "key")).isPositive();
-    returning.crash();
-    returning.replaceDisk(new DiskImage());
-    cluster.getNetwork().delayFrames(returning.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
-
-    returning.start();
-    fixture.runSeconds(4);
-
-    assertThat(getState(fixture.first)).isEqualTo(PeerState.COOLING);
-    cluster.getNetwork().heal();
-    fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(15));
-    assertThat(RepairFixture.getStatus(returning).keysRepaired()).isGreaterThan(1_000);
   }
 
   @Test

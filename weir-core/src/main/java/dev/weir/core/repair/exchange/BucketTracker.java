@@ -76,7 +76,6 @@ final class BucketTracker {
   private long missingVersionCount;
   private long keyDeficit;
   private boolean isPulling;
-  private boolean isRefilling;
   private List<BucketDigest> confirmedBuckets = List.of();
 
   BucketTracker(int partitionIndex) {
@@ -108,7 +107,7 @@ final class BucketTracker {
 
   /** Returns {@link #getMissingVersionCount}, or 0 if only a few seconds of writes differ. */
   long getBacklogVersionCount() {
-    return isRefilling || mismatches.size() >= MIN_BACKLOG_BUCKET_COUNT ? missingVersionCount : 0;
+    return mismatches.size() >= MIN_BACKLOG_BUCKET_COUNT ? missingVersionCount : 0;
   }
 
   /** Records the peer's key count minus this node's, and returns its rise since the last round. */
@@ -121,21 +120,13 @@ final class BucketTracker {
   /** Records a round whose buckets are not compared, so that the peer does not repeat them. */
   void skipRound(Cursor position, long estimatedMissingCount) {
     skippedCursor = position;
-    isRefilling = false;
     missingVersionCount = Math.max(0, estimatedMissingCount);
-  }
-
-  /** As {@link #skipRound}, for a copy that is not complete to the peer's watermark. */
-  void skipRefillRound(Cursor position) {
-    skipRound(position, keyDeficit);
-    isRefilling = true;
   }
 
   /** Asks for the skipped buckets again. If it returns true, this round's summary lacks them. */
   boolean stopSkipping() {
     boolean wasSkipping = skippedCursor != null;
     skippedCursor = null;
-    isRefilling = false;
     return wasSkipping;
   }
 

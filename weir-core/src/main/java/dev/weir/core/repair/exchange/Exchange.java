@@ -215,7 +215,7 @@ public final class Exchange {
         }
         continue;
       }
-      tracker.skipRefillRound(summary.position());
+      tracker.skipRound(summary.position(), keyDeficit);
       if (catchUp.isCaughtUp(partitionIndex)) {
         // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
         SyncOptions options = createOptions(partitionIndex);
