@@ -46,3 +46,13 @@ The healing phases of the first three rows include the convergence check's reads
 - A slice of half the foreground's time made a forced removal take 56 s; twice that time, with 16 MiB of running steps, took 37 s.
 - Maintenance first shared the routine rate, which falls as its work grows. Rows of expired keys accumulated. It now has the whole limit.
 - Compilers at nice 7 slowed a cold start. After a restart of all nodes, four pairs of runs had 15 to 17 bad seconds with it and 9 to 13 without. They keep the normal priority.
+
+## Recovery at the disk's speed
+
+The guarantee was capped at 96 MiB/s, and above it recovery followed the limit that halves at 5 ms. The bound in the disk model of `SchedulerTest` had therefore been lowered from the
+first release's 380 MiB/s to 290. Recovery now has its own limit again, which halves only above the latency limit.
+
+That limit alone would fill the disk's queue until it halves. The running steps are therefore bounded by 4 MiB, not 16, which is 10 ms of that disk. The model then gives over 380 MiB/s at a p99 under 15 ms.
+A node that is filling keeps 16 MiB and has no limit, as long as its peers are usable and its disk is not slow. Transfers get up to 24 MiB/s of the recovery limit at each source.
+
+With that guarantee the baseline never learned a new latency, because it learned only near the floor. It now also learns when the limit is at its floor and only that guarantee is in use.

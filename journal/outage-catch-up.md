@@ -42,9 +42,59 @@ They were measured together, so no gain is known by itself. The shares come from
 - **`ThreadPriorityPolicy=1` runs the compilers at nice -4 under root** unless their priority is given. The launcher now sets 0.
 - A source's three windows could hold 12 MiB. They now have 4, 3 and 1 MiB.
 
-## What remains
+## What remained after those changes
 
 The returning node is limited by its CPU. It listens after about 5 s. Until 27 s its compilers take 0.5 to 0.7 of a core, its loop gets half a core, and almost nothing is idle.
 It then repairs 26,000 to 43,000 keys/s. The first release is still faster in the first 20 s. The node lists about 1.3 keys for each one that it fetches.
 
 The rate limit and the slow-disk rule were wrong guesses: the limit was at least 100 MB/s in the samples, and the node used about half of that at most.
+
+## The bulk path, and no client writes meanwhile
+
+### Roofline
+
+A profile of the returning node gave this budget for 1.2 million keys. Of its two cores, 1.8 are usable.
+
+| Cost | Before | After |
+|---|---|---|
+| Until the ports open; 2.5 core-seconds are page faults of the heap on these machines | 5 s | 5 s |
+| Compilers | 24 core-seconds | 16 to 20 |
+| A pulled key: tunnel | 10 to 12 µs | 8 |
+| A pulled key: event loop and store threads | 21 µs | 12 |
+| 10,000 client writes a second | 0.7 cores, which is 70 µs each | 0.2 cores, as pulled keys |
+| Time that follows from these | 63 s | 31 s |
+
+Without any compilation, the same node would need 20 s. The 20 s target therefore needs precompiled code, or a network that takes less CPU time.
+
+### Changes
+
+- **A node that is far behind stays cooled down.** A client write costs it over twice as much as the same key in a page, and the compilers can leave that path for
+  later. The node says so in its heartbeat while it lacks 100,000 keys, all its peers are usable and no pull has failed. My first version counted it towards
+  the cap on cooled peers, so in a cluster of three a slow peer could not be cooled, and the node never rejoined.
+- **A filling node has no rate limit** under the same condition on its peers ([background-slices.md](background-slices.md#recovery-at-the-disks-speed)).
+- Pages are stored as a whole, and values of absent keys need no lookup ([bulk-fill.md](bulk-fill.md)).
+
+### Runs
+
+Each row is one run on one set of seven machines. *Fast* outages lasted half as long at twice the write rate. The first two rows had uneven zones, so that the node
+took only 7,800 writes/s. The times are those of the check: a copy last seen behind, and all copies confirmed.
+
+| Build | Outage | Keys lacking | Keys at 21 s | Converged after | Takes client writes from |
+|---|---|---|---|---|---|
+| Before; profiled | 2 minutes, fast | 970,000 | 168,000 | 53.3 to 54.0 s | |
+| Cooled down; profiled | 2 minutes, fast | 970,000 | 329,000 | 44.1 to 44.8 s | 44 s |
+| Also whole pages; profiled | 2 minutes, fast | 1,230,000 | 637,000 | 34.1 to 35.9 s | 33 s |
+| Also syncs to a snapshot, since [removed](power-loss-recovery.md#wrong-guesses) | 2 minutes | 1,236,000 | 449,000 | 36.0 to 40.0 s | 47 s |
+FINAL
+| Cooled down, whole pages | 5 minutes, fast | 3,020,000 | 460,000 | **Failed**; 839,000 left at 66 s | |
+| Also syncs to a snapshot; no check | 5 minutes, fast | 3,013,000 | 478,000 | **Over 60 s**; 3 million fetched at 65 s | |
+
+**Promise 3 holds after 2 minutes, but the targets of 20 s, and of 60 s after 5 minutes, are missed.** A warm node pulls 60,000 to 85,000 keys a second, and a cold one half of that
+for its first 15 s. It had fetched 2.5 to 2.8 million keys after 60 s, part of which were written after its return.
+
+### What remains
+
+- A source spends about 37 µs on each direct read, because one partition's values lie 100 KB apart in its log. In the 5-minute runs that raised the write p99 of most seconds to 40 to 100 ms.
+  Reading the log once for all partitions would cost a tenth of that, and needs pulls that advance together in time.
+- The check looks up 3.3 million keys on each node after 5 minutes. That took half a core of each source, on the threads that also list keys for repair.
+- Deleting the spare hints afterwards raises the p99 to 30 to 40 ms for 10 s. It has the priority of recovery, although the hints are redundant by then.

@@ -21,7 +21,7 @@ ahead-of-time cache. The time is the first second from which the p99 stays under
 | 5 to 28 | The optimizing compiler takes 0.6 of a core, 18 s in all. The event loop runs 55% of the time and waits for a core for 38%. |
 | 5 to 34 | No copy counts. Every write goes through a coordinator, and hedges and retries raise the replica writes from 10,000 to 17,000 a second. |
 
-With the evidence files kept, so that all copies count at once, two runs took 10 and 19 s. That is the cost of seven cold JVMs on these machines.
+With the evidence files kept, so that all copies count at once, two runs took 10 s without reads and 19 s with them. That is the cost of seven cold JVMs on these machines.
 
 ## Causes
 
@@ -30,20 +30,43 @@ With the evidence files kept, so that all copies count at once, two runs took 10
 | A restart reset each bucket's sum of additions. One overwrite in flight then made an old bucket differ, and the sync listed it. | The checkpoint keeps the sums, unless the partition has dropped versions. |
 | Listing one bucket decoded all the partition's unflushed keys, and looked up 16 s of flushed ones. | A cache entry has a 2-byte time tag, and a range after the last checkpoint reads no index row. |
 | The 2 s for writes in flight began after the replay. | They begin before it. |
-| A sync covered everything up to its turn. Cold nodes miss some live writes, so the later the turn, the more buckets differed. | All sources are described 2 s after the start, and each sync covers only that snapshot. Of the keys overwritten since, it looks up only those that left a differing bucket. |
-| The 220 syncs of a node ran 24 at a time, and each took about ten round trips through lagging loops. | A sync of up to 1,024 keys starts at once. First syncs also go before the exchange's pulls. |
 | A direct write needed two votes. | A replica that is not caught up gives a provisional vote, and two of them make the write `HINTED`. |
 | A read without a quorum asks each replica up to 7 times, and each read and sent its value. That cost as much loop time as all writes. | A copy that is not caught up answers a quorum read without reading. |
 
 ## Runs
 
-RUNS
+In the first series a convergence check began after 6 s, and stopped the reads. In the second the reads continued, which is harder. Builds with the
+same letter differ only by a switch, and alternated.
+
+| Series | Build | p99 under 150 ms from | Keys listed by a node | Other |
+|---|---|---|---|---|
+| 1 | Before; unevenly loaded zones | 22 s | 330,000 to 390,000 | All copies counted at 34 s |
+| 1 | The first three changes | 17 s | 150,000 to 190,000 | All copies counted at 20 s |
+| 2 | Before | Over 23 s | | 30% of reads succeeded at 23 s; writes were refused until 20 s |
+| 2 | A: snapshots, provisional votes | 20, over 23 s | | |
+| 2 | A: provisional votes only | Over 23 s | | |
+| 2 | Also small syncs at once | 23 s | | |
+| 2 | Also no reads from copies that do not count | 20 s | | |
+| 2 | B: all five changes, and the peers' recovered state | 23, 20 s | | |
+| 2 | B: all five changes | 20, 22 s | | 97 to 100% of reads succeeded at 23 s; 99% of writes were accepted from 9 s |
+
+**The 10 s target is missed: recovery takes 20 to 22 s.** Most writes are accepted from 8 or 9 s. A cluster whose copies all count at once is
+only a few seconds faster, so the rest is the JVM's warm-up on two cores. The gains of the last two changes were not measured apart.
+
+FINAL
 
 ## Wrong guesses
 
 - **The compiler's priority.** With the optimizing compiler alone at nice 15, recovery took the same 22 to 26 s. It runs on the other core, and the limit is the cold event loop.
 - **No optimizing compiler.** The loop was then 86% busy at the same rates, and a third of the copies did not count after 30 s.
-- **The snapshot alone made recovery slower.** A finished sync no longer satisfied the exchange's pulls, which then took the slots of the partitions that still waited.
+- **That the first syncs list too much because they run late.** Three designs limited them, and none shortened the recovery, so all were removed (`bb06ebd0`).
+  The nodes start up to 3 s apart, and the late ones really lack 5,000 to 20,000 keys. The exchange lists those seconds anyway, and a sync that covers less no longer satisfies it.
+
+  | Design | Commit |
+  |---|---|
+  | Describe all sources 2 s after the start, and sync to that snapshot. Look up only the overwritten keys that left a differing bucket. | `4afd26b0` |
+  | Also serve first syncs before the exchange, and start those of up to 1,024 keys at once. | `86be5ebb` |
+  | Each source keeps a description of what it recovered, which is all that a peer with an earlier start needs. | `937a2606` |
 
 ## Not built
 

@@ -231,6 +231,19 @@ class ClientDirectTest extends ClientTestBase {
         .count();
   }
 
+  @Test
+  void writesStayDirectWhileReplicasCatchUp() {
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    client.get(key).exceptionally(failure -> null).join();
+    for (int index = 0; index < replicas.size(); index++) {
+      long vote = Vote.makeProvisional(Vote.createVote(1, 1, 1 << index));
+      replicas.get(index).directReply = ":" + vote + "\r\n";
+    }
+    dropCoordinatedRequests();
+
+    assertThat(putValue()).isEqualTo(WriteOutcome.HINTED);
+  }
+
   private static String describeSuperseded(SupersededTerm term) {
     return "replaced by sequence 9" + term.getMessageSuffix();
   }

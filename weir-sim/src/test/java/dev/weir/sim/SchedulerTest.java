@@ -100,6 +100,20 @@ class SchedulerTest {
   }
 
   @Test
+  void halvesRecoveryRateWithin100MillisecondsAboveLatencyLimit() {
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    measureFor(Duration.ofSeconds(6));
+    long usedBefore = scheduler.getStatus().usedBytesPerSecond();
+
+    loop.scheduleRepeating(1, () -> scheduler.recordForegroundWrite(CLIENT_WRITE_BYTES, 40_000_000));
+    measureFor(Duration.ofMillis(100));
+
+    assertThat(scheduler.getStatus().recoveryLimitBytesPerSecond()).isLessThan(usedBefore * 6 / 10);
+  }
+
+  @Test
   void catchesUpAtDiskSpeedWithinLatencyLimit() {
     startScheduler(Map.of());
     startForegroundWrites();
