@@ -85,7 +85,7 @@ took only 7,800 writes/s. The times are those of the check: a copy last seen beh
 | Cooled down; profiled | 2 minutes, fast | 970,000 | 329,000 | 44.1 to 44.8 s | 44 s |
 | Also whole pages; profiled | 2 minutes, fast | 1,230,000 | 637,000 | 34.1 to 35.9 s | 33 s |
 | Also syncs to a snapshot, since [removed](power-loss-recovery.md#wrong-guesses) | 2 minutes | 1,236,000 | 449,000 | 36.0 to 40.0 s | 47 s |
-FINAL
+| Final | 2 minutes | 1,237,000 | 535,000 | 38.1 to 39.0 s | 38 s |
 | Cooled down, whole pages | 5 minutes, fast | 3,020,000 | 460,000 | **Failed**; 839,000 left at 66 s | |
 | Also syncs to a snapshot; no check | 5 minutes, fast | 3,013,000 | 478,000 | **Over 60 s**; 3 million fetched at 65 s | |
 

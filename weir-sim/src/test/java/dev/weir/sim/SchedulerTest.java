@@ -107,7 +107,8 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(6));
     long usedBefore = scheduler.getStatus().usedBytesPerSecond();
 
-    loop.scheduleRepeating(1, () -> scheduler.recordForegroundWrite(CLIENT_WRITE_BYTES, 40_000_000));
+    loop.scheduleRepeating(
+        1, () -> scheduler.recordForegroundWrite(CLIENT_WRITE_BYTES, 40_000_000));
     measureFor(Duration.ofMillis(100));
 
     assertThat(scheduler.getStatus().recoveryLimitBytesPerSecond()).isLessThan(usedBefore * 6 / 10);
