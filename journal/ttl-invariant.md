@@ -78,6 +78,8 @@ virtual machine would then delay freeing in the whole cluster, and its values co
   which gives each write its own lag under correct clocks.
 - *Only acknowledged writes matter.* In 1 of 4,000 seeds of the new profile, a resumed node that was cut off stored its own lagging write. That write replaced an
   acknowledged value, and then expired early. A resumed node now stores its own writes only after it has heard a peer, as after a start, and tracks them.
+- *Dropping any frame is harmless.* In 1 of 17,000 seeds a write failed, because its only other node had just jumped. Writes and their replies are no longer dropped:
+  the replica checks the stamp itself, and its refusal makes the coordinator stamp again.
 - In 20 of 8,000 seeds a value outlasted its TTL under correct clocks. The ten that were traced had a second stop, or a suspended node that read an unconfirmed peer's
   old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks.
 

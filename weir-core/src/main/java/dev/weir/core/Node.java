@@ -22,6 +22,7 @@ import dev.weir.core.range.RangeReplica;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.QuorumRole;
@@ -29,6 +30,7 @@ import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.transfer.TransferExecutor;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -103,7 +105,8 @@ public final class Node {
   }
 
   public void start() {
-    new StampTrailer(context).start();
+    new StampTrailer(context, Set.of(ReplicaProtocol.WRITE.id(), ReplicaProtocol.WRITE_REPLY.id()))
+        .start();
     topology.start();
     operations.start();
     scheduler.start(this::getQuorumRole);

@@ -6,6 +6,7 @@ import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
+import java.util.Set;
 
 /**
  * Adds the {@link StampState} to every frame while stamps may lag. Invariant: no node gets a
@@ -20,8 +21,13 @@ public final class StampTrailer implements FrameTrailer {
 
   private final StampClock stamps;
   private final Messenger messenger;
+  private final Set<Integer> safeMessageIds;
 
-  public StampTrailer(NodeContext context) {
+  /**
+   * {@code safeMessageIds} are never dropped, because they deliver no version with an old stamp.
+   */
+  public StampTrailer(NodeContext context, Set<Integer> safeMessageIds) {
+    this.safeMessageIds = safeMessageIds;
     stamps = context.stamps();
     messenger = context.messenger();
   }
@@ -41,9 +47,9 @@ public final class StampTrailer implements FrameTrailer {
 
   /** Only a sample starts a clock, because its sender checks that this node is a member. */
   @Override
-  public boolean handleTrailer(NodeId sender, ByteBuf input) {
+  public boolean handleTrailer(NodeId sender, int messageId, ByteBuf input) {
     StampState state = StampState.CODEC.decode(input);
-    if (!stamps.isStarted() || stamps.adoptState(state)) {
+    if (!stamps.isStarted() || stamps.adoptState(state) || safeMessageIds.contains(messageId)) {
       return true;
     }
     messenger.send(sender, STATE, stamps.getState());

@@ -8,5 +8,5 @@ public interface FrameTrailer {
   void writeTrailer(ByteBuf output);
 
   /** Returns false if the message must be dropped. It throws as a codec does. */
-  boolean handleTrailer(NodeId sender, ByteBuf input);
+  boolean handleTrailer(NodeId sender, int messageId, ByteBuf input);
 }

@@ -173,7 +173,9 @@ public final class Messenger {
     M message;
     try {
       message = route.type().codec().decode(body);
-      if (body.isReadable() && trailer != null && !trailer.handleTrailer(sender, body)) {
+      if (body.isReadable()
+          && trailer != null
+          && !trailer.handleTrailer(sender, route.type().id(), body)) {
         return;
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

@@ -144,6 +144,15 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void writeSucceedsWhenOnlyOneNodeOfThePairHasJumped() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    getStamps(second).adoptState(getStamps(third).getState());
+
+    assertThat(putSequence(first, 2, TTL_SECONDS).isSuccess()).isTrue();
+  }
+
+  @Test
   void laterStartUnderFastClocksFreesNothingEarly() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
