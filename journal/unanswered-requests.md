@@ -23,3 +23,5 @@ In a demo in which one node was stopped from outside for 2.6 s, hedges kept the 
 About 10 of 2.4 million writes got `UNAVAILABLE` long before their deadline, and the generator kept no error text. It now logs the first message of each kind. Two local runs with 95,000 writes to shared keys
 during a fault had no error, so the guess of a refusal that was not final stayed unconfirmed for that build. On later builds, every sampled message on 12 machines was a superseded write to a shared key whose other
 attempt had not been answered. The client reported an unknown outcome at the first `SUPERSEDED`. It now waits for the other attempts, and reports `SUPERSEDED` if they are refused too.
+
+The effect on those machines was not counted. One case remains by design: a write with a context that one node stored and another refused has an unknown outcome, so it gets `UNAVAILABLE` before its deadline.
