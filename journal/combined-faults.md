@@ -67,6 +67,27 @@ Each was compiled over the product alone.
 
 The watermark's own lag is about as long as the shortened grace periods, which hides the last change in most seeds.
 
+### The remaining findings
+
+A later build, with the faults that [superseded-writes.md](superseded-writes.md) and [orphaned-writes.md](orphaned-writes.md) added. Each row ran seeds 0 to 599 of one profile.
+
+| Change | Profile | Failed seeds | First |
+|---|---|---|---|
+| Fallbacks accept stamps from slow clocks, which replicas then discard | `WALL_CLOCKS` | 340 | 2 |
+| A restarted replica discards an old value that its source has replaced | `UNSAVED_BLOBS` | 7 | 1 |
+| A hint loses its context when it is overwritten after 12 s | `LONG_OUTAGES` | 6 | 18 |
+| A forced removal finds no risk | `LAST_COPIES` | 59 | 1 |
+| A rollback of any length keeps its evidence | `PARTITIONED_ROLLBACKS` | 69 | 13 |
+| Only a rollback of at most 10 writes does | `PARTITIONED_ROLLBACKS` | 15 | 13 |
+| A write that arrives after its delete leaves no marker, and a restored disk returns it | `RESTORED_WRITES` | 20 | 42 |
+| The control for that row: with the marker, and with neither the orphan check nor an erased disk | `RESTORED_WRITES` | 0 | |
+| No orphan check | `RESTORED_WRITES` | 10 | 5 |
+| No sequence check before a context | `LATE_CONTEXTS` | 103 | 6 |
+| A clone acknowledges writes | `CLONES` | 16 | 11 |
+| A quorum read shows an unchecked restart | `RESTARTED_WRITERS` | 165 | 3 |
+
+The second row sweeps at every restart. Limited to a copy that is behind its source's complete time, which is closer to the release's trigger, it failed 0 of 600.
+
 ## What it found in the new code
 
 Each failed one seed in 1,000 to 100,000.
@@ -109,6 +130,8 @@ The last build failed 1 of 6,000. Two failures remained, whose fixes are in `sta
   stop. Working out its rules showed that a lagging clock would lose a delete, so bounds are compared with the horizon instead.
 
 ## Limits that it exposed
+
+The first four were closed later; see `disk-evidence.md`, `superseded-writes.md` and `orphaned-writes.md`.
 
 - A clone acknowledges hints, and only the nodes that it reached know of it. If the clone is discarded and such a node is removed by force
   before its handoff, no check can refuse. The simulation counts that as two lost disks.

@@ -91,3 +91,36 @@ Disabling the epoch change, the address check, the message filter, the claim che
 or the wait for all peers each fails a test in `ClonedDiskTest` or `MetadataLogTest`. The address check and the claim check first
 went unnoticed, because another fence masked each, and their tests were tightened. No test notices if a voter accepts a superseded
 sender's message, which matters only for one that was already in flight.
+
+## A clone is no copy
+
+A clone and one other node could acknowledge a write behind a partition. When the clone was discarded, only that node knew, so its forced removal was not refused.
+No check can repair that afterwards. A process at an unrecorded address now acknowledges nothing. The cost falls on 3 nodes with one down and one
+moved, which refuse writes until `weir node replace` records the address.
+
+A second directory at the same address on the same host left the first one's evidence valid. Its start now deletes that evidence. Another host that takes over the
+address cannot do so, and the manual asks for a reboot in that case.
+
+## Memory snapshots
+
+Compare two runs. In one, a host is suspended for a time t, and replica P crashes. In the other, the host runs for t and acknowledges a write with P,
+is restored from a memory snapshot, and P crashes. If the third replica was cut off meanwhile, it and the host have the same state in both. Broken connections do not
+separate them, since P's crash and the partition break the same ones. A lease does not either, because it is restored too. Only the gap t is visible, and only to a clock outside the snapshot.
+
+| Option (reasoned) | Outcome |
+|---|---|
+| Count only while a session is unbroken | Every healed partition then needs all three replicas. A process restart on the restored host defeats it. |
+| Catch up after a forward step of the wall clock | A time server could then stop all quorum reads. |
+| **Catch up when a peer's monotonic clock has run a second longer than the host's** | Chosen. A pause or a partition costs nothing, and a suspension costs what a reboot does. |
+
+The node asks at each new connection, and a restored one has no others. It also starts new actors when its stamp clock jumps, since it would reuse the dots
+of writes without a writer, and replicas would drop those writes as retries.
+
+This is not exact. The node counts until the first answer, t can be below the threshold, and a write that it coordinates before that answer can reuse a dot. As t
+approaches 0, the second run cannot be told from a run with only P's crash, in which reads must work. The restored node has denied its own acknowledgement, and masking one
+Byzantine node needs 4 replicas. The guarantees therefore exclude memory snapshots.
+
+## A false `DATA_LOSS` without announcements
+
+A restored voter replayed an old forced removal from the metadata log while all ring announcements to it were lost, so it took that view for a current one. This failed 2 of 20,000 seeds.
+A view now counts as old until a peer has announced an epoch, or a source has confirmed the placement.

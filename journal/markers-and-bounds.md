@@ -37,6 +37,8 @@ acknowledged writes and revived deleted values. All cases had one of two causes.
 - Markers are vector entries, not versions. As versions they would sit in old time buckets, which have no write-time rows. A key
   instead keeps its version with the highest bound while it has any marker, and the tree term of that version covers the vector.
 
+[orphaned-writes.md](orphaned-writes.md) has the one value that an old disk must not merge.
+
 ## Keeping metadata bounded
 
 Permanent markers would grow without limit in a read-modify-write chain, because a coordinator that has evicted a
