@@ -36,6 +36,5 @@ A vector does not say which write added an entry, so the key keeps only its othe
 - *One check is enough.* The disk in between may have made promises on which the replicas have not acted yet, so they become complete past a value that has just passed.
   A replica that answers now skips all complete times up to its horizon. That can delay the watermark by one step. Without it 0 of 600 seeds fail, and
   `OldWriteTest.watermarkWaitsForAnOldDiskThatHasPassedItsCheck` does.
-
-One combination remains, by reasoning only: the one replica that answers has lost the last write of its complete time in a crash, while the other is unreachable
-for the check and reachable for the delivery.
+- *One replica's answer covers both.* It can have lost its latest complete time in a crash, while the other has already forgotten the delete. This was found by
+  reasoning. A replica now gets values only after it has answered itself.

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldWriteTest extends SingleKeyScenario {
   private static final int SEQUENCE_CHECK_MESSAGE_ID = 9;
 
+  private static final int HOLD_MESSAGE_ID = 62;
+
   OldWriteTest() {
     super(5);
   }
@@ -173,6 +175,24 @@ class OldWriteTest extends SingleKeyScenario {
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void restartedNodeSendsNoValueToAReplicaThatHasNotAnsweredItsCheck() {
+    second.crash();
+    third.crash();
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), first);
+    fixture.runSeconds(1);
+    first.crash();
+    cluster.getNetwork().setFrameFilter((from, to, id) ->
+        !(id == HOLD_MESSAGE_ID && to.equals(second.getId())) && !(from.equals(third.getId()) && to.equals(second.getId())));
+    replicas.forEach(SimulatedHost::start);
+    fixture.runSeconds(15);
+
+    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:1");
+    assertThat(fixture.getValues(second, KEY)).isEmpty();
+    cluster.getNetwork().heal();
     assertReplicasHold("writer:1");
   }
 

@@ -51,13 +51,16 @@ public final class OrphanCheck {
 
   private final RepairContext context;
   private final Store store;
-  private final Set<Integer> uncheckedPartitions = new TreeSet<>();
+
+  /** By partition that had data at the start, until all other replicas have answered. */
+  private final Map<Integer, Set<NodeId>> answeredReplicas = new TreeMap<>();
+
   private final Map<Integer, CompletableFuture<Void>> runningChecks = new TreeMap<>();
 
   public OrphanCheck(RepairContext context) {
     this.context = context;
     this.store = context.store();
-    uncheckedPartitions.addAll(store.getPartitionsWithData());
+    store.getPartitionsWithData().forEach(index -> answeredReplicas.put(index, new TreeSet<>()));
   }
 
   /** Where {@code hasDataLoss}, an old disk may hold acknowledged writes that this copy lacks. */
@@ -69,26 +72,43 @@ public final class OrphanCheck {
     context.loop().execute(this::checkAllPartitions);
   }
 
-  /** Completes once the partition has no orphan. Fails if no other replica answers. */
-  CompletableFuture<Void> checkPartition(int partitionIndex) {
-    if (!uncheckedPartitions.contains(partitionIndex)) {
+  /**
+   * Completes once the partition has no orphan that {@code peer} could have forgotten. A replica must
+   * have answered itself, since another may have lost its latest complete time in a crash.
+   */
+  CompletableFuture<Void> checkPartition(int partitionIndex, NodeId peer) {
+    if (isChecked(partitionIndex, peer)) {
       return completedFuture(null);
     }
+    return startCheck(partitionIndex)
+        .thenRun(
+            () -> {
+              if (!isChecked(partitionIndex, peer)) {
+                throw new OperationException("node %s has not answered the orphan check of partitionIndex=%d".formatted(peer, partitionIndex));
+              }
+            });
+  }
+
+  private boolean isChecked(int partitionIndex, NodeId peer) {
+    Set<NodeId> answered = answeredReplicas.get(partitionIndex);
+    return answered == null
+        || answered.contains(peer)
+        || (!answered.isEmpty() && !context.getOtherReplicas(partitionIndex).contains(peer));
+  }
+
+  private CompletableFuture<Void> startCheck(int partitionIndex) {
     CompletableFuture<Void> check = runningChecks.get(partitionIndex);
     if (check == null || check.isDone()) {
-      check =
-          Futures.startAction(() -> runCheck(partitionIndex))
-              .thenRun(() -> uncheckedPartitions.remove(partitionIndex));
+      check = Futures.startAction(() -> runCheck(partitionIndex));
       runningChecks.put(partitionIndex, check);
     }
     return check;
   }
 
   private void checkAllPartitions() {
-    for (int partitionIndex : List.copyOf(uncheckedPartitions)) {
-      Futures.detachFuture(context.loop(), checkPartition(partitionIndex));
-    }
-    if (!uncheckedPartitions.isEmpty()) {
+    List<Integer> unanswered = answeredReplicas.entrySet().stream().filter(it -> it.getValue().isEmpty()).map(Map.Entry::getKey).toList();
+    unanswered.forEach(index -> Futures.detachFuture(context.loop(), startCheck(index)));
+    if (!unanswered.isEmpty()) {
       context.loop().scheduleMillis(RETRY_INTERVAL_MS, this::checkAllPartitions);
     }
   }
@@ -113,6 +133,7 @@ public final class OrphanCheck {
 
   private CompletableFuture<Void> runCheck(int partitionIndex) {
     if (store.getKeyCount(partitionIndex) == 0) {
+      answeredReplicas.remove(partitionIndex);
       return completedFuture(null);
     }
     context.getPlacement(partitionIndex); // Throws until this node has a view.
@@ -127,16 +148,22 @@ public final class OrphanCheck {
                 throw new OperationException(
                     "no other replica of partitionIndex=" + partitionIndex + " answered");
               }
-              long completeMs = timesMs.values().stream().reduce(0L, Math::max);
-              // A copy that is as complete holds every write that a replica may have forgotten.
-              return timesMs.containsValue(DATA_LOSS)
-                      || completeMs <= context.partitions().getCompleteTimeMs(partitionIndex)
-                  ? completedFuture(null)
-                  : Futures.repeatUntilDone(
-                      context.loop(),
-                      new Search(partitionIndex, List.copyOf(timesMs.keySet()), completeMs)
-                          ::checkNextPage);
+              return searchPartition(partitionIndex, timesMs)
+                  .thenRun(() -> answeredReplicas.computeIfPresent(partitionIndex, (index, answered) -> {
+                    answered.addAll(timesMs.keySet());
+                    return answered.containsAll(replicas) ? null : answered;
+                  }));
             });
+  }
+
+  private CompletableFuture<Void> searchPartition(int partitionIndex, Map<NodeId, Long> timesMs) {
+    long completeMs = timesMs.values().stream().reduce(0L, Math::max);
+    // A copy that is as complete holds every write that a replica may have forgotten.
+    if (timesMs.containsValue(DATA_LOSS) || completeMs <= context.partitions().getCompleteTimeMs(partitionIndex)) {
+      return completedFuture(null);
+    }
+    var search = new Search(partitionIndex, List.copyOf(timesMs.keySet()), completeMs);
+    return Futures.repeatUntilDone(context.loop(), search::checkNextPage);
   }
 
   /** Compares the versions from this copy's watermark, below which all replicas had them. */

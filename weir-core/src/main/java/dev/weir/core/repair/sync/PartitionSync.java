@@ -112,7 +112,7 @@ public final class PartitionSync {
     var goal =
         new SyncGoal(source, scope, options, session -> new SyncRun(session, fetcher).runSync());
     return orphanCheck
-        .checkPartition(partitionIndex)
+        .checkPartition(partitionIndex, source)
         .thenCompose(checked -> addGoal(partitionIndex, goal));
   }
 

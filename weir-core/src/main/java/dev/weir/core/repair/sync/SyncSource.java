@@ -72,7 +72,7 @@ public final class SyncSource {
         SyncProtocol.SCAN,
         (sender, request) ->
             orphanCheck
-                .checkPartition(request.partitionIndex())
+                .checkPartition(request.partitionIndex(), sender)
                 .thenCompose(checked -> scanRange(request)));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
     rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
@@ -80,7 +80,7 @@ public final class SyncSource {
         SyncProtocol.FETCH,
         (sender, request) ->
             orphanCheck
-                .checkPartition(request.partitionIndex())
+                .checkPartition(request.partitionIndex(), sender)
                 .thenCompose(checked -> fetchKeys(request)));
   }
 
