@@ -61,3 +61,11 @@ but an acknowledgement before the lookup, or by a fallback, skips that refusal.
 | **A quorum read fails until a watermark has passed the marker** | Chosen. A restart that two replicas checked never waits, because each quorum includes one of them. |
 
 The cost is `UNAVAILABLE` for that key, and for a range page with it, for up to the watermark's lag, or while a member is down.
+
+## A marker without a version
+
+A retry of a delete raised its marker's bound on two replicas and changed no version, so the third never pulled it. That replica then accepted a restarted
+sequence. The others pulled the value and dropped it, which changed no compared time bucket. The exchange sends a correction only once, and only for a key with siblings, so the third kept it for good. One seed in about 60,000 did this.
+The first fix left the derived tombstone of `markers-and-bounds.md` for such a value. That passed the seed, but a directed test showed that one round of the
+watermark can create the tombstone and pass it. Failing the watermark's sync until the exchange had corrected the source did not converge
+either. That sync now offers the marker to its source, and waits for the confirmation.

@@ -6,7 +6,9 @@ import static dev.weir.sim.check.RequestInterval.ClockFault.UNDETECTABLE_STOP;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -355,15 +357,18 @@ public final class KeyOracle {
   private boolean closesCycle(WriteAttempt attempt, WriteAttempt replacer) {
     if (attempt.outcome != null
         || attempt.isSuperseded
-        || !replacer.isOkBefore(attempt.interval.startNanos)
+        || !replacer.isOkBefore(getAttempts(attempt.write.name()).get(0).interval.startNanos)
         || !replacer.write.followsInSequence(attempt.write)) {
       return false;
     }
-    List<WriteAttempt> chain = new ArrayList<>(List.of(replacer));
-    for (int i = 0; i < chain.size(); i++) {
+    Set<WriteAttempt> chain = new HashSet<>();
+    Deque<WriteAttempt> pending = new ArrayDeque<>(List.of(replacer));
+    while (!pending.isEmpty()) {
+      WriteAttempt replaced = pending.remove();
       for (WriteAttempt next : attempts) {
-        if (mayReplace(next, chain.get(i)) && !chain.contains(next)) {
+        if (!chain.contains(next) && mayReplace(next, replaced)) {
           chain.add(next);
+          pending.add(next);
         }
       }
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldWriteTest extends SingleKeyScenario {
   private static final int SEQUENCE_CHECK_MESSAGE_ID = 9;
 
+  private static final int CORRECTION_MESSAGE_ID = 57;
   private static final int HOLD_MESSAGE_ID = 62;
 
   OldWriteTest() {
@@ -185,8 +187,12 @@ class OldWriteTest extends SingleKeyScenario {
     fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), first);
     fixture.runSeconds(1);
     first.crash();
-    cluster.getNetwork().setFrameFilter((from, to, id) ->
-        !(id == HOLD_MESSAGE_ID && to.equals(second.getId())) && !(from.equals(third.getId()) && to.equals(second.getId())));
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                !(id == HOLD_MESSAGE_ID && to.equals(second.getId()))
+                    && !(from.equals(third.getId()) && to.equals(second.getId())));
     replicas.forEach(SimulatedHost::start);
     fixture.runSeconds(15);
 
@@ -194,6 +200,23 @@ class OldWriteTest extends SingleKeyScenario {
     assertThat(fixture.getValues(second, KEY)).isEmpty();
     cluster.getNetwork().heal();
     assertReplicasHold("writer:1");
+  }
+
+  /** The marker has no version above the watermark, and the exchange's correction is lost. */
+  @Test
+  void replicaThatMissedAMarkerDropsTheValueThatItCovers() {
+    fixture.storeState(KEY, createWrite("other", 1, fixture.getNowMs()), first, second, third);
+    fixture.runSeconds(5);
+    waitUntilWatermarkPassesNow();
+    KeyState marker = createWrite("writer", 9, fixture.getNowMs()).retainVersions(version -> false);
+    fixture.storeState(KEY, marker, first, second);
+    dropMessages(CORRECTION_MESSAGE_ID);
+
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), third);
+    fixture.runSeconds(20);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("other:1");
   }
 
   @Test

@@ -73,8 +73,8 @@ public final class OrphanCheck {
   }
 
   /**
-   * Completes once the partition has no orphan that {@code peer} could have forgotten. A replica must
-   * have answered itself, since another may have lost its latest complete time in a crash.
+   * Completes once the partition has no orphan that {@code peer} could have forgotten. A replica
+   * must have answered itself, since another may have lost its latest complete time in a crash.
    */
   CompletableFuture<Void> checkPartition(int partitionIndex, NodeId peer) {
     if (isChecked(partitionIndex, peer)) {
@@ -84,7 +84,9 @@ public final class OrphanCheck {
         .thenRun(
             () -> {
               if (!isChecked(partitionIndex, peer)) {
-                throw new OperationException("node %s has not answered the orphan check of partitionIndex=%d".formatted(peer, partitionIndex));
+                throw new OperationException(
+                    "node %s has not answered the orphan check of partitionIndex=%d"
+                        .formatted(peer, partitionIndex));
               }
             });
   }
@@ -106,7 +108,11 @@ public final class OrphanCheck {
   }
 
   private void checkAllPartitions() {
-    List<Integer> unanswered = answeredReplicas.entrySet().stream().filter(it -> it.getValue().isEmpty()).map(Map.Entry::getKey).toList();
+    List<Integer> unanswered =
+        answeredReplicas.entrySet().stream()
+            .filter(it -> it.getValue().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
     unanswered.forEach(index -> Futures.detachFuture(context.loop(), startCheck(index)));
     if (!unanswered.isEmpty()) {
       context.loop().scheduleMillis(RETRY_INTERVAL_MS, this::checkAllPartitions);
@@ -149,17 +155,22 @@ public final class OrphanCheck {
                     "no other replica of partitionIndex=" + partitionIndex + " answered");
               }
               return searchPartition(partitionIndex, timesMs)
-                  .thenRun(() -> answeredReplicas.computeIfPresent(partitionIndex, (index, answered) -> {
-                    answered.addAll(timesMs.keySet());
-                    return answered.containsAll(replicas) ? null : answered;
-                  }));
+                  .thenRun(
+                      () ->
+                          answeredReplicas.computeIfPresent(
+                              partitionIndex,
+                              (index, answered) -> {
+                                answered.addAll(timesMs.keySet());
+                                return answered.containsAll(replicas) ? null : answered;
+                              }));
             });
   }
 
   private CompletableFuture<Void> searchPartition(int partitionIndex, Map<NodeId, Long> timesMs) {
     long completeMs = timesMs.values().stream().reduce(0L, Math::max);
     // A copy that is as complete holds every write that a replica may have forgotten.
-    if (timesMs.containsValue(DATA_LOSS) || completeMs <= context.partitions().getCompleteTimeMs(partitionIndex)) {
+    if (timesMs.containsValue(DATA_LOSS)
+        || completeMs <= context.partitions().getCompleteTimeMs(partitionIndex)) {
       return completedFuture(null);
     }
     var search = new Search(partitionIndex, List.copyOf(timesMs.keySet()), completeMs);

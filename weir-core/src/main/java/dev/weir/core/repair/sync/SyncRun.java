@@ -1,16 +1,21 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.hint.HintOffer;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.ScanRange.Dimension;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +38,7 @@ final class SyncRun {
   private final EntryFetcher fetcher;
   private final RepairContext context;
   private final int partitionIndex;
+  private final List<KeyEntry> corrections = new ArrayList<>();
 
   SyncRun(SyncSession session, EntryFetcher fetcher) {
     this.session = session;
@@ -54,6 +60,7 @@ final class SyncRun {
               }
               return checkForOldWrites(source)
                   .thenCompose(result -> runPasses(description))
+                  .thenCompose(result -> offerCorrections())
                   .thenCompose(result -> syncStore(description))
                   .thenApply(
                       result -> {
@@ -241,11 +248,53 @@ final class SyncRun {
     return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
   }
 
+  /**
+   * Records a value that only a marker without a recent version replaces. The source finds no such
+   * marker by time, so it must get it before the watermark passes the value.
+   */
+  private void recordMissingMarker(KeyEntry entry, KeyState local) {
+    if (session.options.workClass() != WorkClass.WATERMARK) {
+      return;
+    }
+    for (Version version : entry.state().versions()) {
+      if (version.kind() == Version.Kind.VALUE
+          && version.timestampMs() >= session.getLocalWatermarkMs()
+          && local.findVersion(version.dot()) == null
+          && local.vector().covers(version)
+          && local.versions().stream().allMatch(it -> it.timestampMs() < version.horizonMs())) {
+        corrections.add(new KeyEntry(entry.key(), local));
+        return;
+      }
+    }
+  }
+
+  private CompletableFuture<Void> offerCorrections() {
+    NodeId sourceId = session.target.source().getSourceId();
+    return Futures.forEachItem(
+        context.loop(),
+        EntryFetcher.splitIntoPages(corrections),
+        1,
+        page ->
+            session
+                .target
+                .source()
+                .callMethod(
+                    HintOffer.METHOD, new HintOffer(partitionIndex, page, HintOffer.Deferral.NEVER))
+                .thenAccept(
+                    epoch -> {
+                      if (epoch < 0) {
+                        throw new OperationException(
+                            "node %s does not own partitionIndex=%d"
+                                .formatted(sourceId, partitionIndex));
+                      }
+                    }));
+  }
+
   private PagePuller createPuller() {
-    return new PagePuller(session, fetcher, (entry, local) -> {});
+    return new PagePuller(session, fetcher, this::recordMissingMarker);
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(session.target, entries, (entry, local) -> {});
+    return fetcher.fetchMissing(session.target, entries, this::recordMissingMarker);
   }
 }
