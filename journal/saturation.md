@@ -1,7 +1,7 @@
 # What limits the peak
 
 The targets are 20 µs of server CPU per overwrite, 35 µs per new key, and 12 times Cassandra's rate, which is about 270,000 writes/s on
-6 nodes. This entry continues [write-path-speed.md](write-path-speed.md).
+6 nodes. This entry continues [write-path-speed.md](write-path-speed.md), and [cpu-per-write.md](cpu-per-write.md) continues it.
 
 Unless stated otherwise, three 2-core nodes and their generator share one 8-core VM, with 500,000 vehicles, 1,536 writes in flight and no
 ahead-of-time cache. These VMs are very noisy: one build took 21.7 and 39.5 µs per overwrite on the same VM within 15 minutes.

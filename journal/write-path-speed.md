@@ -29,7 +29,7 @@ Two equal builds differed by 8%, so only larger differences count. Figures are s
 |---|---|---|
 | Do not pull a time bucket while overwrites in flight explain its difference (`BucketTracker`) | 40.0 to 29.7, and 184,000 to 225,000 writes/s (6 nodes, one run each). A few hedged or superseded writes spoiled a bucket's sum of additions, and overwrites kept its hash moving, so a healthy cluster listed whole buckets all the time. | Yes |
 | Loops by index in place of iterators (15% of the allocation), a constant hash for the empty context, small frames decoded from one heap buffer | 32.5 to 34.5, 29.4 to 28.7, 33.8 to 38.6, 42.0 to 40.4: no measurable gain | Yes, as the base of the buffer change below |
-| Garbage collection skips frames known to be dead (`DeadFrames`), and tree terms and repair lookups are prefetched in batches of 16 | 39.8 to 33.7 and 39.7 to 32.9, with 500,000 keys per node. Measured together. In the profile the cleaner fell from 17% to 1%, and the tree from 5.1% to 3.5% with its prefetch. | Yes |
+| Garbage collection skips frames known to be dead (now `LiveFrames`), and tree terms and repair lookups are prefetched in batches of 16 | 39.8 to 33.7 and 39.7 to 32.9, with 500,000 keys per node. Measured together. In the profile the cleaner fell from 17% to 1%, and the tree from 5.1% to 3.5% with its prefetch. | Yes |
 | One heap `ByteBuf` class in all codecs | 32.8 to 31.4. Alone in a loop, a key state decodes in 136 ns with one class and 434 ns with four. | Yes |
 | Prefetch of the key filter's word for uncached keys | New keys: 44.7 to 44.1 and 55.2 to 46.2; the second pair is mostly noise | Yes |
 | `io.netty.buffer.checkAccessible=false`, compact object headers, the parallel collector, a longer allocation prefetch | Each within the noise | No. The first also removes a safety check. |
