@@ -55,8 +55,9 @@ class WritePathTest extends StoreTestBase {
   void writeStartsADueCommitAheadOfItsTimer() throws Exception {
     fixture.settings.put("storage.commit_interval_us", "100000");
     fixture.restart();
+    // The first commit creates a segment, which can take the whole interval.
+    fixture.writeKeysInBursts(-20, 10, 10, StoreTestBase::createFirstPut);
     fixture.loop.dropsTimers = true;
-    fixture.writeKeysInBursts(0, 10, 10, StoreTestBase::createFirstPut);
     var paced = fixture.startApply(0, StoreFixture.getKey(10), createFirstPut(10), Origin.CLIENT);
     Thread.sleep(100);
 
