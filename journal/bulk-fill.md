@@ -3,7 +3,8 @@
 ## Problem
 
 The release filled an emptied node at under 20 MB/s under the fleet's load, with a write p99 of about 60 ms. The targets were 70 MB/s under load,
-140 MB/s idle, and three times the release's rate with a lower p99. **The p99 is lower, but all three rates are missed.**
+140 MB/s idle, and three times the release's rate with a lower p99. **The p99 is lower, but all three rates are missed.** The first design reached 30 to 37 MB/s
+under load and 53 idle. [Storing whole pages](#second-design-whole-pages) reaches 60 to 73 and 85, on VMs where the release has 22 to 26.
 
 ## Method
 
@@ -114,5 +115,63 @@ A listed state can be older than a move of its value, whose freed segment would 
 
 - **Scanning segments.** A target needs an eighth of each source's log, which is cheap to read. But value frames carry no causal state, so each needs a
   random index lookup, which is a disk read at 250 million keys. The sources were not the limit either, which also rules out per-partition segments.
-- **Ingesting sorted index files off the event loop.** By the profile it would leave about 7 of the 19 µs, or roughly 50 MB/s under load and 100 idle on these VMs.
-  It is the next step. A client write between the check for absence and the ingestion must then be merged afterwards, in the tree and in the replay too.
+
+## Second design: whole pages
+
+The VMs were new, of the same size, and the target lost 0.1 to 0.25 cores to its host. The release loaded 12.1 million keys per node and ran first, because its
+data migrates only one way. **The runs therefore do not alternate.** Each run's load left expired keys behind, which later fills had to copy:
+the last ones stored 17 million keys for 13 GB. The window is 10 to 70 s after the process start. Each row is one run, and keeps the changes above it unless it says otherwise.
+
+| Build | Loaded MB/s | Write p99 ms | Idle MB/s, 10 to 60 s |
+|---|---|---|---|
+| Release, three runs | 26, 22, 25 | 76, 73; 63, 55; 71, 64 | |
+| The first design | 43 | 28, 21 | |
+| One store call per page; no merge for an absent key; checkpoints three times as large for repaired keys | 45 | 23, 21 | 75 |
+| Values stored in the task that decodes them; background work in place of the batching sleep | 43 | 27, 29 | 76 |
+| Filters sized by the source's key count; no write-time rows below its watermark; no rate limit on the target | 53 | 32, 24 | 77 |
+| The target cooled down while it fills (reverted) | 72 | 42, 33 | |
+| The same build, not cooled | 60 | 18 at one generator | |
+| Two long pulls per source; the batching sleep restored | 73 | 35, 21 | |
+| The cleaner's backlog does not stop a fill | 63 | 38, 28 | |
+| The same build, cooled | 71 | 22, 14 | |
+
+Every row with a p99 over 25 ms, apart from the release, began within a few minutes of a restart of all sources. Runs of nearly equal builds differ by 15%, so **only the sum of the changes is certain**:
+2.5 to 3.0 times the release's mean. The event loop's time per key in idle runs fell from about 6.8 to 6.0 and 5.5 µs in the third to fifth rows.
+
+The last build that was not cooled filled the node with 13.05 GB in under 230 s, which is 57 to 59 MB/s, at a p99 of 24 and 19 ms after its first 70 s. The one
+complete idle fill, on the fifth row's build, moved 12.7 GB in 150 s. It ran at 94 to 105 MB/s from 70 s on, after the compiler had taken half a core for 25 s.
+
+### Roofline
+
+| Target, idle, at 100,000 keys/s | Cores |
+|---|---|
+| Tunnels: about 0.2, and 4 µs per key | 0.57 |
+| Event loop, which waits 0.35 more for a core | 0.55 |
+| Index compaction, while it runs | 0.20 |
+| Checkpoints | 0.10 |
+| Log and value threads, compiler, garbage collector | 0.15 |
+| Withheld by the host | 0.13 |
+| Idle | 0.27 |
+
+At 140 MB/s the tunnels and the host would take about 1 core, which leaves Weir 6.5 µs per key. It uses 9 to 10. The event loop's part is flat:
+2.0 µs to log, cache and hash a key, 0.6 to decode it, 0.5 for its value and 0.7 for three probes of the cache's table, which miss the CPU's caches.
+Pinning the event loop to either core, or giving it nice -10, changed nothing. A source spends 22 to 28 µs in each direct read.
+
+### What went wrong
+
+- **A complete fill nearly stopped after 150 s**, and then averaged 15 MB/s. The short runs had hidden it. A fill's metadata records almost double the log's garbage, and the fill
+  takes the tokens that the cleaner needs. At a backlog of 0.5 the scheduler then held recovery to the routine rate. A filling node now yields only at a backlog of 1,
+  and the cleaner gets three turns for each of the collector's. The measured build gave the cleaner every turn, and its backlog stayed under 0.6. That could starve the collector, and the three turns were not measured.
+- **Cooling down an emptied node only looked faster.** Its rate includes the new writes, which it then pulls as well. One such fill ended after 220 to 230 s, like the other kind, and a second had not
+  ended at 220 s. It is in `55fe3a62`.
+- **Growing a filter whenever its partition doubled** still left 0.9 µs per key of rebuild scans, and 0.6 of lookups. The source's key count removed both.
+- **Background work in place of the batching sleep** gained nothing again, because the event loop already waits for a core.
+- With four long pulls per source, the last 6 partitions took 25 s at a third of the rate. With two, the last 14 took about 12 s.
+
+### Not built
+
+Ingesting index files that another thread builds would save the log record, the cache entry and the checkpoint's pass, about 2 µs per key after the changes above, and would use the
+idle quarter of a core. By the table that is 120 to 130 MB/s once the JVM is warm, so it would miss the idle target too. It also needs a second merge for a client write between
+the check for absence and the ingestion. Batching a source's reads with `io_submit` would probably lower the p99 more, but needs native calls.
+
+A joining node and a fill with a slow source were not measured with this design. `PartitionRepairTest` covers the choice of the source.
