@@ -45,7 +45,8 @@ Another attempt appears only if its horizon is above the marker's bound, so the 
 | At or above the refused write's stamp | A direct attempt, whose horizon was fixed earlier. A silent coordinator can stamp its attempt at any later time. |
 | Below that stamp | No other attempt |
 
-The 0.1.0 client ignores the term. With the term ignored, the simulation failed 0 of 4,000 seeds, so only the client's own tests guard this rule.
+The 0.1.0 client ignores the term. With the term ignored, the simulation failed 0 of 4,000 seeds, so the client's own tests guard this rule.
+One later seed did find a wrong term: a replica that held the first attempt took that attempt's own marker for a permanent replacement.
 
 ## A restart that no replica checked
 

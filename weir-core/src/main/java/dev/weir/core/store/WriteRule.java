@@ -96,16 +96,21 @@ public final class WriteRule {
   public static @Nullable ApplyResult findRefusal(KeyState state, Version version) {
     Dot coveringDot =
         state.findVersion(version.dot()) == null ? state.vector().findCoveringDot(version) : null;
-    return coveringDot == null ? null : createRefusal(state.vector(), version, coveringDot);
+    return coveringDot == null ? null : createRefusal(state, version, coveringDot);
   }
 
-  /** No attempt that was stamped before {@code version} has a horizon above its timestamp. */
-  private static ApplyResult createRefusal(VersionVector vector, Version version, Dot coveringDot) {
-    SupersededTerm term = SupersededTerm.ENDING;
-    if (vector.findCoveringDot(version.dot(), Bounds.PERMANENT) != null) {
+  /**
+   * No attempt that was stamped before {@code version} has a horizon above its timestamp. One that
+   * {@code state} holds is not replaced, although its own marker covers it.
+   */
+  private static ApplyResult createRefusal(KeyState state, Version version, Dot coveringDot) {
+    VersionVector vector = state.vector();
+    SupersededTerm term = SupersededTerm.TEMPORARY;
+    if (state.findVersion(version.dot()) != null
+        || vector.findCoveringDot(version.dot(), version.timestampMs()) == null) {
+      term = SupersededTerm.ENDING;
+    } else if (vector.findCoveringDot(version.dot(), Bounds.PERMANENT) != null) {
       term = SupersededTerm.PERMANENT;
-    } else if (vector.findCoveringDot(version.dot(), version.timestampMs()) != null) {
-      term = SupersededTerm.TEMPORARY;
     }
     return ApplyResult.ofSuperseded(coveringDot.epoch(), coveringDot.sequence(), term);
   }
@@ -121,7 +126,7 @@ public final class WriteRule {
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
     if (coveringDot != null) {
-      return new Decision(createRefusal(current.vector(), version, coveringDot), current, null);
+      return new Decision(createRefusal(current, version, coveringDot), current, null);
     }
     Dot earlierDot =
         origin == Origin.CLIENT ? findUnsettledDot(current, version, watermarkMs) : null;

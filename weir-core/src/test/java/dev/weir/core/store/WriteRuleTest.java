@@ -41,6 +41,19 @@ class WriteRuleTest {
   }
 
   @Test
+  void refusalOfARetryDoesNotCoverTheAttemptThatIsHeld() {
+    KeyState delete = createDelete(1, 9, TIMESTAMP_MS);
+    long laterMs = delete.getCollectionTimeMs() + 1;
+    Dot dot = createDelete(1, 1, laterMs).versions().get(0).dot();
+    Version held = Version.ofValue(dot, laterMs, Version.NEVER_EXPIRES, new byte[1]);
+    KeyState current = delete.merge(KeyState.ofWrite(held, VersionVector.EMPTY));
+    KeyState retry = KeyState.ofWrite(held.withStamp(laterMs, laterMs - 1), VersionVector.EMPTY);
+
+    assertThat(WriteRule.decideWrite(current, retry, Origin.CLIENT, 0).result())
+        .isEqualTo(ApplyResult.ofSuperseded(0, 9, SupersededTerm.ENDING));
+  }
+
+  @Test
   void duplicateIsDurableAndLogsNothing() {
     WriteRule.Decision decision =
         WriteRule.decideWrite(createWrite(1, 5), createWrite(1, 5), Origin.CLIENT, 0);
