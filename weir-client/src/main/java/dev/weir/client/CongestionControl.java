@@ -33,7 +33,7 @@ final class CongestionControl {
   private static final long IDLE_LATENESS_NANOS = MICROSECONDS.toNanos(500);
   private static final long BATCHING_LATENESS_NANOS = MILLISECONDS.toNanos(4);
   private static final long COORDINATING_LATENESS_NANOS = MILLISECONDS.toNanos(7);
-  private static final long MAX_LATENESS_NANOS = MILLISECONDS.toNanos(11);
+  private static final long MAX_LATENESS_NANOS = MILLISECONDS.toNanos(13);
 
   /** The longest flush interval leaves 8,000 socket writes/s. */
   private static final long MAX_INTERVAL_NANOS_PER_CONNECTION = MICROSECONDS.toNanos(125);
