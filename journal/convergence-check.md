@@ -51,3 +51,5 @@ The disk and the physical cores are shared, so it now counts all CPUs too. A nei
 
 The check ran on the generator's threads, and made them send up to 72 ms late. Bounding each scan had only halved that, probably because class loading and interpreted code cannot be sliced.
 It now has its own threads. The history's methods take a lock for one key at a time, and the write log can be read without one. The checks are unchanged.
+
+One run beside it had a 4-core generator send at most 14 ms late, against 6 to 13 ms in its other phases. There was no paired run with the old threads.

@@ -23,3 +23,15 @@ The first version also used a fallback beside three voters, if one was late or c
 
 A fallback offered each spare copy to the two replicas that had been sent the write. In a burst, those offers and their lookups were about 12% of a server loop's profile, and
 they cannot free a hint while the third replica is out. They are now left to the scan, which also starts if one of those two fails.
+
+## Measurements
+
+[client-congestion.md](client-congestion.md#results) has the method and all runs. The first run with the fallback had a write p99 of 22 ms with a node down and 18 ms after its start, on the generator that has the keys of both
+affected nodes. No run without it had that generator on 4 cores; the other one had 31 to 78 and 27 to 41. In the last run with two 4-core generators, the worst partition's p99 outside the burst was 23 to 39 ms,
+against 56 to 88 in 0.1.0.
+
+The price is `HINTED` answers: 0.2 to 0.6% of the writes with the slow disk alone, and 8 to 11% in the burst.
+
+The read p99 was 18 to 19 ms with the slow disk and 29 to 32 with a node down too, which is above that of writes. The generator times 20 keys as one read, and a key with several writers needs a coordinator if the slow replica is behind.
+
+Leaving out the offers changed no latency beyond the noise. `HandoffTest` shows the saving: 200 confirmations for 100 spare copies became none.

@@ -92,3 +92,5 @@ The best step of the ramp before it accepted 29,389/s, so the goodput was 94%.
 The random simulation sends up to 40% of its eligible requests through `DirectQuorum`, with outdated topologies, clones and delays
 of up to 2 s. In 3,000 seeds, 207,299 direct writes and 450,354 direct reads succeeded, and no failure involved one. Of 300 seeds, 198 fail without the
 summary check and 11 without the catch-up check. None fails without the fence check; the transfer model catches that, and `FenceTest` asserts it.
+
+The later work on bursts and on failed replicas is in [client-congestion.md](client-congestion.md) and [direct-fallback.md](direct-fallback.md).
