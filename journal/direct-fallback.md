@@ -27,7 +27,7 @@ they cannot free a hint while the third replica is out. They are now left to the
 ## Measurements
 
 [client-congestion.md](client-congestion.md#results) has the method and all runs. The first run with the fallback had a write p99 of 22 ms with a node down and 18 ms after its start, on the generator that has the keys of both
-affected nodes. No run without it had that generator on 4 cores; the other one had 31 to 78 and 27 to 41. In the last run with two 4-core generators, the worst partition's p99 outside the burst was 23 to 39 ms,
+affected nodes. It had 53 and 51 ms with 0.1.0. The earlier direct path was measured on 4 cores only for the other generator, at 31 to 78 and 27 to 41. In the last run with two 4-core generators, the worst partition's p99 outside the burst was 23 to 39 ms,
 against 56 to 88 in 0.1.0.
 
 The price is `HINTED` answers: 0.2 to 0.6% of the writes with the slow disk alone, and 8 to 11% in the burst.
