@@ -34,7 +34,7 @@ The healing phases of the first three rows include the convergence check's reads
 - **Removing the tick was a wrong guess.** Every extra packet costs tunnel CPU time, and every extra wake-up waits for the host.
 - **The loop waited for a core.** `schedstat` showed it running 40 to 60% of the time and runnable for another 35 to 55%, although the machine had idle time.
   That is why priorities helped where slices did not. Nice 10 has a weight of 110 against 1,024; `SCHED_IDLE`, which delayed safepoints by seconds, has 3.
-- **The first 20 s of a fault set its p99.** Later seconds have 16 to 22 ms. Compiler threads take 10 to 22% of a core during the fault. Compiling without
+- **The first 20 s of a fault set its p99.** [fault-latency.md](fault-latency.md) later found the cause in the transfers. Later seconds have 16 to 22 ms. Compiler threads take 10 to 22% of a core during the fault. Compiling without
   uncommon traps (`PerMethodTrapLimit=0`) did not help: its seconds ranged from 20 to 137 ms. With one replica out, every pause of either other one reaches the client.
 
 ## Mistakes in the rules

@@ -6,10 +6,10 @@ With 16 GB per node, the write p99 was 33 to 47 ms in the triple fault, and wors
 
 ## Method
 
-Twelve 2-core virtual machines held 16 to 22 GB each, and two 4-core generators sent 40,000 skewed writes/s. The hosts withheld 1 to 26% of a core
-from a server and up to 70% from a generator, and that changed by the minute. Two whole runs of one build differ by more than most changes do.
+Twelve 2-core virtual machines held 14 to 22 GB each, and two 4-core generators sent 40,000 skewed writes/s. The hosts withheld up to 50% of a core
+from a server and up to a whole core from a generator, and that changed by the minute. Two whole runs of one build differ by more than most changes do.
 
-So each run compared its variants **second by second**: all machines derived the variant from the wall clock, in a shuffled order, and each variant got 14 to 21 s of the
+So each run compared its variants **second by second**: all machines derived the variant from the wall clock, in a shuffled order, and each variant got 14 to 33 s of the
 fault. A temporary patch kept a histogram per stage and second. A sampler read each thread's run and wait time from `schedstat`. A figure for a variant
 is the median of the generators' per-second p99, unless it says otherwise.
 
@@ -89,6 +89,23 @@ the time of the slowest. A coordinated read also waits for its connection's earl
 - **Shorter intervals** lower the median by 0.8 to 1.4 ms, and cost 5 to 8% of a core. Their p99 was no better than with the commit change alone.
 - One collector thread made young pauses longer on five of six machines.
 
+## Whole runs
+
+"Before" and "after" are one build with the four changes off and on. The last row is the merged build, with a fault of 60 s instead of 45. The rows are in the order of
+the runs, with 16 to 21 GB per node, and merge both generators. The healthy phase runs beside a full repair. Healing is 15 s, in which the transfers stay hung. Figures are in ms.
+
+| Build | Healthy p99 | Fault p50 | Fault p99 | Fault p99.9 | Fault read p99 | Healing p99 | Trees rebuilt in the fault | Highest steal time of a server in the fault, % |
+|---|---|---|---|---|---|---|---|---|
+| Before | 14.0 | 7.5 | 23.9 | 51 | 20.5 | 25.6 | 736 | 48 |
+| After | 12.7 | 7.0 | 17.0 | 30 | 16.6 | 15.5 | 676 | 23 |
+| Before | 24.4 | 8.4 | 22.8 | 45 | 20.4 | 18.7 | 696 | 41 |
+| After | 20.7 | 8.3 | 26.4 | 82 | 23.7 | 38.4 | 598 | 49 |
+| Merged | 18.6 | 7.1 | 18.3 | 33 | 17.4 | 23.3 | 762 | 50 |
+
+**These runs do not separate the builds; only the paired seconds do.** In the third and fourth, one generator lost a whole core to steal time while healthy. In the fourth, one server lost
+81% of a core for 12 s, and the p99 was about 17 ms until then. No run lost more than 4 of its fault's writes to errors. The changes cost 8 to 14% of the rebuilt trees.
+The release was not run on these machines.
+
 ## Compiler options
 
 Four sets of options rotated over the 12 nodes in four runs of 86 s, at 12,500 new keys per second and node. Each figure is a mean of 12.
@@ -106,3 +123,7 @@ The loop's CPU time in the first 30 s was not lower with any of them, and the de
 
 Before the changes, coordinated writes had a median of 11.6 ms and a p99 of 38 ms beside a full repair, and 13.2 and 48 ms in the triple fault. The nodes were 145% busy,
 with 60% in the tunnels. The event loop waited for a core about as long as it ran. No interval helped: without any, the fault's median fell from 13.7 to 11.8 ms, and its p99 rose from 39 to 43.
+
+The four changes together took the fault's p99 from 39.7 to 38.1 ms in paired seconds, and left the healthy one at 43 ms. The merged build had 48 ms healthy and 52 ms in the fault, on noisier hosts.
+**The target of 30 ms is missed.** A coordinated write passes through two loops' intervals and four tunnel crossings, and no quorum hides its coordinator's pauses.
+Not tried: treating a node that coordinates much of its load as required, which would slow its transfers for good; and any run without a full repair.
