@@ -178,7 +178,9 @@ public final class StampClock {
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */
   public boolean tryAcceptWrite(long writeStampMs, long writeHorizonMs) {
     long leadMs = writeStampMs - getMillis();
-    if (leadMs < -FLOOR_LAG_MS || writeStampMs < horizonMs || writeHorizonMs < horizonFloorMs) {
+    if (leadMs < -FLOOR_LAG_MS
+        || writeStampMs < Math.max(horizonMs, writeHorizonMs)
+        || writeHorizonMs < horizonFloorMs) {
       return false;
     }
     // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
@@ -221,7 +223,8 @@ public final class StampClock {
    * @return false if the sender's versions must not be used yet, because their lag is unknown
    */
   public boolean adoptState(StampState state) {
-    if (state.stampMs() == 0) {
+    // No clock is behind its own horizon, and adopting such a horizon would refuse every write.
+    if (state.stampMs() == 0 || state.horizonMs() > state.stampMs()) {
       return true;
     }
     wallClock.detectStep();

@@ -2,9 +2,11 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
@@ -237,6 +239,16 @@ class StampClockTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 1, 0).isSuccess()).isTrue();
     assertThat(fixture.getNowMs() - getStamps(first).getMillis()).isBetween(0L, 100L);
+  }
+
+  @Test
+  void horizonAboveItsOwnStampIsNotAdopted() {
+    long stampMs = getStamps(first).getMillis();
+
+    assertThat(getStamps(first).tryAcceptWrite(stampMs, Long.MAX_VALUE)).isFalse();
+    getStamps(first).adoptState(StampState.createInitial(stampMs, Long.MAX_VALUE, Downtime.NONE));
+
+    assertThat(getStamps(first).getState().horizonMs()).isLessThan(stampMs);
   }
 
   @Test
