@@ -70,3 +70,16 @@ sequence. The others pulled the value and dropped it, which changed no compared 
 The first fix left the derived tombstone of `markers-and-bounds.md` for such a value. That passed the seed, but a directed test showed that one round of the
 watermark can create the tombstone and pass it. Failing the watermark's sync until the exchange had corrected the source did not converge
 either. That sync now offers the marker to its source, and waits for the confirmation.
+
+## The last runs
+
+The final build failed 5 of about 10,000 seeds. None is fixed.
+
+| Seed | Failure |
+|---|---|
+| 2820744 | The cycle above, with a `STALE` context and a `HINTED` answer, left the key empty. The oracle accepts a cycle only through an unacknowledged write, and was left that strict. |
+| 2816250 | A TTL ended early. Two stopped nodes had acknowledged the write, and one had a wall clock that was 16 s slow. |
+| 2816633 | A write failed with two healthy nodes, just after a step of the wall clocks. |
+| 2813522, 2818560 | A false `DATA_LOSS` named a node whose disk had been restored in the round before. |
+
+About 1 seed in 100,000 takes minutes, because the oracle's search for replacers is slow on a key with hundreds of unacknowledged writes.
