@@ -70,6 +70,9 @@ public final class StampClock {
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
 
+  /** A lower stamp was issued before the last suspension, and after contact with a peer. */
+  private long checkedUntilMs;
+
   /** The clock after it last started, resumed or jumped. Only all members together pass it. */
   private long timelineStartMs;
 
@@ -102,6 +105,7 @@ public final class StampClock {
 
   private void handleSuspension() {
     lags.startTimeline(createTimelineId());
+    checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
     hasHeardFromPeer = false;
   }
 
@@ -141,7 +145,7 @@ public final class StampClock {
 
   /** Returns whether {@link #getReadTime} hides every value that has expired. */
   public boolean canDetectExpiry() {
-    return wallClock.isConfirmed() && (countsDowntime || hasHeardFromPeer);
+    return wallClock.isConfirmed() && hasHeardFromPeer;
   }
 
   /** An unconfirmed wall clock confirms no expiry. */
@@ -192,11 +196,11 @@ public final class StampClock {
   }
 
   /** Returns whether this node may store a write that it has stamped itself. */
-  public boolean tryAcceptOwnStamp() {
+  public boolean tryAcceptOwnStamp(long stampMs) {
     if (hasHeardFromPeer) {
       lags.startTracking();
     }
-    return hasHeardFromPeer;
+    return hasHeardFromPeer || stampMs < checkedUntilMs;
   }
 
   /** Returns what must complete before an accepted write is acknowledged, or null. */

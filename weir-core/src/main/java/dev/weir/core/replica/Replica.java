@@ -114,14 +114,15 @@ public final class Replica {
       return;
     }
     boolean isOwner = placement.isOwner(context.selfId());
+    Version version = write.delta().versions().get(0);
     // An old disk or a stopped clock would otherwise both stamp a write too low and accept it.
     boolean isUnchecked =
-        coordinator.equals(context.selfId()) && !context.stamps().tryAcceptOwnStamp();
+        coordinator.equals(context.selfId())
+            && !context.stamps().tryAcceptOwnStamp(version.timestampMs());
     if (isUnchecked || hasAddressConflict() || (!isOwner && !isActiveMember())) {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;
     }
-    Version version = write.delta().versions().get(0);
     if (!context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
       var reply =
           new WriteReply(

@@ -10,7 +10,6 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,9 +47,10 @@ class DowntimeTest {
     assertThat(readValues()).isEmpty();
   }
 
-  @Test
-  void nodeWithoutStampClockRefusesQuorumReadIfDowntimeDoesNotCount() {
-    writeValueAndCutPower(false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithoutStampClockRefusesQuorumRead(boolean countsDowntime) {
+    writeValueAndCutPower(countsDowntime);
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.runFor(Duration.ofSeconds(5));
     List<SimulatedHost> fallbacks = cluster.getFallbacks(KEY);
