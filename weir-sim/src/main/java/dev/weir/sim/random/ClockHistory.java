@@ -111,6 +111,7 @@ final class ClockHistory {
   /** Records that the wall clock of {@code host} did not step forward at its resumption. */
   void recordHiddenSuspension(SimulatedHost host) {
     unawareHosts.add(host);
+    openIntervals.forEach(this::recordAllClockFaults);
   }
 
   private long updateEnd(long endNanos, boolean isActive) {
