@@ -106,8 +106,8 @@ Each part of the mechanism was removed in turn:
 
 On b7258bf9, 3 of 18,000 seeds failed, and none of 3,000 with `LAGGING_CLOCKS`.
 
-- Seed 1907528: a new node had no stamp clock yet, so it assumed an outage, and fast wall clocks hid a live value from its quorum read. Such a node has to refuse that read.
-- Seed 1908351: a forward step of the wall clock made a coordinator refuse its own copy of a write that it had stamped before the step. Such a stamp cannot lag.
+- Seed 1907528: a new node had no stamp clock yet, so it assumed an outage, and fast wall clocks hid a live value from its quorum read. Such a node now refuses that read.
+- Seed 1908351: a forward step of the wall clock made a coordinator refuse its own copy of a write that it had stamped before the step. Such a stamp cannot lag, and is now accepted.
 - Seed 1900012 has no clock fault. A delete was remembered for 19 s, where the oracle allows 17.6 s. The cause was not found.
 
 The cost of the trailer was not measured. A confirmed clock with no lag sends none.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -68,6 +69,21 @@ class ClockSkewTest {
     restartWithSkew(skewed, -HOUR_MS);
     assertThat(writeExpiringValue(cluster, skewed).isSuccess()).isTrue();
     assertThat(cluster.readValues(cluster.getHost(1), KEY)).containsExactly("a", "a");
+  }
+
+  @Test
+  void acceptsOnlyOwnStampsFromBeforeForwardStepUntilPeerAnswers() {
+    SimulatedCluster cluster = SimulatedCluster.builder().build();
+    SimulatedHost host = cluster.getHost(0);
+    StampClock stamps = host.getNode().getContext().stamps();
+    long earlierStampMs = stamps.getMillis();
+    cluster.runFor(Duration.ofMillis(5));
+
+    host.setClockSkewMs(HOUR_MS);
+    long laterStampMs = stamps.getState().stampMs();
+
+    assertThat(stamps.tryAcceptOwnStamp(earlierStampMs)).isTrue();
+    assertThat(stamps.tryAcceptOwnStamp(laterStampMs)).isFalse();
   }
 
   @Test
