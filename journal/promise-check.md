@@ -412,6 +412,73 @@ The p99 stayed over 150 ms for 55 to 75 s. That machine was the spare in the lat
 
 **The triple fault's baseline already missed the limit**, with 51 ms (Java) and 92 ms (RESP). The recorder sent 12,000 writes/s, all of which were accepted. `weir bench` sent the other 28,000, with a p99 of 53 ms over the whole run.
 
+## The seventh check: provisional votes, the client's fallback and monotonic expiry
+
+The machines were 12 virtual machines of 2 cores and two clients of 4, whose hosts withheld up to 16% of the CPU time. Each local run had a virtual machine of 8 cores.
+73bcd98 is 6d75fe6 with two clock fixes. No rule of the checker was changed, and no run was repeated on the same build. `--doctor` made 19 edits to the record of seed 7101, and the expected check reported each.
+
+| Build | Where | Faults | Open-loop writes acknowledged | Last copy read after | Result |
+|---|---|---|---|---|---|
+| 6d75fe6 | 12 machines, 40,000 writes/s | 3 power losses on all | 9.2 million | 55 s | Pass; **recovery missed its 10 s** |
+| 6d75fe6 | 5 local nodes | All 10, seed 7101, with a backup | 219,491 | 14 s | Pass |
+| 6d75fe6 | 5 local nodes, 1,000 writes/s | Triple | 107,378 | 11 s | Pass; p99 19 ms (Java) and 26 ms (RESP), baselines 16 and 25 |
+| 73bcd98 | 5 local nodes | All 10, seed 7102, with a backup | 238,114 | 15 s | Pass |
+| 73bcd98 | 5 local nodes | All 10, seed 7103, with a backup | 194,437 | 12 s | Pass |
+| 73bcd98 | 5 local nodes, 1,000 writes/s | Triple | 107,190 | 11 s | Pass; p99 16 ms (Java) and 20 ms (RESP), baselines 12 and 19 |
+| 73bcd98 | 5 local nodes | None, for 100 s | 116,104 | 10 s | Pass; **23 quorum reads got `UNAVAILABLE`** |
+| 73bcd98 | 12 machines, 7,000 writes/s | The mixed schedule | 2.7 million | 20 s | Nothing lost or hidden; **174 reports of an expired value** |
+| 73bcd98 | 12 machines, 8,000 writes/s | A split in halves; a partitioned pair that restarts once, with correct clocks | 981,843 | 9 s | Pass |
+
+No run had a lost write, a stale read, an invented value or a read of a superseded value. The rule for `SUPERSEDED` applied to the Java client again.
+
+| Second | The mixed schedule |
+|---|---|
+| 0 to 32 | The previous release runs, and then all nodes are upgraded. One client machine keeps that release's Java client. |
+| 62 to 80 | Two clocks are 2 days fast, and then 2 hours slow. |
+| 90 to 120 | Nine clocks and then all are 2 days fast, and then all are 2 days slow. |
+| 123 to 213 | Two nodes are partitioned from the other ten, and one client machine reaches both sides. The two reboot at 140 with fast clocks and at 153 with slow ones, which are corrected at 180. |
+| 213 to 228 | Four nodes are partitioned in one direction. |
+| 260 to 281 | A directory is rolled back between pauses of two other nodes. |
+| 307 | A directory is erased. |
+| 365 to 392 | One disk is slow and then stalls while a second node is down. The slow node is then killed, and a third node's directory is erased. |
+
+The pair's partition was planned to end at second 170, and a split in halves was to follow. Two fault commands were refused, so that split moved to the last run.
+
+### Findings
+
+**Values outlasted their TTL on nodes that had not stopped.** Of the values with a TTL of 5 s that were written between seconds 205 and 235, 132 were returned 2 to 6.4 s late.
+They were written through nodes on both sides, and every clock had been correct since second 181. The likely cause, from the code: the pair records its lag for a range of stamps that extends
+30 s past its writes, and every value in that range gets the lag. The guarantees allow a delay after two such stops, but do not say that it reaches other nodes' writes. The checker still reports it.
+With correct clocks and one restart, no value was over 2 s late. While most clocks were wrong, the latest was 2.6 s late, which is the documented bound.
+
+**Quorum reads fail without a fault.** In the run without faults, 110 writers restarted without an epoch. On 4 keys, quorum reads then got `UNAVAILABLE` for up to 5 s, because the watermark had not passed
+the higher sequence. The data model described this only for faults. Before the first power loss, `weir status` reported `READS_FAILING` and advised more nodes, probably for the same reason. Reads of restored keys got this error in two of the three
+backups, until a retry succeeded. The Java client also answered `UNAVAILABLE` to 188 lower sequences that a node had refused as `SUPERSEDED`.
+The checker does not record a failed read during the load, so it has no rule for either; a temporary copy printed them.
+
+**Recovery from a power loss still misses its 10 s.** The evidence in `/dev/shm` was deleted, but the monotonic clocks and the cached program files were kept.
+
+| Power loss | Downtime | p99 under 150 ms after the process start, Java | RESP |
+|---|---|---|---|
+| First | 14 s | 22 s | 33 to 35 s |
+| Second, 46 s after the first start | 2 s | 22 s | 27 s |
+| Third, followed by the checker's reads | 2 s | 30 to 37 s | 40 s |
+
+The figures end the unbroken series of slow seconds; single slow seconds followed. The sixth check measured 41 to 44 s on other machines. The servers refused 332,410 writes as `OVERLOADED`, and after the second start
+all nodes were `catching_up` for 46 to 50 s. The 60 s of promise 3 began 6 s after the last start, so the last copy was read 61 s after it. That is an upper bound, which includes reading 5.9 million copies.
+
+### Review of the changed tests
+
+| Test | Stricter | Less strict |
+|---|---|---|
+| `KeyOracle` | Wrong clocks no longer excuse every missing or late value. A restored disk no longer excuses a replaced write, a superseded context replaces nothing, and the successors of a restarted sequence must stay. | After two nodes have stopped, a key may remember a write for longer by the whole time from the cluster's formation to the last restart, even with correct clocks. The same margin applies to expiry after a repeated stop, so it would accept the late values above. |
+| The simulator's final read | | It retries a restarted writer's `UNAVAILABLE` for 15 s, where the first read had to succeed. Its list of live versions now uses the node's own expiry rule. |
+| `SchedulerTest` | Three minimum rates are higher, and there are five new tests. | Catch-up may use 20 to 30 times the client rate while latency is high, where it was 9 to 10. That follows a change of policy. |
+| The promise check | A value that got `SUPERSEDED` through the Java client must not be read. | |
+| The fault tests' `Keys` | | One request now loads the test's own HTTP classes before any write is timed. The limits are unchanged, so it is as strict about the node. |
+
+`RandomSimulationTest` is unchanged. `DeadFramesTest` and `SegmentTableTest` were deleted with the class that they tested. `LiveFramesTest` covers its replacement, with small frames and frames that become live again.
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
