@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a jump of the stamp clock from counting as the age of a write (journal/ttl-invariant.md).
  *
  * <p>After a start or a suspension the clock is <i>unconfirmed</i>: it may lag. Invariant: a write
- * that is acknowledged with such a stamp is durably among the {@link Unconfirmed} writes, which a
- * jump turns into a {@link StampLag}, and which a confirmation drops.
+ * that is stored with such a stamp is durably among the {@link Unconfirmed} writes, which a jump
+ * turns into a {@link StampLag}, and which a confirmation drops.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -123,7 +123,7 @@ final class LagTracker {
     isTracking = unconfirmed != null;
   }
 
-  /** Returns whether the acknowledgement of a write needs {@link #recordWrite} and a save. */
+  /** Returns whether storing a write needs {@link #recordWrite} and a save. */
   boolean tracksWrites() {
     return isTracking;
   }

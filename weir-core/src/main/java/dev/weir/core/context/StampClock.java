@@ -203,7 +203,7 @@ public final class StampClock {
     return hasHeardFromPeer || stampMs < checkedUntilMs;
   }
 
-  /** Returns what must complete before an accepted write is acknowledged, or null. */
+  /** Returns what must complete before an accepted write is stored, or null. */
   public @Nullable CompletableFuture<?> trackWrite(Version version) {
     // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
     if (!lags.tracksWrites() || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {

@@ -145,13 +145,31 @@ public final class Replica {
       KeyState delta,
       boolean isSpare,
       Consumer<ApplyResult> callback) {
+    // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
+    CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
+    if (clockSave == null) {
+      storeWrite(placement, key, delta, isSpare, callback);
+    } else {
+      Futures.handleOutcome(
+          context.loop(),
+          clockSave,
+          saved -> storeWrite(placement, key, delta, isSpare, callback),
+          failure -> callback.accept(ApplyResult.FAILED));
+    }
+  }
+
+  private void storeWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
     int partitionIndex = placement.partitionIndex();
     boolean isOwner = placement.isOwner(context.selfId());
     writeCount++;
     hintWriteCount += isOwner ? 0 : 1;
     long valueBytes = delta.getValueBytes();
     long startNanos = context.loop().getNanos();
-    CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
     context
         .store()
         .apply(
@@ -162,15 +180,7 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              if (clockSave == null) {
-                callback.accept(result);
-              } else {
-                Futures.handleOutcome(
-                    context.loop(),
-                    clockSave,
-                    saved -> callback.accept(result),
-                    failure -> callback.accept(ApplyResult.FAILED));
-              }
+              callback.accept(result);
             });
   }
 

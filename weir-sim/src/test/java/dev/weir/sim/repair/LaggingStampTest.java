@@ -66,6 +66,28 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
   }
 
+  /** Two copies of one write merge to the lower stamp. */
+  @Test
+  void laggingRetryWhoseRangeIsNeverSavedDoesNotShortenTheTtl() {
+    fallbacks.forEach(SimulatedHost::crash);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
+    separateHosts(fallbacks);
+    fallbacks.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    fallbacks.forEach(host -> host.getDisk().setStalledBlobPrefix("stamp-clock"));
+    assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).isSuccess()).isFalse();
+    assertThat(fallbacks).allMatch(host -> getState(host).isEmpty());
+
+    fallbacks.forEach(SimulatedHost::cutPower);
+    fallbacks.forEach(host -> host.getDisk().setStalledBlobPrefix(null));
+    healFaults();
+    fallbacks.forEach(SimulatedHost::start);
+    fixture.runSeconds(TTL_SECONDS - 15);
+
+    assertReplicasHold("writer:1");
+  }
+
   @Test
   void laterWritesWaitForNoSave() {
     restartInIsolation(pair, 0);
