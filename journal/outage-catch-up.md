@@ -85,16 +85,32 @@ took only 7,800 writes/s. The times are those of the check: a copy last seen beh
 | Cooled down; profiled | 2 minutes, fast | 970,000 | 329,000 | 44.1 to 44.8 s | 44 s |
 | Also whole pages; profiled | 2 minutes, fast | 1,230,000 | 637,000 | 34.1 to 35.9 s | 33 s |
 | Also syncs to a snapshot, since [removed](power-loss-recovery.md#wrong-guesses) | 2 minutes | 1,236,000 | 449,000 | 36.0 to 40.0 s | 47 s |
-| Final | 2 minutes | 1,237,000 | 535,000 | 38.1 to 39.0 s | 38 s |
+| Without the snapshot | 2 minutes | 1,237,000 | 535,000 | 38.1 to 39.0 s | 38 s |
 | Cooled down, whole pages | 5 minutes, fast | 3,020,000 | 460,000 | **Failed**; 839,000 left at 66 s | |
 | Also syncs to a snapshot; no check | 5 minutes, fast | 3,013,000 | 478,000 | **Over 60 s**; 3 million fetched at 65 s | |
+| Without the snapshot | 5 minutes, fast | 2,991,000 | 714,000 | **Failed**; 53,000 left at 66 s | 65 s |
+
+The release candidate then alternated with the build from before these changes, in 2-minute outages without a profiler. The p99 covers the whole phase after the restart.
+
+| Run, in order | Converged after | Write p99 ms |
+|---|---|---|
+| Candidate | 37.3 to 37.9 s | 23 |
+| Before | 36.2 to 37.1 s | 27 |
+| Candidate | 32.9 to 34.1 s | 29 |
+| Before | 51.6 to 52.1 s | 38 |
+| Candidate | 42.6 to 43.2 s | 24 |
+
+**The earlier build was as fast in one run.** It took all client writes from 9 s on in that run, and pulled 50,000 keys a second beside them. In its slow runs its
+share of the writes kept falling to 0, probably because it was cooled down. The ranges overlap, at 34 to 43 s against 37 to 52 s, so the single runs above do not establish each change's own gain.
+
+After a 406 s outage at 6,000 mixed writes/s, which the first release had failed, all copies were confirmed after 27.2 s, and after 26.4 s on the candidate.
 
 **Promise 3 holds after 2 minutes, but the targets of 20 s, and of 60 s after 5 minutes, are missed.** A warm node pulls 60,000 to 85,000 keys a second, and a cold one half of that
-for its first 15 s. It had fetched 2.5 to 2.8 million keys after 60 s, part of which were written after its return.
+for its first 15 s. It had fetched 2.5 to 3.3 million keys after 60 s, part of which were written after its return.
 
 ### What remains
 
-- A source spends about 37 µs on each direct read, because one partition's values lie 100 KB apart in its log. In the 5-minute runs that raised the write p99 of most seconds to 40 to 100 ms.
+- A source spends about 37 µs on each direct read, because one partition's values lie 100 KB apart in its log. In the first two 5-minute runs that raised the write p99 of most seconds to 40 to 100 ms, and in the last to 25 to 40.
   Reading the log once for all partitions would cost a tenth of that, and needs pulls that advance together in time.
 - The check looks up 3.3 million keys on each node after 5 minutes. That took half a core of each source, on the threads that also list keys for repair.
 - Deleting the spare hints afterwards raises the p99 to 30 to 40 ms for 10 s. It has the priority of recovery, although the hints are redundant by then.

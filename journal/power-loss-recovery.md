@@ -53,12 +53,16 @@ same letter differ only by a switch, and alternated.
 **The 10 s target is missed: recovery takes 20 to 22 s.** Most writes are accepted from 8 or 9 s. A cluster whose copies all count at once is
 only a few seconds faster, so the rest is the JVM's warm-up on two cores. The gains of the last two changes were not measured apart.
 
-Two runs of the final build had a further fault, and the convergence check:
+These runs of the final design had the convergence check:
 
 | Fault | Promise 3 | p99 under 150 ms from |
 |---|---|---|
 | One machine shares its cores with a busy loop, and has no ahead-of-time cache. | Confirmed 33.6 s after the check began, at 6 s | 17 s |
 | At 20,000 writes/s, one node stays down and is removed by force at 11 s. All acknowledged writes were read back. | Confirmed 33.4 s after the removal | 30 s |
+| The same on the release candidate | Confirmed 36.5 s after the removal | 33 s |
+| A real power loss, which drops unsynced data. All acknowledged writes were read back. | No copy was behind when the check began, at 49 s | 22 s |
+
+On 12 machines, the promise check's three power losses took 22 to 37 s with the Java client, and 27 to 40 s with RESP.
 
 ## Wrong guesses
 
