@@ -4,7 +4,7 @@
 
 The release filled an emptied node at under 20 MB/s under the fleet's load, with a write p99 of about 60 ms. The targets were 70 MB/s under load,
 140 MB/s idle, and three times the release's rate with a lower p99. **The p99 is lower, but all three rates are missed.** The first design reached 30 to 37 MB/s
-under load and 53 idle. [Storing whole pages](#second-design-whole-pages) reaches 60 to 73 and 85, on VMs where the release has 22 to 26.
+under load and 53 idle. [Storing whole pages](#second-design-whole-pages) reaches 57 to 64 under load, which is 2.9 times the release in alternating runs, and 85 idle.
 
 ## Method
 
@@ -141,6 +141,25 @@ Every row with a p99 over 25 ms, apart from the release, began within a few minu
 The last build that was not cooled filled the node with 13.05 GB in under 230 s, which is 57 to 59 MB/s, at a p99 of 24 and 19 ms after its first 70 s. The one
 complete idle fill, on the fifth row's build, moved 12.7 GB in 150 s. It ran at 94 to 105 MB/s from 70 s on, after the compiler had taken half a core for 25 s.
 
+### Alternating runs
+
+A new data set of 12 million keys and 15 GB per node was saved in both formats, and each run restored it and restarted all servers 47 s before the empty node started.
+The window is 10 to 100 s after that start. The new build has all the changes above, without the cool-down.
+
+| Run, in order | MB/s | Write p99 ms | Read p99 ms |
+|---|---|---|---|
+| Release 1 | 19.9 | 71, 63 | 159, 127 |
+| New 1 | 57.7 | 26, 19 | 46, 37 |
+| Release 2 | 20.9 | 72, 66 | 152, 159 |
+| New 2 | 64.1 | 23, 17 | 40, 35 |
+| Release 3 | 20.6 | 72, 67 | 137, 159 |
+| New 3 | 57.0 | 26, 28 | 43, 59 |
+
+The ratios are 2.9, 3.1 and 2.8. One to three of a new run's 3.6 million writes got `UNAVAILABLE`, and none of the release's. The last run continued for 120 s at 49 MB/s,
+with a write p99 of 23 and 43 ms and a backlog of up to 0.54. It had 11.1 GB and 27 partitions left when the load ended.
+
+The migration of these directories took 67 s to over 86 s, with all nodes migrating at once.
+
 ### Roofline
 
 | Target, idle, at 100,000 keys/s | Cores |
@@ -161,12 +180,13 @@ Pinning the event loop to either core, or giving it nice -10, changed nothing. A
 
 - **A complete fill nearly stopped after 150 s**, and then averaged 15 MB/s. The short runs had hidden it. A fill's metadata records almost double the log's garbage, and the fill
   takes the tokens that the cleaner needs. At a backlog of 0.5 the scheduler then held recovery to the routine rate. A filling node now yields only at a backlog of 1,
-  and the cleaner gets three turns for each of the collector's. The measured build gave the cleaner every turn, and its backlog stayed under 0.6. That could starve the collector, and the three turns were not measured.
+  and the cleaner gets three turns for each of the collector's. The measured build gave the cleaner every turn, and its backlog stayed under 0.6. That could starve the collector, so the alternating runs have the three turns.
 - **Cooling down an emptied node only looked faster.** Its rate includes the new writes, which it then pulls as well. One such fill ended after 220 to 230 s, like the other kind, and a second had not
   ended at 220 s. It is in `55fe3a62`.
 - **Growing a filter whenever its partition doubled** still left 0.9 µs per key of rebuild scans, and 0.6 of lookups. The source's key count removed both.
 - **Background work in place of the batching sleep** gained nothing again, because the event loop already waits for a core.
 - With four long pulls per source, the last 6 partitions took 25 s at a third of the rate. With two, the last 14 took about 12 s.
+- Two development builds with the same protocol number and different write frames ran together for 5 s. One misread horizon spread to all nodes, was saved, and made them refuse every write.
 
 ### Not built
 
