@@ -156,7 +156,7 @@ The window is 10 to 100 s after that start. The new build has all the changes ab
 | New 3 | 57.0 | 26, 28 | 43, 59 |
 
 The ratios are 2.9, 3.1 and 2.8. One to three of a new run's 3.6 million writes got `UNAVAILABLE`, and none of the release's. The last run continued for 120 s at 49 MB/s,
-with a write p99 of 23 and 43 ms and a backlog of up to 0.54. It had 11.1 GB and 27 partitions left when the load ended.
+with a write p99 of 23 and 43 ms and a backlog of up to 0.54. It had 11.1 GB and 27 partitions left when the load ended. After it had finished, `weir repair verify` passed.
 
 The migration of these directories took 67 s to over 86 s, with all nodes migrating at once.
 
