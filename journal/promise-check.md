@@ -479,6 +479,43 @@ all nodes were `catching_up` for 46 to 50 s. The 60 s of promise 3 began 6 s aft
 
 `RandomSimulationTest` is unchanged. `DeadFramesTest` and `SegmentTableTest` were deleted with the class that they tested. `LiveFramesTest` covers its replacement, with small frames and frames that become live again.
 
+## The eighth check: saving the clock record before a write
+
+Since 889e9a1, a replica stores a TTL write or a delete with an unconfirmed stamp only after it has saved its clock record. The machines were those of the seventh check.
+No rule of the checker was changed, and each scenario ran once. The mixed schedule was not repeated, so its late expiry remains open.
+
+| Build | Where | Faults | Open-loop writes acknowledged | Last copy read after | Result |
+|---|---|---|---|---|---|
+| 889e9a1 | 12 machines, 40,000 writes/s | 2 power losses on all | 7.0 million | 44 s | Pass; **recovery missed its 10 s** |
+| 889e9a1 | 5 local nodes | All 10, seed 7104, with a backup | 206,693 | 12 s | Pass; **one node refused writes for 4 s** |
+| 889e9a1 | 5 local nodes, 1,000 writes/s | Triple | 108,251 | 10 s | Pass; p99 19 ms (Java) and 25 ms (RESP), baselines 17 and 29 |
+
+**Recovery from a power loss still misses its 10 s.** The evidence in `/dev/shm` was deleted before each start, and the figures are defined as in the seventh check.
+
+| Power loss | Downtime | p99 under 150 ms after the process start, Java | RESP |
+|---|---|---|---|
+| First | 2 s | 26 to 29 s | 30 to 33 s |
+| Second, 62 s after the first start, followed by the checker's reads | 2 s | 35 to 39 s | 45 s |
+
+These are up to 7 s longer than the corresponding figures of 6d75fe6. One run of each build cannot separate that from noise. The servers refused 258,033 writes as `OVERLOADED`.
+The 60 s of promise 3 began 10 s after the last start, so the last of 4.7 million copies was read 54 s after it. Promise 5 excused 16 writes that waited over 2 s on a process that answered no `PING`.
+
+**One node refused writes for about 4 s while a clone ran.** In seed 7104, it answered 1,370 RESP writes with `UNAVAILABLE` within 30 ms each, from about the end of the original's pause until the clone was killed.
+The record of seed 7102 has no such period. Three quarters of these writes had no TTL, and such writes never wait for the clock record, so the change is an unlikely cause.
+A passing run deletes its server logs, and the cause was not found. The same run got 1,147 `UNAVAILABLE` replies to quorum reads after a writer had restarted its sequence, as in the seventh check.
+
+### Review of the change
+
+This review is from the code alone, and found no way to lose an acknowledged write.
+
+| Question | Answer |
+|---|---|
+| Can a write be acknowledged before it is durable? | No. The reply still follows the store's result, and its epoch is read at that time, so a fence during the wait is noticed. A failed save stores nothing and fails the write. |
+| Can the stamp floor pass a waiting write? | No. Saves of the record complete in order, so the write is queued in the store before the sync that follows a later save. |
+| Can a leaving node be banned while a hint waits? | Only after it has reported no data for 3 s, which is longer than the write's deadline. |
+| Can it block writes? | It delays TTL writes and deletes by one save, only while the clock is unconfirmed and the saved range does not cover them. The save and the store's sync used to run in parallel. A stalled save already withheld the acknowledgement. |
+| What happens while a save stalls? | The waiting writes now keep their values in memory, and `Replica` does not limit their number. The scheduler's write latency does not include the wait. No run here stalled only that save. |
+
 ## Open points
 
 - `PipelineTest.boundsAndDisconnectsAClientThatDoesNotRead` failed once at a load average near 100: two of its three in-process nodes did not answer for 9 s. [Overload](overload.md#large-reads) has the cause.
