@@ -90,3 +90,18 @@ Each was compiled over the product alone, and run from seed 0 until 5 seeds had 
   the three seeds pass with its fix, `2e78a68`, and `CollectionLagTest.contextOutlivesCollectedTombstoneOfTheSameSequence` covers it.
 - **Open, reasoned only: the removal of a hint is not logged.** A replay can put a removed hint back over a later hint with a lower
   sequence of the same writer. That needs a checkpoint interval above the grace period; the defaults are 30 s and 10 minutes.
+
+## The runs after the TTL invariant
+
+`73bcd984` failed 9 of 104,000 seeds. `889e9a12` fixes the one lost value among them, and failed 6 of about 100,000 other seeds. Two of its twelve ranges of 8,400 had not finished when they were stopped.
+None of the other failures was traced.
+
+| Failure | Seeds of `73bcd984` | Seeds of `889e9a12` |
+|---|---|---|
+| An acknowledged value expired early | 7079138 | |
+| An expired value was visible 7 s late | | 8115635 |
+| A superseded context may apply although a quorum was reachable | 7058683, 7074848 | |
+| A write failed with two healthy nodes | 7050754 | 8080058, 8113596, 8126980 |
+| The oracle found nothing that replaces a write which was refused as its key forgot a sequence | 7029681 | 8060617, 8105486 |
+| A node did not catch up within 60 s | 7068640 | |
+| A false `DATA_LOSS` | 6035286, 7062526, 7077941 | |

@@ -111,3 +111,9 @@ On b7258bf9, 3 of 18,000 seeds failed, and none of 3,000 with `LAGGING_CLOCKS`.
 - Seed 1900012 has no clock fault. A delete was remembered for 19 s, where the oracle allows 17.6 s. The cause was not found.
 
 The cost of the trailer was not measured. A confirmed clock with no lag sends none.
+
+## A retry that was stored before its lag was saved
+
+In seed 7079138 of `73bcd984`, a value with a TTL of 15 s was gone after 9 s. Two resumed nodes stored a retry of it with a lagging stamp while their stamp clocks could not be saved, and then lost power.
+They had not acknowledged the retry, so the invariant held as it was stated. But two copies of one write merge to the lower stamp, so the retry aged the acknowledged value, and no lag record covered it.
+A node now saves the range before it *stores* such a write. The first directed test passed without the fix, because the simulated power loss had kept the unsynced blob. It now also asserts that nothing was stored.

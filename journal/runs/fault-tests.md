@@ -59,3 +59,15 @@ Steal and idle time are for the phases that failed.
 
 The generator is late when the convergence check starts, because the check runs on its thread. The search for shared keys could scan the whole write log in one poll.
 Bounding that lowered the delay from 148 to 72 ms and from 108 to 66 ms, in one run each, and both scenarios still fail. The rest was not profiled.
+
+## After the client's fallback
+
+Each scenario ran once per round on its own 8-core VM, three in a row on each of twelve. In the second round, the random faults ran on 16 cores.
+
+| Commit | Scenarios | Passed | Failure |
+|---|---|---|---|
+| `b1cf9d3` | 36 | 34 | The loss of all processes had a reply after 2,023 ms. The random faults had a p99 of 52 and 70 ms in two phases. |
+| `6d75fe6f` | 36 | 35 | After the 64-tree restart, one running node left one request unanswered for 2 s. |
+
+The first failure was the [test's own](../fault-tests.md#a-late-reply-that-was-the-tests-own). In nine further runs with times from both sides, the node answered 1,502 to 1,511 ms after it had read a request, and two runs still exceeded 2 s.
+The 64-tree restart then ran once on 16 cores with `73bcd984`, and passed. Its failure on 8 cores is not fixed.

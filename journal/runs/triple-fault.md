@@ -51,3 +51,35 @@ Over the whole run, with its cold start, the unsharded runs had 959,000, 339,000
 
 **Direct requests are a regression for unsharded clients of a large cluster on this network.** Such a generator makes 27,000 socket writes/s, against 6,000 when sharded.
 The default was chosen from 12 nodes, before this was measured. The client should choose the path from its own batch sizes, and does not yet.
+
+## With the client's fallback and the yielding scheduler
+
+"New" is 73bcd984, and 889e9a12 in the last run on 120 nodes. The generators have 4 cores. The rows are in the order of the runs, and merge all generators.
+
+Each 12-node run started from a snapshot of 12 million keys per node, which the release had written and the new build had migrated. No repair ran in the healthy phase.
+
+| Build | Healthy p99 | Fault p50 | Fault p99 | Fault p99.9 | Worst partition | Fault read p99 | Healing p99 | Trees rebuilt | Writes missed in the fault |
+|---|---|---|---|---|---|---|---|---|---|
+| Release | 36.6 | 16.6 | 48.1 | 77 | 81 | 81.9 | 61.7 | 768 | 0 |
+| New | 10.5 | 7.1 | 18.7 | 34 | 29 | 18.4 | 25.1 | 731 | 0 |
+| Release | 37.9 | 16.1 | 47.1 | 71 | 76 | 78.9 | 55.0 | 730 | 0 |
+| New | 14.8 | 7.5 | 21.3 | 48 | 81 | 21.0 | 27.5 | 618 | 1 |
+| Release | 48.9 | 16.8 | 40.7 | 61 | 54 | 68.6 | 55.0 | 702 | 0 |
+| New | 13.5 | 6.8 | 17.5 | 28 | 31 | 18.6 | 18.9 | 814 | 1 |
+
+Neither release reaches 64 trees on every node in 60 s at this size: the mean is 52 to 68. An earlier pair is void, because its generators started before the servers.
+
+The 120 nodes started empty, and ran a full repair during the ramp.
+
+| Build | Clients | Healthy p99 | Fault p50 | Fault p99 | Fault p99.9 | Worst partition | Fault read p99 | Healing p99 | Client cores | Trees rebuilt | Writes missed in the fault |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| New | Sharded | 16.8 | 6.5 | 15.0 | 23 | 28 | 19.5 | 14.5 | 11.0 | 124,674 | 8 |
+| Release | Sharded | 32.1 | 17.3 | 43.8 | 69 | 94 | 77.3 | 43.8 | 9.6 | 131,309 | 0 |
+| New | Unsharded | 85.0 | 33.3 | 95.2 | 135 | 139 | 154.6 | 107.0 | 13.1 | | 3 |
+| New | Sharded | 17.5 | 7.1 | 17.5 | 29 | 47 | 22.1 | 23.6 | 11.1 | 126,433 | 8 |
+
+The unsharded clients sent 28% of their requests directly, and had 46,298 errors in the cold ramp. No run read its writes back.
+
+**The last run broke promise 3.** It healed for 62 s beside the convergence check. After 60 s, 6,831 of 83.7 million copies were behind, and the examples of both generators that saw any name the node whose disk had been slow.
+That node lacked 329,000 keys when the fault ended. An earlier build had confirmed all copies after 28 s. The nodes' logs were not kept. The suspects are the cool-down of a node that is far behind, the spare hints that are no longer
+offered, and the full repair that was still queued.
