@@ -83,3 +83,5 @@ The unsharded clients sent 28% of their requests directly, and had 46,298 errors
 **The last run broke promise 3.** It healed for 62 s beside the convergence check. After 60 s, 6,831 of 83.7 million copies were behind, and the examples of both generators that saw any name the node whose disk had been slow.
 That node lacked 329,000 keys when the fault ended. An earlier build had confirmed all copies after 28 s. The nodes' logs were not kept. The suspects are the cool-down of a node that is far behind, the spare hints that are no longer
 offered, and the full repair that was still queued.
+
+Two runs of 889e9a12 on 12 empty nodes then converged in 39 s with the default settings, and in 42 s without that cool-down. So the cool-down is probably not the cause, and the margin after this fault is small at any size.
