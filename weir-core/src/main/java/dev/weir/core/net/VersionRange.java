@@ -10,7 +10,7 @@ import dev.weir.core.runtime.OperationException;
  * A new JSON field or message type that the receiver may ignore needs no new version.
  */
 public record VersionRange(int min, int max) {
-  public static final VersionRange SUPPORTED = new VersionRange(4, 4);
+  public static final VersionRange SUPPORTED = new VersionRange(4, 5);
 
   /** Returns the highest common version, or throws {@link OperationException}. */
   public int negotiateVersion(VersionRange remote) {
