@@ -23,11 +23,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,13 @@ final class Recovery {
   private final IntSet fileIds;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
 
-  /** Deltas that a client write would be refused for. They wait for a possible REFUSAL record. */
-  private final Map<PartitionKey, List<LoggedDelta>> deferredDeltas = new LinkedHashMap<>();
+  /**
+   * The addresses of deltas that a client write would be refused for, which wait for a possible
+   * REFUSAL record. The deltas themselves can be as large as the replayed log.
+   */
+  private final Map<PartitionKey, LongList> deferredAddresses = new LinkedHashMap<>();
+
+  private final SegmentReader deferredReader;
 
   private final LongSet unmergedAddresses;
   private final LongSet refusedAddresses = new LongOpenHashSet();
@@ -72,6 +78,7 @@ final class Recovery {
 
   Recovery(StoreResources resources) throws IOException {
     this.resources = resources;
+    deferredReader = new SegmentReader(resources.files, resources.format);
     fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     manifest = Manifest.loadFromDatabase(resources.database);
     unmergedAddresses = new LongOpenHashSet(manifest.unmergedAddresses());
@@ -110,7 +117,7 @@ final class Recovery {
         dataLoss.damagedSegmentIds.add(segmentId);
       }
     }
-    for (PartitionKey key : List.copyOf(deferredDeltas.keySet())) {
+    for (PartitionKey key : List.copyOf(deferredAddresses.keySet())) {
       mergeDeferredDeltas(key);
     }
     discardUnreferencedValues();
@@ -317,18 +324,21 @@ final class Recovery {
     if (decision.loggedDelta() != null) {
       index.replaceState(logged.key(), current, decision.state());
     } else if (!current.merge(delta).equals(current)) {
-      deferredDeltas.computeIfAbsent(logged.key(), key -> new ArrayList<>()).add(logged);
+      deferredAddresses
+          .computeIfAbsent(logged.key(), key -> new LongArrayList(1))
+          .add(logged.address());
     }
   }
 
-  /** The key's writes were merged first, so their REFUSAL records precede {@code frame}. */
+  /** Reads the key's deferred deltas again. Their staged values stay in the log. */
   private void mergeDeferredDeltas(PartitionKey key) throws IOException {
-    for (LoggedDelta deferred : deferredDeltas.getOrDefault(key, List.of())) {
-      if (!refusedAddresses.contains(deferred.address())) {
-        index.mergeDelta(key, loadState(key), deferred.delta());
+    for (long address : deferredAddresses.getOrDefault(key, LongList.of())) {
+      if (!refusedAddresses.contains(address)) {
+        Frame frame = RecordFormat.decodeFrame(deferredReader.rereadFrame(address));
+        index.mergeDelta(key, loadState(key), Rows.decodeState(frame.copyBody()));
       }
     }
-    deferredDeltas.remove(key);
+    deferredAddresses.remove(key);
   }
 
   /** Bounds the memory of values that wait for their value segment. */
