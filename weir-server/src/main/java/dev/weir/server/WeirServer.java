@@ -22,6 +22,7 @@ import dev.weir.server.loop.SocketTransport;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.CompilerPriority;
 import dev.weir.storage.DataDirectory;
+import dev.weir.storage.DirectoryMonitor;
 import dev.weir.storage.DiskEvidence;
 import dev.weir.storage.EvidenceFile;
 import dev.weir.storage.FileBlobStore;
@@ -94,6 +95,7 @@ public final class WeirServer implements AutoCloseable {
     LogStore store =
         addResource(LogStore.open(directory.getStoreDirectory(), settings, loop, diskFaults));
     resources.push(loop); // Again, because the loop must stop before the stores close.
+    resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
     DiskLineage lineage =
         DiskEvidence.startRecording(new EvidenceFile(options.dataDirectory, self), store, blobs);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
@@ -103,9 +105,10 @@ public final class WeirServer implements AutoCloseable {
     var clientAddress = new InetSocketAddress(address, listen.port());
     var httpAddress = new InetSocketAddress(address, listen.getHttpPort());
     var peerAddress = new InetSocketAddress(address, listen.getPeerPort());
-    var clientListener = new Listener("client", clientAddress, loop.getGroup(), clientTls);
-    var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls);
-    var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls);
+    var clientListener =
+        new Listener("client", clientAddress, loop.getGroup(), clientTls, loop.getFailure());
+    var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
+    var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls, loop.getFailure());
 
     var network = new PeerNetwork(self, settings, loop, credentials::getPeerSecret, tls, resolver);
     services =

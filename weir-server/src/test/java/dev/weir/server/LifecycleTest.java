@@ -5,13 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.ConfigurationException;
+import dev.weir.server.config.Tls;
+import dev.weir.server.loop.Listener;
+import dev.weir.server.loop.NettyEventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class LifecycleTest {
@@ -122,5 +132,34 @@ class LifecycleTest {
     return client.callForList("CLUSTER", "SLOTS").stream()
         .map(range -> (Long) asList(asList(range).get(2)).get(1))
         .toList();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void bindEndsWhenTheLoopHasFailed() throws InterruptedException {
+    var settings = new Settings(Map.of());
+    try (var loop = new NettyEventLoop("loop", settings)) {
+      var cause = new IOException("the index is corrupt");
+      Thread thread = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+      loop.fail(cause);
+      thread.join();
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+
+      assertThatThrownBy(
+              () ->
+                  new Listener("client", address, loop.getGroup(), Tls.DISABLED, loop.getFailure()))
+          .hasCause(cause);
+    }
+  }
+
+  @Test
+  void idleNodeFailsWhenItsDirectoryIsGone() throws Exception {
+    try (WeirServer server = startNode()) {
+      var loop = (NettyEventLoop) server.queryNode(node -> node.getContext().loop());
+      Files.move(directory.resolve("n0"), directory.resolve("moved"));
+
+      assertThat(loop.getFailure().get(60, TimeUnit.SECONDS))
+          .hasMessageContaining("was deleted or replaced");
+    }
   }
 }

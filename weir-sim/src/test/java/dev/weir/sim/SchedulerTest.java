@@ -429,7 +429,18 @@ class SchedulerTest {
             (proxy, method, arguments) ->
                 method.getName().equals("getStatus")
                     ? new StoreStatus(
-                        0, 0, 0, 0, 0, pendingSyncMs, maintenanceBacklog, null, 0, null, false)
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        pendingSyncMs,
+                        maintenanceBacklog,
+                        null,
+                        0,
+                        null,
+                        false,
+                        null)
                     : runDiskStep(WorkClass.MAINTENANCE, maintenanceBacklog > 0 ? MIB : 0));
   }
 

@@ -153,7 +153,7 @@ final class Checkpointer {
             .filter(segment -> !resources.valueWriter.hasPendingCommit(segment.id()))
             .toList();
     if (!expired.isEmpty()) {
-      diskSpace.removeSegments(expired);
+      diskSpace.removeExpiredSegments(expired);
     }
   }
 
@@ -213,7 +213,9 @@ final class Checkpointer {
             clientWrites.listUnmergedAddresses(),
             index.valueLog.getNextSegmentId(),
             dataLoss.isLossRecent(),
-            retainedSegments);
+            retainedSegments,
+            /* hasExpiryMarkers= */ true,
+            index.withheldMarkers.copyEncodedStates());
 
     writeUntilDurable(new Checkpoint(generation, partitions, manifest))
         .thenCompose(
@@ -233,6 +235,7 @@ final class Checkpointer {
                       .filter(segment -> resources.segments.hasSegment(segment.id()))
                       .toList());
             })
+        .thenCompose(unused -> diskSpace.deleteExpiryMarkers(manifest.segments()))
         .whenComplete(
             (unused, failure) -> {
               if (failure != null) {

@@ -1,13 +1,18 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
+import dev.weir.storage.log.Addresses;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +31,7 @@ final class DataLossTracker {
 
   private long corruptionCount;
   private long lastLossNanos;
+  private ExpiryTime expiryTime = ExpiryTime.NONE;
 
   DataLossTracker(KeyIndex index) {
     this.index = index;
@@ -41,16 +47,35 @@ final class DataLossTracker {
     lastLossNanos = System.nanoTime();
   }
 
-  /** Forgets a key with a corrupt value, so that repair fetches it again. */
-  void dropKey(PartitionKey key, KeyState current, int segmentId) {
+  void setExpiryTime(ExpiryTime time) {
+    expiryTime = time;
+  }
+
+  /**
+   * Forgets {@code corrupt}, a version of {@code current}, so that repair fetches it again. The
+   * key's other versions stay.
+   */
+  void dropVersion(PartitionKey key, KeyState current, Version corrupt) {
+    int segmentId = Addresses.getSegmentId(corrupt.location());
     if (damagedSegmentIds.add(segmentId)) {
       LOG.error(
           "dropped a corrupt value for repair: partitionIndex={}, segmentId={}",
           key.partitionIndex(),
           segmentId);
     }
+    if (expiryTime.hasExpired(corrupt)) {
+      index.relocateValue(key, current, corrupt, expiryTime);
+      return;
+    }
     recordLoss();
-    index.dropVersions(key, current, KeyState.EMPTY);
+    KeyState remaining = current.discardVersions(Set.of(corrupt.dot()));
+    index.dropVersions(key, current, remaining);
+    KeyState lost =
+        current.discardVersions(
+            remaining.versions().stream().map(Version::dot).collect(Collectors.toSet()));
+    if (!remaining.merge(lost).equals(current)) {
+      index.withheldMarkers.withholdMarkers(key, current);
+    }
     index.getOrCreateSummary(key.partitionIndex()).setWatermarkMs(0);
     listeners.forEach(listener -> listener.accept(key.partitionIndex()));
   }

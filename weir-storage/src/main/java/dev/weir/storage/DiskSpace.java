@@ -6,7 +6,10 @@ import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.SegmentTable.Segment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +27,10 @@ final class DiskSpace {
   private static final long MAX_RESERVE_GROWTH_BYTES = 8 << 20;
 
   private record Measurement(long freeBytes, long reserveBytes, DiskUsage indexUsage) {}
+
+  private interface FileRemoval {
+    void removeFile(int segmentId, boolean shouldRecycle) throws IOException;
+  }
 
   private final StoreResources resources;
   private final KeyIndex index;
@@ -47,6 +54,7 @@ final class DiskSpace {
   private long extraDeletionBytes;
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private boolean isPrewriting;
+  private @Nullable String measurementError;
 
   /** Blocks. */
   DiskSpace(StoreResources resources, KeyIndex index, CommitLog log) throws IOException {
@@ -279,7 +287,17 @@ final class DiskSpace {
                   measurement = result;
                   chargedBytes = unwrittenBytes + chargedSinceRefreshBytes;
                 });
-    refresh.thenRun(this::refreshIfStale);
+    refresh
+        .whenComplete(
+            (unused, failure) ->
+                measurementError =
+                    failure == null ? null : resources.translateFailure(failure).getMessage())
+        .thenRun(this::refreshIfStale);
+  }
+
+  /** Returns why the last measurement failed, or null. */
+  @Nullable String getMeasurementError() {
+    return measurementError;
   }
 
   /** Completes after a measurement that began after this call. */
@@ -308,8 +326,26 @@ final class DiskSpace {
         .thenRun(() -> isPrewriting = false);
   }
 
-  /** Removes segments that the durable index no longer refers to, or whose values have expired. */
+  /** Deletes the expiry markers that a checkpoint with {@code durableSegments} does not need. */
+  CompletableFuture<Void> deleteExpiryMarkers(List<Segment> durableSegments) {
+    Set<Integer> durableIds = durableSegments.stream().map(Segment::id).collect(Collectors.toSet());
+    return resources
+        .fileThread
+        .run(() -> resources.files.retainExpiryMarkers(durableIds))
+        .exceptionally(failure -> null); // The next checkpoint tries again.
+  }
+
+  /** Removes segments that the durable index may list, and whose values have all expired. */
+  CompletableFuture<Void> removeExpiredSegments(List<Segment> segments) {
+    return removeSegments(segments, resources.files::removeExpiredSegment);
+  }
+
+  /** Removes segments that the durable index no longer lists. */
   CompletableFuture<Void> removeSegments(List<Segment> segments) {
+    return removeSegments(segments, resources.files::removeSegment);
+  }
+
+  private CompletableFuture<Void> removeSegments(List<Segment> segments, FileRemoval removal) {
     segments.forEach(segment -> resources.segments.removeSegment(segment.id()));
     boolean mayRecycle = !isLow();
     long minSpareBytes = resources.segments.getSegmentBytes() * 3L / 4;
@@ -318,7 +354,7 @@ final class DiskSpace {
         .run(
             () -> {
               for (Segment segment : segments) {
-                resources.files.removeSegment(
+                removal.removeFile(
                     segment.id(),
                     Addresses.isLogSegment(segment.id())
                         && segment.fileBytes() >= minSpareBytes

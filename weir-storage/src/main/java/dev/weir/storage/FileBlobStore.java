@@ -39,6 +39,7 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
   private final Mailbox mailbox = new Mailbox();
   private final IoExecutor writers;
   private volatile @Nullable WriteListener writeListener;
+  private @Nullable String error;
 
   /** Has an entry for each blob that is being written: the puts that wait for the next write. */
   private final Map<String, List<CompletableFuture<Void>>> queuedPuts = new HashMap<>();
@@ -119,16 +120,23 @@ public final class FileBlobStore implements BlobStore, AutoCloseable {
               if (!queued.isEmpty()) {
                 writeBlob(name, contents.getOrDefault(name, content), queued);
               }
+              error =
+                  failure == null
+                      ? null
+                      : "cannot write blob " + name + ": " + OperationException.unwrap(failure);
               for (CompletableFuture<Void> put : puts) {
-                if (failure == null) {
+                if (error == null) {
                   put.complete(null);
                 } else {
-                  put.completeExceptionally(
-                      new StoreException(
-                          "cannot write blob " + name + ": " + OperationException.unwrap(failure)));
+                  put.completeExceptionally(new StoreException(error));
                 }
               }
             });
+  }
+
+  @Override
+  public @Nullable String getError() {
+    return error;
   }
 
   /** Stops writing. Puts that have not completed may or may not be durable. */

@@ -56,6 +56,7 @@ final class KeyIndex {
 
   final StateCache cache;
   final ValueLog valueLog;
+  final WithheldMarkers withheldMarkers;
   final Int2ObjectMap<PartitionSummary> summaries;
   final Int2ObjectMap<TreeRebuild> rebuilds = new Int2ObjectOpenHashMap<>();
   private final StoreResources resources;
@@ -65,13 +66,13 @@ final class KeyIndex {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  KeyIndex(StoreResources resources, long durableGeneration, int nextValueSegmentId)
-      throws IOException {
+  KeyIndex(StoreResources resources, Manifest manifest, int nextValueSegmentId) throws IOException {
     this.resources = resources;
+    withheldMarkers = new WithheldMarkers(manifest.withheldStates());
     cache =
         new StateCache(
             resources.settings.get(StorageSettings.STATE_CACHE_MIB) << 20,
-            durableGeneration,
+            manifest.generation(),
             resources.stateEncoder);
     valueLog =
         new ValueLog(
@@ -270,7 +271,8 @@ final class KeyIndex {
     replaceState(owner, KeyState.EMPTY, state, Generation.DIRTY | Generation.NEW_REPAIRED_KEY);
   }
 
-  private void replaceState(PartitionKey owner, KeyState oldState, KeyState newState, int flags) {
+  private void replaceState(PartitionKey owner, KeyState oldState, KeyState nextState, int flags) {
+    KeyState newState = withheldMarkers.releaseMarkers(owner, nextState);
     int partitionIndex = owner.partitionIndex();
     Key key = owner.key();
     KeyState stored = newState;

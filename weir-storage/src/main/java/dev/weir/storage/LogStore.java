@@ -69,6 +69,7 @@ public final class LogStore implements Store, AutoCloseable {
   final Checkpointer checkpointer;
   final TombstoneCollector collector;
   private final SegmentCleaner cleaner;
+  private final SegmentFileCheck fileCheck;
   private final Maintenance maintenance;
   private final LogPosition recoveredPosition;
   private final long incarnation;
@@ -111,6 +112,7 @@ public final class LogStore implements Store, AutoCloseable {
     checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index);
     cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
+    fileCheck = new SegmentFileCheck(resources, dataLoss);
     maintenance =
         new Maintenance(
             resources.filters,
@@ -178,6 +180,7 @@ public final class LogStore implements Store, AutoCloseable {
     if (!isClosed) {
       diskSpace.refreshUsage();
       checkpointer.removeExpiredSegments();
+      fileCheck.startCheck(checkpointer.getDurableManifest().segments());
       startReclamation();
       resources.loop.scheduleMillis(
           Math.min(
@@ -418,6 +421,7 @@ public final class LogStore implements Store, AutoCloseable {
     clientWrites.applyQueuedWrites();
     PartitionSummary summary = index.getOrCreateSummary(partitionIndex);
     summary.setWatermarkMs(watermarkMs);
+    index.withheldMarkers.forgetMarkersBefore(partitionIndex, watermarkMs);
     return runAfter(
         COMPLETED,
         () ->
@@ -428,6 +432,7 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void setExpiryTime(ExpiryTime time) {
     checkpointer.setExpiryTime(time);
+    dataLoss.setExpiryTime(time);
   }
 
   @Override
@@ -470,7 +475,25 @@ public final class LogStore implements Store, AutoCloseable {
         describeError(),
         resources.files.getReadErrors().getErrorCount(),
         resources.files.getReadErrors().getRecentError(),
-        diskSpace.isLow());
+        diskSpace.isLow(),
+        describeFault());
+  }
+
+  private @Nullable String describeFault() {
+    if (!dataLoss.damagedSegmentIds.isEmpty()) {
+      return "is checking the values of damagedSegmentCount=" + dataLoss.damagedSegmentIds.size();
+    }
+    if (fileCheck.getError() != null) {
+      return "cannot check its segments: " + fileCheck.getError();
+    }
+    if (diskSpace.isLow()) {
+      return null; // The lack of space explains the other failures, and is reported itself.
+    }
+    if (checkpointer.getError() != null) {
+      return "cannot write a checkpoint: " + checkpointer.getError();
+    }
+    String measurementError = diskSpace.getMeasurementError();
+    return measurementError == null ? null : "cannot measure its disk: " + measurementError;
   }
 
   private @Nullable String describeError() {

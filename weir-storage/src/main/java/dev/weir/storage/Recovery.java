@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +93,7 @@ final class Recovery {
         nextValueSegmentId = Math.max(nextValueSegmentId, segmentId + Addresses.ID_STEP);
       }
     }
-    index = new KeyIndex(resources, manifest.generation(), nextValueSegmentId);
+    index = new KeyIndex(resources, manifest, nextValueSegmentId);
     dataLoss = new DataLossTracker(index);
   }
 
@@ -128,13 +129,13 @@ final class Recovery {
 
   /** Fills the segment table, removes unreferenced log files and returns the ids to replay. */
   private IntList loadSegments() throws IOException {
-    long nowMs = System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS;
+    // The id of a segment that no checkpoint lists can be used again.
+    resources.files.retainExpiryMarkers(
+        manifest.segments().stream().map(Segment::id).collect(Collectors.toSet()));
     for (Segment segment : manifest.segments()) {
       boolean exists = fileIds.contains(segment.id());
-      if (!exists
-          && !manifest.replayStart().isReplayed(segment.id())
-          && segment.lastExpiryMs() <= nowMs) {
-        continue; // Removed after the checkpoint, when its last value expired.
+      if (!exists && wasRemovedAtExpiry(segment)) {
+        continue;
       }
       if (segment.liveBytes() > 0) {
         checkFileLength(segment.id(), segment.fileBytes());
@@ -159,6 +160,14 @@ final class Recovery {
       }
     }
     return replayIds;
+  }
+
+  /** Formats 1 and 2 kept no record of a removal, so only their last checkpoint needs a clock. */
+  private boolean wasRemovedAtExpiry(Segment segment) {
+    return resources.files.hasExpiryMarker(segment.id())
+        || (!manifest.hasExpiryMarkers()
+            && !manifest.replayStart().isReplayed(segment.id())
+            && segment.lastExpiryMs() <= System.currentTimeMillis() + Version.MAX_CLOCK_SKEW_MS);
   }
 
   private void checkFileLength(int segmentId, long expectedBytes) throws IOException {

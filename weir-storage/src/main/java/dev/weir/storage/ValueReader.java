@@ -7,7 +7,6 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
-import dev.weir.storage.log.Addresses;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -179,8 +178,9 @@ final class ValueReader {
             (i, current) -> {
               // A value that has moved or expired meanwhile is not corrupt.
               long location = invalidReads.get(i).version.location();
-              if (KeyIndex.findVersionAt(index.markFreedValues(current), location) != null) {
-                dataLoss.dropKey(retryKeys.get(i), current, Addresses.getSegmentId(location));
+              Version corrupt = KeyIndex.findVersionAt(index.markFreedValues(current), location);
+              if (corrupt != null) {
+                dataLoss.dropVersion(retryKeys.get(i), current, corrupt);
               }
             })
         .thenCompose(unused -> readStates(retryKeys, purpose))

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -248,5 +249,141 @@ class CorruptionTest extends StoreTestBase {
     assertThatThrownBy(fixture::restart).hasMessageContaining("identity is corrupt");
     Files.delete(identity);
     assertThatThrownBy(fixture::restart).hasMessageContaining("identity is missing");
+  }
+
+  private Path writeExpiringSegments(long expiresAtMs) throws IOException {
+    fixture.writeKeys(0, 300, StoreTestBase::createFirstPut);
+    fixture.writeKeys(
+        0,
+        600,
+        number ->
+            number % 2 == 1
+                ? Writes.createPut("other", 1)
+                : Writes.createPut(
+                    Writes.createDot("expiring", 1), expiresAtMs - 60_000, expiresAtMs, 1000));
+    emptyCaches();
+    return fixture.listSegments(".values").get(0);
+  }
+
+  @Test
+  void acceptsRemovalOfExpiredSegmentWhenWallClockIsSlow() throws IOException {
+    long expiresAtMs = System.currentTimeMillis() + 86_400_000;
+    Path segment = writeExpiringSegments(expiresAtMs);
+    fixture.advanceExpiryTime(expiresAtMs);
+    StoreFixture.waitUntil(() -> Files.notExists(segment));
+
+    fixture.restartAfterPowerLoss();
+    fixture.runMaintenance();
+
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+    assertThat(fixture.read(0, KEY).versions())
+        .extracting(Version::kind)
+        .containsExactlyInAnyOrder(Version.Kind.EXPIRED, Version.Kind.VALUE);
+    fixture.writeCheckpoint();
+    assertThat(fixture.listSegments(".expired")).isEmpty();
+  }
+
+  @Test
+  void reportsLostSegmentWhenWallClockIsFast() throws IOException {
+    Path segment = writeExpiringSegments(System.currentTimeMillis() - 86_400_000);
+    fixture.close();
+    Files.delete(segment);
+
+    fixture.restart();
+
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+  }
+
+  /** Returns a write of the value that {@link #corruptValue} finds for key 0. */
+  private static KeyState createFirstPutWithContext(KeyState replaced) {
+    return KeyState.ofWrite(createFirstPut(0).versions().get(0), replaced.vector());
+  }
+
+  private void repairKey(KeyState state) {
+    fixture.loop.await(fixture.startApply(0, KEY, state, Origin.REPAIR));
+  }
+
+  @Test
+  void keepsSiblingsAndDeletesOfCorruptValueAcrossRestart() throws IOException {
+    KeyState deletedByWriter = Writes.createPut("first", 1);
+    KeyState deletedByContext = Writes.createPut("second", 1);
+    KeyState sibling = Writes.createPut("third", 1);
+    KeyState delete =
+        Writes.createDelete(
+            Writes.createDot("first", 2), Writes.START_MS + 2, deletedByContext.vector());
+    List.of(deletedByWriter, deletedByContext, createFirstPut(0), sibling, delete)
+        .forEach(write -> fixture.apply(KEY, write));
+    KeyState expected = fixture.read(0, KEY);
+    emptyCaches();
+    corruptValue(0);
+
+    assertThat(fixture.read(0, KEY).versions()).isEqualTo(sibling.merge(delete).versions());
+    emptyCaches();
+    repairKey(createFirstPut(0).merge(deletedByWriter).merge(deletedByContext));
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
+    fixture.verifySummary(0);
+  }
+
+  @Test
+  void contextOfLostValueReplacesNothing() throws IOException {
+    KeyState acknowledged = Writes.createPut("first", 1);
+    KeyState sibling = Writes.createPut("second", 1);
+    List.of(acknowledged, sibling, createFirstPutWithContext(acknowledged))
+        .forEach(write -> fixture.apply(KEY, write));
+    emptyCaches();
+    corruptValue(0);
+    fixture.read(0, KEY);
+
+    repairKey(acknowledged);
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(acknowledged.merge(sibling));
+  }
+
+  @Test
+  void corruptValueThatHasExpiredIsNoLoss() throws IOException {
+    long expiresAtMs = Writes.START_MS + 60_000;
+    fixture.apply(KEY, createFirstPut(0));
+    fixture.apply(
+        KEY, Writes.createPut(Writes.createDot("expiring", 1), Writes.START_MS, expiresAtMs, 1000));
+    // This value keeps the segment.
+    fixture.apply(
+        getKey(1),
+        Writes.createPut(Writes.createDot("later", 1), Writes.START_MS, expiresAtMs + 1, 1000));
+    emptyCaches();
+    flipBit(fixture.listSegments(".values").get(0), 500);
+    fixture.advanceExpiryTime(expiresAtMs);
+
+    assertThat(fixture.read(0, KEY).versions())
+        .extracting(Version::kind)
+        .containsExactlyInAnyOrder(Version.Kind.EXPIRED, Version.Kind.VALUE);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @Test
+  void acknowledgesNoWriteToDeletedLogSegment() throws IOException {
+    writeSeparateCommits(1);
+    Files.delete(fixture.listSegments(".log").get(0));
+
+    assertThatThrownBy(() -> fixture.apply(getKey(1), createFirstPut(1)))
+        .hasMessageContaining("event loop failed")
+        .cause()
+        .hasMessageContaining("was deleted or replaced");
+  }
+
+  @Test
+  void reportsSegmentThatIsDeletedWhileRunningUntilItsValuesAreMoved() throws IOException {
+    writeSeparateCommits(100);
+    fixture.writeCheckpoint();
+    Files.delete(fixture.listSegments(".log").get(0));
+
+    StoreFixture.waitUntil(() -> fixture.getStatus().fault() != null);
+    StoreFixture.waitUntil(
+        () -> fixture.runMaintenance() == 0 && fixture.getStatus().fault() == null);
+
+    emptyCaches();
+    fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
   }
 }

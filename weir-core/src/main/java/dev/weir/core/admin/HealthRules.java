@@ -232,6 +232,12 @@ final class HealthRules {
           "%s %s. Next: check the device; repair replaces the values in bad sectors",
           report.name(),
           report.store().recentReadError());
+    } else if (report.store().fault() != null && report.store().error() == null) {
+      addCheck(
+          HealthCode.DISK_ERROR,
+          "%s %s. Next: check the device and the node's log; repair replaces damaged values",
+          report.name(),
+          report.store().fault());
     }
     if (report.repair().notCaughtUpPartitionCount() > 0) {
       state = NodeState.CATCHING_UP;

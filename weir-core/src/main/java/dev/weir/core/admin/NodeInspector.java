@@ -12,6 +12,7 @@ import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -90,13 +91,19 @@ final class NodeInspector {
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,
         context.stamps().isStarted(),
-        context.store().getStatus(),
+        getStoreStatus(),
         repairStatus,
         repairStatus.watermarkLagMillis() > maxWatermarkLagMs,
         activity.getActivity(),
         lastCopies.getStatus(),
         credentialSource.get(),
         RELEASE_VERSION);
+  }
+
+  private StoreStatus getStoreStatus() {
+    StoreStatus status = context.store().getStatus();
+    String blobError = context.blobs().getError();
+    return blobError == null || status.diskLow() ? status : status.withFault(blobError);
   }
 
   /** Returns whether this node counts for every quorum, and uses all of its peers. */

@@ -18,4 +18,9 @@ public interface BlobStore {
    * fails with a {@link StoreException}. Puts to one name become durable in order.
    */
   CompletableFuture<Void> put(String name, byte[] content);
+
+  /** Returns why the latest write of any blob failed, or null. */
+  default @Nullable String getError() {
+    return null;
+  }
 }

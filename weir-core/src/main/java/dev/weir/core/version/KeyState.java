@@ -59,6 +59,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     }
     VersionVector mergedVector = vector.merge(other.vector);
     List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
+    boolean gainsPayload = false;
     for (Version version : versions) {
       Version otherCopy = other.findVersion(version.dot());
       if (otherCopy == null) {
@@ -74,6 +75,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
               : mergedVector.findCoveringDot(copy);
       if (coveringDot == null || coveringDot.equals(copy.dot())) {
         merged.add(copy);
+        gainsPayload |= copy.kind() != version.kind();
       }
     }
     for (Version version : other.versions) {
@@ -88,7 +90,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (merged.size() > 1) {
       merged.sort((left, right) -> left.dot().compareTo(right.dot()));
     }
-    return merged.equals(versions) && mergedVector.equals(vector)
+    return !gainsPayload && merged.equals(versions) && mergedVector.equals(vector)
         ? this
         : new KeyState(mergedVector, merged);
   }

@@ -44,7 +44,8 @@ public record Version(
       Comparator.comparingLong(Version::getTtlMs)
           .reversed()
           .thenComparingLong(Version::timestampMs)
-          .thenComparingLong(Version::writtenAtMs);
+          .thenComparingLong(Version::writtenAtMs)
+          .thenComparing(version -> version.kind() == Kind.EXPIRED);
 
   /** The ordinal is part of the storage and peer formats. */
   public enum Kind {
@@ -130,7 +131,8 @@ public record Version(
 
   /**
    * Merges two copies of one dot, which differ when a retry was stamped again. On a tie this copy
-   * is kept, with its payload. What replaces either copy replaces the result.
+   * is kept, with its payload, unless only the other still has one. What replaces either copy
+   * replaces the result.
    */
   Version merge(Version other) {
     Version first = COPY_ORDER.compare(this, other) <= 0 ? this : other;

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class HealthRulesTest {
   private static final List<NodeId> NODES = Stream.of("a", "b", "c").map(NodeId::new).toList();
   private static final StoreStatus HEALTHY_STORE =
-      new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 0, null, false);
+      new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 0, null, false, null);
 
   private final Map<NodeId, NodeReport> reports = new TreeMap<>();
   private final List<TransferStatus> transfers = new ArrayList<>();
@@ -205,14 +205,23 @@ class HealthRulesTest {
         "b",
         false,
         List.of(),
-        new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, "100% EIO", 0, null, false),
+        new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, "100% EIO", 0, null, false, null),
         0);
     assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.FAILING, "100% EIO");
   }
 
   @Test
+  void reportsDiskFaultOfNodeThatStillWrites() {
+    var store =
+        new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 0, null, false, "cannot write blob ring");
+    putReport("b", false, List.of(), store, 0);
+    assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.HEALTHY, "b cannot write blob ring");
+  }
+
+  @Test
   void reportsReadErrorOfNodeThatStillWrites() {
-    var store = new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 1, "cannot read 2.log", false);
+    var store =
+        new StoreStatus(0, 0, 1L << 40, 0, 0, 0, 0, null, 1, "cannot read 2.log", false, null);
     putReport("b", false, List.of(), store, 0);
     assertOnlyCheck(HealthCode.DISK_ERROR, NodeState.HEALTHY, "b cannot read 2.log");
   }
@@ -220,14 +229,15 @@ class HealthRulesTest {
   @Test
   void fullDiskIsNeitherAnErrorNorSlow() {
     var store =
-        new StoreStatus(0, 0, 3L << 30, 0, 0, 0, 0, StoreStatus.DISK_FULL_ERROR, 0, null, false);
+        new StoreStatus(
+            0, 0, 3L << 30, 0, 0, 0, 0, StoreStatus.DISK_FULL_ERROR, 0, null, false, null);
     putReport("b", true, List.of(), store, 0);
     assertOnlyCheck(HealthCode.DISK_FULL, NodeState.FAILING, "3072 MiB");
   }
 
   @Test
   void reportsDiskThatHasNoSpaceForRepair() {
-    var store = new StoreStatus(0, 0, 3L << 30, 0, 0, 0, 0, null, 0, null, true);
+    var store = new StoreStatus(0, 0, 3L << 30, 0, 0, 0, 0, null, 0, null, true, null);
     putReport("b", false, List.of(), store, 0);
     assertOnlyCheck(HealthCode.DISK_FULL, NodeState.HEALTHY, "3072 MiB");
   }

@@ -51,6 +51,15 @@ class KeyStateTest {
   }
 
   @Test
+  void copyWithPayloadWinsInEitherOrder() {
+    KeyState loaded = createWriterWrite("truck", 5, "a", 100);
+    KeyState freed = loaded.mapVersions(Version::toExpired);
+
+    assertThat(getValues(freed.merge(loaded))).containsExactly("a");
+    assertThat(loaded.merge(freed)).isSameAs(loaded);
+  }
+
+  @Test
   void retryWithLaterTimestampChangesNothing() {
     KeyState original = createWriterWrite("truck", 5, "a", 100);
 

@@ -15,6 +15,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A bound port. Binding and accepting are separate, so that a node starts only with all ports. */
@@ -39,8 +40,16 @@ public final class Listener extends ChannelInitializer<Channel> {
   private final Channel serverChannel;
   private volatile Consumer<Channel> acceptor = Channel::close;
 
-  /** Blocks until {@code address} is bound. {@code purpose} names the port in an error. */
-  public Listener(String purpose, InetSocketAddress address, EventLoopGroup group, Tls tls) {
+  /**
+   * Blocks until {@code address} is bound or {@code nodeFailure} completes, after which the node's
+   * event loop runs no bind. {@code purpose} names the port in an error.
+   */
+  public Listener(
+      String purpose,
+      InetSocketAddress address,
+      EventLoopGroup group,
+      Tls tls,
+      CompletableFuture<Throwable> nodeFailure) {
     this.tls = tls;
     ChannelFactory<ServerChannel> factory = SocketTransport::createServerChannel;
     ChannelFuture binding =
@@ -54,8 +63,13 @@ public final class Listener extends ChannelInitializer<Channel> {
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_PASS))
             .handler(new AcceptBatcher())
             .childHandler(this)
-            .bind(address)
-            .awaitUninterruptibly();
+            .bind(address);
+    var completion = new CompletableFuture<Void>();
+    binding.addListener(unused -> completion.complete(null));
+    CompletableFuture.anyOf(completion, nodeFailure).join();
+    if (!binding.isDone()) {
+      throw new IllegalStateException("the node has failed", nodeFailure.join());
+    }
     if (!binding.isSuccess()) {
       throw new ConfigurationException(
           "cannot bind the %s port %s: %s; a node uses PORT, PORT+1 and PORT+2 of --listen"

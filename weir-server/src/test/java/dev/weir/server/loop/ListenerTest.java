@@ -21,7 +21,8 @@ class ListenerTest {
     var address =
         new InetSocketAddress(InetAddress.getLoopbackAddress(), TestSupport.findFreePorts());
     try (var loop = new NettyEventLoop("test", Settings.DEFAULTS)) {
-      var listener = new Listener("test", address, loop.getGroup(), Tls.DISABLED);
+      var listener =
+          new Listener("test", address, loop.getGroup(), Tls.DISABLED, loop.getFailure());
       for (int index = 0; index < CONNECTION_COUNT; index++) {
         new Socket(address.getAddress(), address.getPort()).close();
       }

@@ -73,7 +73,8 @@ class PeerNetworkTest {
       messenger.addPeerUnreachableListener(peer -> events.add("unreachable " + peer));
       loop.execute(() -> network.start(messenger, seeds));
       InetSocketAddress address = HostPort.of(self).resolvePeerAddress();
-      new Listener("peer", address, loop.getGroup(), tls).startAccepting(network::acceptChannel);
+      new Listener("peer", address, loop.getGroup(), tls, loop.getFailure())
+          .startAccepting(network::acceptChannel);
       nodes.add(this);
     }
 

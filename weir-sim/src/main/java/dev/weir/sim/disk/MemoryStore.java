@@ -391,7 +391,8 @@ public final class MemoryStore implements Store {
         getError(),
         0,
         null,
-        freeBytes == 0);
+        freeBytes == 0,
+        null);
   }
 
   private @Nullable String getError() {

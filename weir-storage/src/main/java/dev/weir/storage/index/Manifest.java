@@ -2,10 +2,12 @@ package dev.weir.storage.index;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import dev.weir.core.version.Key;
 import dev.weir.storage.log.ReplayPosition;
 import dev.weir.storage.log.SegmentTable.Segment;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,9 @@ import java.util.TreeMap;
  * @param snapshotAddress the index holds the effect of no log record from it on
  * @param unmergedAddresses the only deltas before {@code snapshotAddress} that the index lacks
  * @param hasDataLoss data was lost so recently that the node may not have recorded it elsewhere
+ * @param hasExpiryMarkers a segment that expires after it leaves a marker file; false before format
+ *     3
+ * @param withheldStates the encoded metadata of keys before they lost a value to corruption
  */
 public record Manifest(
     long generation,
@@ -26,10 +31,12 @@ public record Manifest(
     List<Long> unmergedAddresses,
     int nextValueSegmentId,
     boolean hasDataLoss,
-    List<Segment> segments) {
+    List<Segment> segments,
+    boolean hasExpiryMarkers,
+    Map<PartitionKey, byte[]> withheldStates) {
 
   private static final Manifest INITIAL =
-      new Manifest(0, ReplayPosition.FIRST, 0, List.of(), 1, false, List.of());
+      new Manifest(0, ReplayPosition.FIRST, 0, List.of(), 1, false, List.of(), true, Map.of());
 
   private static final Codec<List<Long>> LONGS_CODEC =
       Codec.listOf(Codec.of((value, output) -> output.writeLong(value), ByteBuf::readLong));
@@ -53,6 +60,23 @@ public record Manifest(
     output.writeInt(nextValueSegmentId).writeBoolean(hasDataLoss);
     SEGMENTS_CODEC.encode(segments, output);
     LONGS_CODEC.encode(segments.stream().map(Segment::lastExpiryStampMs).toList(), output);
+    Wire.writeVarLong(output, withheldStates.size());
+    withheldStates.forEach(
+        (key, state) -> {
+          Wire.writeVarLong(output, key.partitionIndex());
+          Key.CODEC.encode(key.key(), output);
+          Wire.writeBytes(output, state);
+        });
+  }
+
+  /** A manifest of format 1 or 2 ends before these. */
+  private static Map<PartitionKey, byte[]> decodeWithheldStates(ByteBuf input) {
+    var states = new HashMap<PartitionKey, byte[]>();
+    for (int count = input.isReadable() ? Wire.readCount(input) : 0; count > 0; count--) {
+      states.put(
+          new PartitionKey(Wire.readVarInt(input), Key.CODEC.decode(input)), Wire.readBytes(input));
+    }
+    return states;
   }
 
   /** A manifest of format 1 ends before the expiry stamps, which were equal to wall time. */
@@ -84,7 +108,9 @@ public record Manifest(
         LONGS_CODEC.decode(input),
         input.readInt(),
         input.readBoolean(),
-        decodeSegments(input));
+        decodeSegments(input),
+        /* hasExpiryMarkers= */ input.isReadable(),
+        decodeWithheldStates(input));
   }
 
   /** Returns the last checkpoint's summaries by partition index. */

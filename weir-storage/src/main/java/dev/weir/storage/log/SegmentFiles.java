@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.storage.io.DiskFaults;
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.io.FileIdentity;
 import dev.weir.storage.io.ReadErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -19,6 +20,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -34,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * needs no block allocation, which halves the cost of a commit. Blocking and thread-safe.
  */
 public final class SegmentFiles implements AutoCloseable {
-  private static final Pattern SEGMENT_NAME = Pattern.compile("([0-9]{10})\\.(log|values)");
+  private static final String EXPIRY_MARKER_EXTENSION = "expired";
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("([0-9]{10})\\.(log|values|" + EXPIRY_MARKER_EXTENSION + ")");
   private static final int SEGMENT_ID_DIGIT_COUNT = 10;
   private static final String SPARE_SUFFIX = ".spare";
   private static final int PREWRITE_BYTES = 1 << 20;
@@ -68,6 +72,8 @@ public final class SegmentFiles implements AutoCloseable {
   private final IntList initialSegmentIds = new IntArrayList();
   private final ReadErrors readErrors = new ReadErrors(this::runControlRead);
   private final Set<Integer> badSectorSegmentIds = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> expiredSegmentIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, FileIdentity> createdFiles = new ConcurrentHashMap<>();
   private final ByteBuffer controlBuffer = allocateAligned(Addresses.BLOCK_BYTES);
   private @Nullable ByteBuffer zeros;
 
@@ -78,7 +84,12 @@ public final class SegmentFiles implements AutoCloseable {
     for (Path file : DurableFiles.listFiles(directory)) {
       String name = file.getFileName().toString();
       Matcher matcher = SEGMENT_NAME.matcher(name);
-      if (matcher.matches()) {
+      if (matcher.matches() && matcher.group(2).equals(EXPIRY_MARKER_EXTENSION)) {
+        expiredSegmentIds.add(Integer.parseInt(matcher.group(1)));
+        if (Files.size(file) > 0) {
+          truncateMarker(file);
+        }
+      } else if (matcher.matches()) {
         int segmentId = Integer.parseInt(matcher.group(1));
         initialSegmentIds.add(segmentId);
         if (Addresses.isLogSegment(segmentId)) {
@@ -132,7 +143,10 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   Path getPath(int segmentId) {
-    String suffix = Addresses.isLogSegment(segmentId) ? "log" : "values";
+    return getPath(segmentId, Addresses.isLogSegment(segmentId) ? "log" : "values");
+  }
+
+  private Path getPath(int segmentId, String suffix) {
     String digits = Integer.toString(segmentId);
     return directory.resolve(
         "0".repeat(SEGMENT_ID_DIGIT_COUNT - digits.length()) + digits + "." + suffix);
@@ -186,6 +200,7 @@ public final class SegmentFiles implements AutoCloseable {
       }
     }
     syncSegment(segmentId);
+    Objects.requireNonNull(createdFiles.get(segmentId)).verifyPath();
   }
 
   /**
@@ -203,6 +218,7 @@ public final class SegmentFiles implements AutoCloseable {
     }
     // Without a file system journal, fdatasync of a new file does not cover its directory entry.
     getChannel(segmentId).force(true);
+    createdFiles.put(segmentId, FileIdentity.of(getPath(segmentId)));
     opener.syncDirectory(directory);
   }
 
@@ -329,10 +345,45 @@ public final class SegmentFiles implements AutoCloseable {
     return directory.resolve(UUID.randomUUID() + SPARE_SUFFIX);
   }
 
+  /** Returns whether the segment was removed by {@link #removeExpiredSegment}, and is not lost. */
+  public boolean hasExpiryMarker(int segmentId) {
+    return expiredSegmentIds.contains(segmentId);
+  }
+
+  /** As {@link #removeSegment}, but the segment's bytes stay until its expiry marker is durable. */
+  public void removeExpiredSegment(int segmentId, boolean shouldRecycle) throws IOException {
+    Path marker = getPath(segmentId, EXPIRY_MARKER_EXTENSION);
+    if (shouldRecycle || Files.notExists(getPath(segmentId))) {
+      Files.write(marker, new byte[0]);
+    } else {
+      Files.move(getPath(segmentId), marker, ATOMIC_MOVE); // A full disk may have no free inode.
+    }
+    truncateMarker(marker);
+    removeSegment(segmentId, shouldRecycle);
+    expiredSegmentIds.add(segmentId);
+  }
+
+  /** Without the sync, a power loss could leave an empty file with the segment's name. */
+  private void truncateMarker(Path marker) throws IOException {
+    opener.syncDirectory(directory);
+    Files.write(marker, new byte[0]);
+  }
+
+  /** Deletes the expiry markers of all other segments than {@code segmentIds}. */
+  public void retainExpiryMarkers(Set<Integer> segmentIds) throws IOException {
+    for (int segmentId : Set.copyOf(expiredSegmentIds)) {
+      if (!segmentIds.contains(segmentId)) {
+        Files.deleteIfExists(getPath(segmentId, EXPIRY_MARKER_EXTENSION));
+        expiredSegmentIds.remove(segmentId);
+      }
+    }
+  }
+
   /** Deletes the segment, or keeps it as a spare if {@code shouldRecycle}. */
   public void removeSegment(int segmentId, boolean shouldRecycle) throws IOException {
     Path file = getPath(segmentId);
     initialFileBytes.remove(segmentId);
+    createdFiles.remove(segmentId);
     boolean hasBadSector = badSectorSegmentIds.remove(segmentId);
     if (shouldRecycle && !hasBadSector && Files.exists(file)) {
       spareFiles.add(Files.move(file, createSparePath(), ATOMIC_MOVE));
