@@ -6,6 +6,8 @@ import dev.weir.core.net.Network;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * page = entry count, (key, state with values)..., has last key (1 byte), [last key], CRC-32C
  * </pre>
  *
+ * @param entries omits empty states, which a key has if it is collected between the scan and the
+ *     read of its values. Files of release 0.2.0 contain them.
  * @param lastKey the key after which the next page starts; null if this page ends the range
  */
 public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
@@ -28,6 +32,9 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
 
   /** The scheduler's cost of one key, beyond its bytes. */
   static final long KEY_COST_BYTES = 128;
+
+  /** Exceeds every clock, and leaves room for sums of times. */
+  private static final long MAX_TIME_MS = 1L << 56;
 
   static final Codec<BackupPage> CODEC =
       Codec.of(
@@ -38,10 +45,13 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
           });
 
   public BackupPage {
-    entries = List.copyOf(entries);
+    entries = entries.stream().filter(entry -> !entry.state().isEmpty()).toList();
   }
 
-  /** Throws {@link IllegalArgumentException} if {@code bytes} is damaged. */
+  /**
+   * Throws {@link IllegalArgumentException} if {@code bytes} is damaged or holds an entry that no
+   * node stores. A backup, its check and its restore all call this, so they accept the same pages.
+   */
   public static BackupPage fromBytes(byte[] bytes) {
     int length = bytes.length - Integer.BYTES;
     ByteBuf input = Wire.wrapBytes(bytes);
@@ -50,7 +60,9 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
           "checksum mismatch in a page of byteCount=" + bytes.length);
     }
     try {
-      return CODEC.decode(input.writerIndex(length));
+      BackupPage page = CODEC.decode(input.writerIndex(length));
+      page.entries.forEach(BackupPage::checkLimits);
+      return page;
     } catch (IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("malformed page of byteCount=" + bytes.length, e);
     }
@@ -82,6 +94,34 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
 
   KeyPage toKeyPage() {
     return new KeyPage(entries, lastKey);
+  }
+
+  private static void checkLimits(KeyEntry entry) {
+    checkLength("key", entry.key().getBytes().length, Limits.MAX_KEY_BYTES);
+    for (Version version : entry.state().versions()) {
+      checkLength("value", version.valueLength(), Limits.MAX_VALUE_BYTES);
+      checkLength("writer", version.dot().actor().id().length, Limits.MAX_WRITER_BYTES);
+      checkTime("timestampMs", version.timestampMs());
+      checkTime("horizonMs", version.horizonMs());
+      checkTime("writtenAtMs", version.writtenAtMs());
+      if (version.expiresAtMs() != Version.NEVER_EXPIRES) {
+        checkTime("ttlMs", version.getTtlMs());
+      }
+    }
+  }
+
+  private static void checkTime(String name, long timeMs) {
+    if (timeMs < 0 || timeMs > MAX_TIME_MS) {
+      throw new IllegalArgumentException(
+          "a version has %s=%d, outside 0..%d".formatted(name, timeMs, MAX_TIME_MS));
+    }
+  }
+
+  private static void checkLength(String name, int byteCount, int maxBytes) {
+    if (byteCount > maxBytes) {
+      throw new IllegalArgumentException(
+          "a %s has byteCount=%d; the limit is %d".formatted(name, byteCount, maxBytes));
+    }
   }
 
   private static long computeCostBytes(KeyEntry entry) {

@@ -10,8 +10,6 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.Version;
-import dev.weir.protocol.Limits;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
@@ -73,26 +71,15 @@ final class BackupRoutes {
     int partitionIndex = getPartitionIndex(call, view);
     List<KeyEntry> entries = parseInput("body", () -> BackupPage.fromBytes(call.body())).entries();
     for (KeyEntry entry : entries) {
-      if (view.getPartitionIndex(entry.key().getSlot()) != partitionIndex || !isValid(entry)) {
+      if (view.getPartitionIndex(entry.key().getSlot()) != partitionIndex) {
         throw HttpError.createBadRequest(
-            "a key of slot %d is outside partition %d, has no version or exceeds a size limit"
+            "a key of slot %d is outside partition %d"
                 .formatted(entry.key().getSlot(), partitionIndex));
       }
     }
     return coordinator
         .restoreEntries(view, partitionIndex, entries)
         .thenApply(durable -> HttpReply.ofJson(200, Map.of("key_count", entries.size())));
-  }
-
-  private static boolean isValid(KeyEntry entry) {
-    List<Version> versions = entry.state().versions();
-    return entry.key().getBytes().length <= Limits.MAX_KEY_BYTES
-        && !versions.isEmpty()
-        && versions.stream()
-            .allMatch(
-                version ->
-                    version.valueLength() <= Limits.MAX_VALUE_BYTES
-                        && version.dot().actor().id().length <= Limits.MAX_WRITER_BYTES);
   }
 
   /** An address can pass to another cluster's node during a command that runs for hours. */
