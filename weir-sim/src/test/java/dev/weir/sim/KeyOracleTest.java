@@ -117,10 +117,18 @@ class KeyOracleTest {
   @Test
   void acceptsContextOfLowerSequenceUnlessItGotSuperseded() {
     acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
-    acknowledgeWrite(sendPut("b", "second", 1, Set.of("a"), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", "second", 1, Set.of(), 0), WriteOutcome.OK);
     WriteAttempt lower = sendPut("c", "first", 1, Set.of("b"), 0);
-    assertThat(checkRead()).isEmpty();
+    assertThat(checkRead("a")).isEmpty();
     lower.recordSuperseded();
+    assertThat(checkRead("a")).get().asString().contains("missing: put b");
+  }
+
+  @Test
+  void rejectsCycleOfReplacements() {
+    acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", "second", 1, Set.of("a"), 0), WriteOutcome.OK);
+    sendPut("c", "first", 1, Set.of("b"), 0);
     assertThat(checkRead()).get().asString().contains("missing: put b");
   }
 

@@ -30,6 +30,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   private final Admission admission;
   private final int sizeBytes;
+  private final long timeoutNanos;
   private final DeltaFactory deltaFactory;
   private final boolean hasContext;
   private @Nullable WriteRequest request;
@@ -38,6 +39,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** False while {@link SequenceChecker} holds the write. */
   private boolean isStarted;
+
+  /** When {@link SequenceChecker} released the write. Hedge delays count from here. */
+  private long sentNanos;
 
   /** The write waits for the first clock samples, for at most half of its timeout. */
   private boolean isAwaitingWallClock;
@@ -70,6 +74,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       boolean sendsSpareCopy) {
     super(dispatcher, start);
     this.admission = admission;
+    this.timeoutNanos = start.deadlineNanos() - start.nowNanos();
     this.deltaFactory = deltaFactory;
     this.request = request;
     this.hasContext = request.context() != null;
@@ -83,23 +88,22 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return hasContext && Objects.requireNonNull(request).writer() != null;
   }
 
+  /** Returns the time from the start to the deadline. */
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
   KeyState getDelta() {
     return delta;
   }
 
   void start(long nowNanos) {
     isStarted = true;
+    sentNanos = nowNanos;
     isAwaitingWallClock = dispatcher.context.clock().isAwaitingSamples();
     if (!isAwaitingWallClock) {
       sendToOwners(nowNanos);
     }
-  }
-
-  /** Ends a write that has been sent to no node. */
-  void failAsSuperseded(ApplyResult result) {
-    fail(
-        ErrorCode.SUPERSEDED,
-        DeltaFactory.describeSuperseded(delta.versions().get(0).dot(), result));
   }
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
@@ -241,7 +245,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
-          expectsQuorum(startNanos) && nowNanos - startNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
+          expectsQuorum(startNanos) && nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
       if (!mayStillSucceed && (isRefusalFinal() || !hasPendingAttempt())) {
         expire();
       }
@@ -256,13 +260,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (hasTwoCopies()) {
       if (hasQuorum()) {
         succeed(WriteOutcome.OK);
-      } else if (!expectsQuorum(startNanos) || nowNanos - startNanos >= hedgeDelayNanos) {
+      } else if (!expectsQuorum(startNanos) || nowNanos - sentNanos >= hedgeDelayNanos) {
         succeed(WriteOutcome.HINTED);
       }
       return;
     }
     while (countExpectedCopies(startNanos) < QUORUM_SIZE && sendToNextNode(nowNanos)) {}
-    if (nowNanos - startNanos >= dispatcher.fallbacks.getResponseTimeoutNanos()) {
+    if (nowNanos - sentNanos >= dispatcher.fallbacks.getResponseTimeoutNanos()) {
       // Needs no hedge budget: it adds no attempt beyond two on responsive nodes.
       while (sendIfPresent(
           dispatcher.fallbacks.findResponsivePeer(this, nowNanos), false, nowNanos)) {}
@@ -271,7 +275,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       if (attempts.isEmpty() || !dispatcher.fallbacks.hasUntriedMember(this)) {
         expire();
       }
-    } else if (nowNanos - startNanos >= hedgeDelayNanos
+    } else if (nowNanos - sentNanos >= hedgeDelayNanos
         && countExpectedCopies(nowNanos - hedgeDelayNanos) < QUORUM_SIZE) {
       Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
       if (next != null && dispatcher.tryAcquireHedge()) {

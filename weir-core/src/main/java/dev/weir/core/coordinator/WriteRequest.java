@@ -20,6 +20,10 @@ public record WriteRequest(
     long sequence,
     byte @Nullable [] context,
     long ttlSeconds) {
+  /** The error of a write with a writer whose context has seen a write that no quorum holds. */
+  public static final String UNREPLICATED_CONTEXT_MESSAGE =
+      "the context has seen a write that is on no quorum of the replicas; read the key again";
+
   /** A request in epoch 0. */
   public WriteRequest(
       Key key,

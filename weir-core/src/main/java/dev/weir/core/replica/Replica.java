@@ -6,7 +6,6 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
 import dev.weir.core.replica.ReplicaProtocol.ReadStatus;
-import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
 import dev.weir.core.replica.ReplicaProtocol.Write;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.ClusterView;
@@ -14,14 +13,12 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.StoreStatus;
-import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -71,7 +68,7 @@ public final class Replica {
     context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
     context.messenger().register(ReplicaProtocol.READ, this::handleRead);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
-    context.rpc().registerQuery(ReplicaProtocol.CHECK_SEQUENCE, this::checkSequence);
+    new SequenceCheckService(context, this).start();
   }
 
   public void countRead() {
@@ -287,26 +284,6 @@ public final class Replica {
     readProgress.recordReply(coordinator);
   }
 
-  private CompletableFuture<SequenceReply> checkSequence(NodeId coordinator, KeyEntry write) {
-    Placement placement = findPlacement(coordinator, write.key());
-    if (placement == null || write.state().versions().size() != 1) {
-      throw new OperationException("node " + context.selfId() + " refuses the sequence check");
-    }
-    int partitionIndex = placement.partitionIndex();
-    long startEpoch = getQuorumEpoch(partitionIndex);
-    // A coordinator with an old disk has an old horizon, which a forgotten write would still cover.
-    Version sent = write.state().versions().get(0);
-    long horizonMs = Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
-    Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
-    var lookup = new CompletableFuture<@Nullable KeyState>();
-    context.store().read(partitionIndex, write.key(), /* maxValueBytes= */ 0, lookup::complete);
-    return lookup.thenApply(
-        state ->
-            state == null || getQuorumEpoch(partitionIndex) != startEpoch
-                ? new SequenceReply(ReplicaProtocol.NO_EPOCH, null)
-                : new SequenceReply(startEpoch, WriteRule.findRefusal(state, version)));
-  }
-
   private CompletableFuture<Boolean> handleReadRepair(NodeId coordinator, KeyEntry entry) {
     Placement placement = findPlacement(coordinator, entry.key());
     if (placement == null || !placement.isReplica(context.selfId())) {
@@ -329,7 +306,7 @@ public final class Replica {
         });
   }
 
-  private @Nullable Placement findPlacement(NodeId coordinator, Key key) {
+  @Nullable Placement findPlacement(NodeId coordinator, Key key) {
     ClusterView view = topology.getView();
     return view == null ? null : findPlacement(coordinator, view.getPartitionIndex(key.getSlot()));
   }

@@ -94,6 +94,38 @@ public final class ReplicaProtocol {
   }
 
   /**
+   * The request of {@link #CHECK_CONTEXT}.
+   *
+   * @param requestsRepair whether the replica also offers its state of the key to the other owners
+   */
+  public record ContextCheck(KeyEntry write, boolean requestsRepair) {
+    private void encode(ByteBuf output) {
+      KeyEntry.METADATA_CODEC.encode(write, output);
+      output.writeBoolean(requestsRepair);
+    }
+
+    private static ContextCheck decode(ByteBuf input) {
+      return new ContextCheck(KeyEntry.METADATA_CODEC.decode(input), input.readBoolean());
+    }
+  }
+
+  /**
+   * The answer to a {@link ContextCheck}.
+   *
+   * @param holdsMarkers whether the copy durably holds the other writers' markers in the context
+   */
+  public record ContextReply(SequenceReply sequence, boolean holdsMarkers) {
+    private void encode(ByteBuf output) {
+      sequence.encode(output);
+      output.writeBoolean(holdsMarkers);
+    }
+
+    private static ContextReply decode(ByteBuf input) {
+      return new ContextReply(SequenceReply.decode(input), input.readBoolean());
+    }
+  }
+
+  /**
    * Larger values than {@code maxValueBytes} in total are not sent. A copy that is not caught up is
    * read only if the request {@code allowsStale}.
    */
@@ -190,6 +222,20 @@ public final class ReplicaProtocol {
           TrafficClass.FOREGROUND,
           KeyEntry.METADATA_CODEC,
           Codec.of(SequenceReply::encode, SequenceReply::decode));
+
+  /** The first protocol version that has {@link #CHECK_CONTEXT}. */
+  public static final int CHECK_CONTEXT_VERSION = 5;
+
+  /**
+   * As {@link #CHECK_SEQUENCE}, and also asks whether a replica holds what the context has seen.
+   */
+  public static final RpcMethod<ContextCheck, ContextReply> CHECK_CONTEXT =
+      new RpcMethod<>(
+          10,
+          "context check",
+          TrafficClass.FOREGROUND,
+          Codec.of(ContextCheck::encode, ContextCheck::decode),
+          Codec.of(ContextReply::encode, ContextReply::decode));
 
   private ReplicaProtocol() {}
 

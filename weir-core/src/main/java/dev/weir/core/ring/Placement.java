@@ -3,6 +3,7 @@ package dev.weir.core.ring;
 import dev.weir.core.net.NodeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,13 @@ public record Placement(
         && (!isFenced()
             || Integer.bitCount(ownerMask & ~getOwnerBit(requireTransfer().source()))
                 >= QUORUM_SIZE);
+  }
+
+  /** Returns the nodes that count for {@link #isQuorum}. */
+  public List<NodeId> listQuorumMembers() {
+    return isFenced()
+        ? Stream.concat(replicas.stream(), Stream.of(requireTransfer().target())).toList()
+        : replicas;
   }
 
   /** Returns the replica set that holds once the transfer, if there is one, has committed. */

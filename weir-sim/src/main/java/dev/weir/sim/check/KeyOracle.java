@@ -5,10 +5,9 @@ import static dev.weir.sim.check.RequestInterval.ClockFault.REPEATED_INTERRUPTIO
 import static dev.weir.sim.check.RequestInterval.ClockFault.UNDETECTABLE_STOP;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -122,8 +121,8 @@ public final class KeyOracle {
   }
 
   /**
-   * With a read quorum, a write with a context gets {@code SUPERSEDED} if a higher sequence got
-   * {@code OK} before it. {@code attempt} had that quorum, and may have been stored.
+   * No node stores a write with a context if a higher sequence got {@code OK} before it. {@code
+   * attempt} may have been stored.
    */
   public Optional<String> checkPossiblyStored(WriteAttempt attempt) {
     return attempts.stream()
@@ -134,6 +133,18 @@ public final class KeyOracle {
         .map(
             it ->
                 "the context of (%s) may apply although (%s) supersedes it".formatted(attempt, it));
+  }
+
+  /** Returns whether another writer than that of {@code attempt} may have a write on no quorum. */
+  public boolean mayHaveUnreplicatedWrite(WriteAttempt attempt) {
+    return attempts.stream()
+        .filter(
+            it -> it.write.writer() != null && !it.write.writer().equals(attempt.write.writer()))
+        .filter(it -> it.interval.startNanos < attempt.interval.startNanos)
+        .anyMatch(
+            it ->
+                it.outcome != WriteOutcome.OK
+                    || attempt.interval.clusterHealthySinceNanos > it.interval.startNanos);
   }
 
   /**
@@ -350,31 +361,6 @@ public final class KeyOracle {
                 && attempt.interval.startNanos <= read.downtimeEndNanos));
   }
 
-  /**
-   * A writer whose sequence fell can close a cycle of writes that each replace the next. Without a
-   * read quorum nothing can refuse that write, and the replacement rules then leave none of them.
-   */
-  private boolean closesCycle(WriteAttempt attempt, WriteAttempt replacer) {
-    if (attempt.outcome != null
-        || attempt.isSuperseded
-        || !replacer.isOkBefore(getAttempts(attempt.write.name()).get(0).interval.startNanos)
-        || !replacer.write.followsInSequence(attempt.write)) {
-      return false;
-    }
-    Set<WriteAttempt> chain = new HashSet<>();
-    Deque<WriteAttempt> pending = new ArrayDeque<>(List.of(replacer));
-    while (!pending.isEmpty()) {
-      WriteAttempt replaced = pending.remove();
-      for (WriteAttempt next : attempts) {
-        if (!chain.contains(next) && mayReplace(next, replaced)) {
-          chain.add(next);
-          pending.add(next);
-        }
-      }
-    }
-    return chain.contains(attempt);
-  }
-
   private static boolean isSameWrite(WriteAttempt left, WriteAttempt right) {
     return left.write.name().equals(right.write.name());
   }
@@ -418,9 +404,7 @@ public final class KeyOracle {
       }
       if (!unaccountedAttempts.contains(attempt) && visited.add(attempt)) {
         for (int i = attempts.size() - 1; i >= 0; i--) {
-          if (mayReplace(attempts.get(i), attempt)
-              && (isAccountedFor(attempts.get(i), visited)
-                  || closesCycle(attempt, attempts.get(i)))) {
+          if (mayReplace(attempts.get(i), attempt) && isAccountedFor(attempts.get(i), visited)) {
             accountedAttempts.add(attempt);
             return true;
           }

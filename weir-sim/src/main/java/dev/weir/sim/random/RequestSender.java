@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -135,27 +137,41 @@ final class RequestSender {
       return true;
     }
 
-    boolean hasReadQuorum(Key key) {
-      return health.hasReadQuorum(host, key);
-    }
-
     /** Returns another request to the same coordinator. */
     Request openPipelinedRequest() {
       return new Request(host);
     }
 
     void sendWrite(
-        Object description, WriteRequest request, Consumer<Response<WriteOutcome>> onResponse) {
+        Object description,
+        WriteRequest request,
+        BooleanSupplier mayHaveUnreplicatedContext,
+        Consumer<Response<WriteOutcome>> onResponse) {
       if (trySendDirectWrite(description, request, onResponse)) {
         return;
       }
       List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
+      boolean needsCheck = request.writer() != null && request.context() != null;
+      boolean hadReadQuorum = needsCheck && health.hasReadQuorum(host, request.key());
+      Predicate<Response<?>> isValidCheckFailure =
+          response ->
+              needsCheck
+                  && response.getErrorCode() == ErrorCode.OVERLOADED
+                  && (!hadReadQuorum
+                      || !health.hasReadQuorum(host, request.key())
+                      || (response
+                              .getErrorMessage()
+                              .endsWith(WriteRequest.UNREPLICATED_CONTEXT_MESSAGE)
+                          && mayHaveUnreplicatedContext.getAsBoolean()));
       this.<WriteOutcome>send(
           () -> request.key() + ": " + description,
           callback -> node.getCoordinator().write(request, loop.getNanos(), callback),
           response -> {
             if (response.isSuccess()) {
               counters.increment("write " + response.getResult());
+            } else if (isValidCheckFailure.test(response)) {
+              counters.increment(
+                  "write check failed " + (hadReadQuorum ? "with" : "without") + " read quorum");
             } else if (!isSuperseded(response) && !hasTooManySiblings(response)) {
               checkLiveness(request.key(), targets, response);
             }
@@ -253,6 +269,13 @@ final class RequestSender {
             }
           });
     }
+  }
+
+  /** An error that begins with a node's name comes from a coordinator that serves no request. */
+  static boolean mayBeStored(Response<?> response) {
+    return response.isSuccess()
+        || (response.getErrorCode() == ErrorCode.UNAVAILABLE
+            && !response.getErrorMessage().startsWith("UNAVAILABLE node "));
   }
 
   /** A refused write whose context may still take effect has the code {@code UNAVAILABLE}. */

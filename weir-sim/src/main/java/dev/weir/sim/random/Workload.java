@@ -268,17 +268,17 @@ final class Workload {
   /** {@code directAttempt} precedes this one, where the Java client would have fallen back. */
   private void sendAttempt(
       TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
-    boolean hadReadQuorum = write.record().hasContext() && request.hasReadQuorum(tracked.key);
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
     request.sendWrite(
         attempt,
         write.request(),
+        () -> tracked.oracle.mayHaveUnreplicatedWrite(attempt),
         response -> {
-          boolean mayBeStored =
-              response.isSuccess() || response.getErrorCode() == ErrorCode.UNAVAILABLE;
-          if (mayBeStored && hadReadQuorum && request.hasReadQuorum(tracked.key)) {
+          if (RequestSender.mayBeStored(response)) {
             reportViolation(
-                tracked, () -> "with a read quorum", tracked.oracle.checkPossiblyStored(attempt));
+                tracked,
+                () -> "after the sequence check",
+                tracked.oracle.checkPossiblyStored(attempt));
           }
           if (response.isSuccess()) {
             attempt.recordAcknowledgement(response.getResult());

@@ -5,6 +5,7 @@ import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.net.VersionRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -196,6 +197,11 @@ public final class SimulatedNetwork {
           peer.reportUnreachable(self.id(), route);
         }
       }
+    }
+
+    @Override
+    public int getProtocolVersion(NodeId destination) {
+      return VersionRange.SUPPORTED.max();
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
@@ -22,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
-  private static final int SEQUENCE_CHECK_MESSAGE_ID = 9;
-
   private static final int CORRECTION_MESSAGE_ID = 57;
   private static final int HOLD_MESSAGE_ID = 62;
 
@@ -115,9 +114,11 @@ class OldWriteTest extends SingleKeyScenario {
     writeKey(second, "other", 1, "other:1", null, 0).getResult();
     byte[] context = readContext(second);
     waitUntilWatermarkPassesNow();
+    dropMessages(WRITE_MESSAGE_ID);
+    var write = submitWrite(restored, "writer", 1, "writer:1", context, 0);
+    cluster.runUntil(() -> fixture.getValues(restored, KEY).contains("writer:1"), TIMEOUT);
     cluster.isolateHost(restored);
-    assertThat(writeKey(restored, "writer", 1, "writer:1", context, 0).getErrorCode())
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(cluster.getDurableValues(restored, KEY)).containsExactly("writer:1");
     DiskImage oldImage = restored.getDisk().getImage().copy();
     restored.replaceDisk(new DiskImage());
@@ -233,16 +234,13 @@ class OldWriteTest extends SingleKeyScenario {
   @ValueSource(booleans = {false, true})
   void contextOfSupersededWriteReachesTheReplicaThatMissedIt(boolean losesPower) {
     writeKey(first, "other", 1, "other:1", null, 0).getResult();
-    byte[] context = readContext(first);
+    VersionVector context = getState(first).vector();
     putSequence(first, 2, 0).getResult();
     fixture.runSeconds(5);
     waitUntilWatermarkPassesNow();
     cluster.isolateHost(third);
-    first.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP);
-    second.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP);
-    dropMessages(SEQUENCE_CHECK_MESSAGE_ID);
-    assertThat(writeKey(fallbacks.get(0), "writer", 1, "writer:1", context, 0).getResult())
-        .isEqualTo(WriteOutcome.OK);
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs(), context), first, second);
+    fixture.runSeconds(0.01);
     if (losesPower) {
       replicas.forEach(SimulatedHost::cutPower);
       replicas.forEach(SimulatedHost::start);
@@ -324,11 +322,12 @@ class OldWriteTest extends SingleKeyScenario {
   void writeWhoseContextTakesEffectIsNotReportedAsSuperseded() {
     writeKey(first, "other", 1, "other:1", null, 0).getResult();
     byte[] context = readContext(first);
+    cluster.getNetwork().delayFrames(third.getId(), WRITE_MESSAGE_ID, 50);
+    var write = submitWrite(third, "writer", 1, "late", context, 0);
+    fixture.runSeconds(0.03);
     fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first, second);
-    dropMessages(SEQUENCE_CHECK_MESSAGE_ID);
 
-    assertThat(writeKey(third, "writer", 1, "late", context, 0).getErrorCode())
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertReplicasHold("writer:2");
   }
 

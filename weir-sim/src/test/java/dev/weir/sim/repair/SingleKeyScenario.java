@@ -60,10 +60,21 @@ abstract class SingleKeyScenario {
       @Nullable String value,
       byte @Nullable [] context,
       long ttlSeconds) {
+    return cluster.waitForResponse(
+        submitWrite(coordinator, writer, sequence, value, context, ttlSeconds));
+  }
+
+  Response<WriteOutcome> submitWrite(
+      SimulatedHost coordinator,
+      @Nullable String writer,
+      long sequence,
+      @Nullable String value,
+      byte @Nullable [] context,
+      long ttlSeconds) {
     var request =
         new WriteRequest(
             Key.of(KEY), encodeText(value), encodeText(writer), sequence, context, ttlSeconds);
-    return cluster.waitForResponse(cluster.submitWrite(coordinator, request));
+    return cluster.submitWrite(coordinator, request);
   }
 
   byte[] readContext(SimulatedHost coordinator) {

@@ -1,0 +1,200 @@
+package dev.weir.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.replica.ReplicaProtocol.ContextCheck;
+import dev.weir.core.replica.ReplicaProtocol.ContextReply;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.Cancellable;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.ContextMarkers;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides whether a write with a writer and a context may be sent to any node. A node that lacks a
+ * higher sequence would store it, and its context would replace values although its own value never
+ * shows. The write fails unless it passes two rounds, the second starting after the first:
+ *
+ * <ol>
+ *   <li>A quorum durably holds the other writers' markers in its context.
+ *   <li>A quorum holds nothing that replaces it.
+ * </ol>
+ *
+ * <p>Invariant: whatever supersedes a stored write reached a quorum later than everything in that
+ * write's context. So no set of writes replaces each other in a cycle (journal/bugs/VE-2.md).
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class SequenceCheck {
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A marker that is missing for less time is probably still on its way to the replica. */
+  private static final long REPAIR_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Dispatcher dispatcher;
+  private final NodeContext context;
+  private final WriteOperation operation;
+  private final KeyEntry write;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private boolean isContextRound;
+  private boolean lacksMarker;
+  private int roundIndex;
+  private int ownerMask;
+
+  SequenceCheck(WriteOperation operation) {
+    this.operation = operation;
+    dispatcher = operation.dispatcher;
+    context = dispatcher.context;
+    write = new KeyEntry(operation.key, operation.getDelta());
+    isContextRound = ContextMarkers.addsMarker(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
+  }
+
+  /**
+   * Completes when the write may start or has failed. That takes at most half of its remaining
+   * time, which leaves the rest to this write and to those that wait behind it.
+   */
+  CompletableFuture<Void> runRounds() {
+    Cancellable timer =
+        context.loop().schedule(operation.getTimeoutNanos() / 2, this::failWithTimeout);
+    startRound();
+    return completion.thenRun(timer::cancel);
+  }
+
+  private void startRound() {
+    roundIndex++;
+    ownerMask = 0;
+    lacksMarker = false;
+    operation.placement.listQuorumMembers().forEach(this::askOwner);
+  }
+
+  private void askOwner(NodeId owner) {
+    if (operation.view.isBanned(owner)) {
+      return;
+    }
+    int sentRoundIndex = roundIndex;
+    Futures.detachFuture(
+        context.loop(),
+        Futures.toOptional(context.loop(), sendRequest(owner))
+            .thenAccept(
+                reply -> {
+                  if (isCurrentRound(sentRoundIndex)
+                      && (reply.isEmpty() || !tryCountReply(owner, reply.get()))) {
+                    scheduleRetry(owner);
+                  }
+                }));
+  }
+
+  /** An owner of protocol version 4 cannot check a context, and passes that round. */
+  private CompletableFuture<ContextReply> sendRequest(NodeId owner) {
+    long timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS) / 4;
+    if (isContextRound && supportsContextCheck(owner)) {
+      var check = new ContextCheck(write, lacksMarker && getElapsedNanos() >= REPAIR_DELAY_NANOS);
+      return context.rpc().call(owner, ReplicaProtocol.CHECK_CONTEXT, check, timeoutMs);
+    }
+    return context
+        .rpc()
+        .call(owner, ReplicaProtocol.CHECK_SEQUENCE, write, timeoutMs)
+        .thenApply(
+            reply -> new ContextReply(reply, !isContextRound || !supportsContextCheck(owner)));
+  }
+
+  private boolean supportsContextCheck(NodeId owner) {
+    return context.messenger().getProtocolVersion(owner) >= ReplicaProtocol.CHECK_CONTEXT_VERSION;
+  }
+
+  /** Returns false if {@code owner} must be asked again. */
+  private boolean tryCountReply(NodeId owner, ContextReply reply) {
+    // Until it has heard from a peer, this node may run on an old disk.
+    if (owner.equals(context.selfId()) && !context.stamps().hasHeardFromPeer()) {
+      return false;
+    }
+    ApplyResult refusal = reply.sequence().refusal();
+    if (refusal != null) {
+      failWrite(
+          ErrorCode.SUPERSEDED,
+          DeltaFactory.describeSuperseded(write.state().versions().get(0).dot(), refusal));
+      return true;
+    }
+    if (reply.sequence().epoch() != operation.placement.epoch()) {
+      dispatcher.topology.onEpochMismatch(owner);
+      return false;
+    }
+    if (!reply.holdsMarkers()) {
+      lacksMarker = true;
+      return false;
+    }
+    ownerMask |= operation.placement.getOwnerBit(owner);
+    if (!operation.placement.isQuorum(ownerMask)) {
+      // An owner that holds the markers may be needed as the source of a repair.
+      return !isContextRound;
+    }
+    if (isContextRound) {
+      isContextRound = false;
+      startRound();
+    } else {
+      completion.complete(null);
+    }
+    return true;
+  }
+
+  private void scheduleRetry(NodeId owner) {
+    int scheduledRoundIndex = roundIndex;
+    context
+        .loop()
+        .schedule(
+            Math.max(MIN_RETRY_DELAY_NANOS, getElapsedNanos() / 2),
+            () -> {
+              if (isCurrentRound(scheduledRoundIndex)) {
+                retryRequest(owner);
+              }
+            });
+  }
+
+  private void retryRequest(NodeId owner) {
+    long epoch = operation.placement.epoch();
+    ClusterView view = Objects.requireNonNull(dispatcher.topology.getView());
+    operation.view = view;
+    operation.placement = view.getPlacement(operation.placement.partitionIndex());
+    if (operation.placement.epoch() != epoch) {
+      startRound();
+    } else if (lacksMarker || (ownerMask & operation.placement.getOwnerBit(owner)) == 0) {
+      askOwner(owner);
+    } else {
+      scheduleRetry(owner);
+    }
+  }
+
+  private boolean isCurrentRound(int index) {
+    return index == roundIndex && !completion.isDone();
+  }
+
+  private long getElapsedNanos() {
+    return context.loop().getNanos() - operation.startNanos;
+  }
+
+  private void failWithTimeout() {
+    failWrite(
+        ErrorCode.OVERLOADED,
+        lacksMarker
+            ? WriteRequest.UNREPLICATED_CONTEXT_MESSAGE
+            : "no quorum of the replicas "
+                + operation.placement.replicas()
+                + " checked the sequence, which a write with a writer and a context needs;"
+                + " retry later");
+  }
+
+  private void failWrite(ErrorCode code, String message) {
+    if (operation.isActive()) {
+      operation.fail(code, message);
+    }
+    completion.complete(null);
+  }
+}

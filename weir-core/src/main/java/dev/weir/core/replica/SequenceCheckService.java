@@ -1,0 +1,113 @@
+package dev.weir.core.replica;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.hint.HintOffer;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol.ContextCheck;
+import dev.weir.core.replica.ReplicaProtocol.ContextReply;
+import dev.weir.core.replica.ReplicaProtocol.SequenceReply;
+import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.ContextMarkers;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a coordinator's checks of a write with a writer and a context. It stores no such write.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class SequenceCheckService {
+  private static final int MAX_PENDING_OFFER_COUNT = 64;
+  private static final long OFFER_TIMEOUT_MS = 1_000;
+
+  /** This node's copy of a key, and its answer to the check of the sequence. */
+  private record Lookup(Placement placement, KeyState state, long horizonMs, SequenceReply reply) {}
+
+  private final NodeContext context;
+  private final Replica replica;
+  private int pendingOfferCount;
+
+  SequenceCheckService(NodeContext context, Replica replica) {
+    this.context = context;
+    this.replica = replica;
+  }
+
+  void start() {
+    context.rpc().registerQuery(ReplicaProtocol.CHECK_CONTEXT, this::checkContext);
+    context
+        .rpc()
+        .registerQuery(
+            ReplicaProtocol.CHECK_SEQUENCE,
+            (coordinator, write) -> lookUpKey(coordinator, write).thenApply(Lookup::reply));
+  }
+
+  private CompletableFuture<ContextReply> checkContext(NodeId coordinator, ContextCheck check) {
+    KeyEntry write = check.write();
+    return lookUpKey(coordinator, write)
+        .thenCompose(
+            lookup -> {
+              if (check.requestsRepair()) {
+                offerState(lookup.placement(), new KeyEntry(write.key(), lookup.state()));
+              }
+              if (ContextMarkers.addsMarker(lookup.state(), write.state(), lookup.horizonMs())) {
+                return CompletableFuture.completedFuture(new ContextReply(lookup.reply(), false));
+              }
+              // A lookup also sees writes that a crash would remove.
+              return context
+                  .store()
+                  .sync()
+                  .thenApply(synced -> new ContextReply(lookup.reply(), true));
+            });
+  }
+
+  private CompletableFuture<Lookup> lookUpKey(NodeId coordinator, KeyEntry write) {
+    Placement placement = replica.findPlacement(coordinator, write.key());
+    if (placement == null || write.state().versions().size() != 1) {
+      throw new OperationException("node " + context.selfId() + " refuses the sequence check");
+    }
+    int partitionIndex = placement.partitionIndex();
+    long startEpoch = replica.getQuorumEpoch(partitionIndex);
+    var read = new CompletableFuture<@Nullable KeyState>();
+    context.store().read(partitionIndex, write.key(), /* maxValueBytes= */ 0, read::complete);
+    return read.thenApply(
+        state -> {
+          if (state == null || replica.getQuorumEpoch(partitionIndex) != startEpoch) {
+            throw new OperationException(
+                "the lookup failed or overlapped a change of partitionIndex=" + partitionIndex);
+          }
+          // A coordinator with an old disk has an old horizon, which a forgotten write would cover.
+          Version sent = write.state().versions().get(0);
+          long horizonMs = Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
+          Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
+          var reply = new SequenceReply(startEpoch, WriteRule.findRefusal(state, version));
+          return new Lookup(placement, state, horizonMs, reply);
+        });
+  }
+
+  /** Lets the other owners fetch what they lack of {@code entry}, ahead of anti-entropy. */
+  private void offerState(Placement placement, KeyEntry entry) {
+    if (entry.state().isEmpty() || pendingOfferCount >= MAX_PENDING_OFFER_COUNT) {
+      return;
+    }
+    pendingOfferCount++;
+    Futures.detachFuture(
+        context.loop(),
+        context
+            .rpc()
+            .callAll(
+                placement.listQuorumMembers().stream()
+                    .filter(node -> !node.equals(context.selfId()))
+                    .toList(),
+                HintOffer.METHOD,
+                new HintOffer(placement.partitionIndex(), List.of(entry), HintOffer.Deferral.NEVER),
+                OFFER_TIMEOUT_MS)
+            .whenComplete((epochs, failure) -> pendingOfferCount--));
+  }
+}
