@@ -9,6 +9,7 @@ import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.CommitLog;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a delta to a key whose state is known, and admits or refuses writes. Event loop only. */
@@ -22,12 +23,17 @@ final class DeltaWriter {
   private final KeyIndex index;
   private final CommitLog log;
   private final DiskSpace diskSpace;
+  private IntPredicate isCatchingUp = partitionIndex -> false;
 
   DeltaWriter(StoreResources resources, KeyIndex index, CommitLog log, DiskSpace diskSpace) {
     this.resources = resources;
     this.index = index;
     this.log = log;
     this.diskSpace = diskSpace;
+  }
+
+  void setCatchUpCheck(IntPredicate check) {
+    isCatchingUp = check;
   }
 
   /** Returns the disk error that fails all appends now, or null. */
@@ -58,6 +64,9 @@ final class DeltaWriter {
   /** A retry of a delete changes nothing, and a key that the filter may hold counts as stored. */
   SpaceUse classifyDelta(PartitionKey key, KeyState delta, Origin origin) {
     if (countValues(delta) > 0) {
+      if (origin == Origin.REPAIR && isCatchingUp.test(key.partitionIndex())) {
+        return SpaceUse.CATCH_UP_VALUE;
+      }
       return origin == Origin.CLIENT ? SpaceUse.CLIENT_VALUE : SpaceUse.BACKGROUND_VALUE;
     }
     KeyState current = index.getKnownState(key);

@@ -98,6 +98,7 @@ final class DiskSpace {
       case DELETION ->
           getFloorBytes(SpaceUse.CLEANING) + Math.max(0, unitBytes * 3 / 2 - extraDeletionBytes);
       case METADATA -> getIndexRewriteBytes() + getReservedBytes() * 3 / 4;
+      case CATCH_UP_VALUE -> getIndexRewriteBytes() + getReservedBytes() * 13 / 16;
       case CLIENT_VALUE -> getIndexRewriteBytes() + getReservedBytes();
       case BACKGROUND_VALUE -> getIndexRewriteBytes() + 2 * getReservedBytes();
     };

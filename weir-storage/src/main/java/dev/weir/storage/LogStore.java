@@ -39,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -427,6 +428,11 @@ public final class LogStore implements Store, AutoCloseable {
         () ->
             appendDurably(() -> resources.records.appendWatermark(log, partitionIndex, watermarkMs))
                 .thenRun(() -> summary.setDurableWatermarkMs(watermarkMs)));
+  }
+
+  @Override
+  public void setCatchUpCheck(IntPredicate isCatchingUp) {
+    writer.setCatchUpCheck(isCatchingUp);
   }
 
   @Override

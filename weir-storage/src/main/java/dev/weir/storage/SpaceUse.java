@@ -5,6 +5,8 @@ enum SpaceUse {
   /** A value of a hint or a repair. */
   BACKGROUND_VALUE,
   CLIENT_VALUE,
+  /** A value that a copy needs before it counts for reads. Full nodes lack each other's last. */
+  CATCH_UP_VALUE,
   /** A change without a value that frees none. Repair needs these to advance the watermark. */
   METADATA,
   /** A delete of a stored value, from any origin, or a collection. */

@@ -75,6 +75,19 @@ class DiskSpaceTest extends StoreTestBase {
   }
 
   @Test
+  void acceptsCatchUpValuesOnFullDiskAndLeavesRoomForMetadata() {
+    fixture.writeKeys(0, 3, number -> PUT);
+    fillUntilRefused(SpaceUse.CLIENT_VALUE);
+    fixture.loop.execute(() -> fixture.store.setCatchUpCheck(partitionIndex -> true));
+
+    assertThat(isAccepted(10, PUT, Origin.CLIENT)).isFalse();
+    assertThat(isAccepted(10, PUT, Origin.REPAIR)).isTrue();
+    fillUntilRefused(SpaceUse.CATCH_UP_VALUE);
+    assertThat(isAccepted(11, PUT, Origin.REPAIR)).isFalse();
+    assertThat(isAccepted(11, DELETE, Origin.REPAIR)).isTrue();
+  }
+
+  @Test
   void keepsRoomForDeletesFromProcessThatTakesEveryFreeByte() {
     fixture.writeKeys(0, 1000, number -> PUT);
     for (int attempt = 0; attempt < 20; attempt++) {
@@ -91,19 +104,11 @@ class DiskSpaceTest extends StoreTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"HINT, 1", "REPAIR, 2"})
+  @CsvSource({"CLIENT, 20", "HINT, 20", "REPAIR, 20", "HINT, 1", "REPAIR, 2"})
   void acceptsDeleteTwoMeasurementsAfterAnotherProcessStopsTakingEveryFreeByte(
       Origin origin, int fillCount) {
     fixture.writeKeys(0, 1000, number -> PUT);
-    // The volume cannot fail a checkpoint, or a spare segment that is already being written.
-    CompletableFuture<Void> release = blockThreads(fixture.store.resources.checkpointThread);
-    var threadBarrier = new Phaser(2);
-    IoExecutor fileThreads = fixture.store.resources.fileThread;
-    fixture.loop.call(
-        () ->
-            CompletableFuture.allOf(
-                fileThreads.run(threadBarrier::arriveAndAwaitAdvance),
-                fileThreads.run(threadBarrier::arriveAndAwaitAdvance)));
+    awaitFileThreads();
     measureDisk(2);
     for (int i = 0; i < fillCount; i++) {
       fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
@@ -111,9 +116,33 @@ class DiskSpaceTest extends StoreTestBase {
     }
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     measureDisk(2);
-    boolean isAccepted = isAccepted(0, DELETE, origin);
-    release.complete(null);
-    assertThat(isAccepted).isTrue();
+    assertThat(isAccepted(0, DELETE, origin)).isTrue();
+  }
+
+  /** A spare segment that is still being written would overfill the volume. */
+  private void awaitFileThreads() {
+    var threadBarrier = new Phaser(2);
+    IoExecutor fileThreads = fixture.store.resources.fileThread;
+    fixture.loop.call(
+        () ->
+            CompletableFuture.allOf(
+                fileThreads.run(threadBarrier::arriveAndAwaitAdvance),
+                fileThreads.run(threadBarrier::arriveAndAwaitAdvance)));
+  }
+
+  @Test
+  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    awaitFileThreads();
+    measureDisk(2);
+    fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    for (int i = 0; i < 2; i++) {
+      measureDisk(1);
+      fixture.loop.call(fixture.store::sync);
+      fixture.loop.call(fixture.store::sync);
+    }
+    measureDisk(1);
+    assertThat(isAccepted(0, DELETE, Origin.REPAIR)).isTrue();
   }
 
   @Test

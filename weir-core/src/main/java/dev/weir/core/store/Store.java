@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,4 +193,10 @@ public interface Store {
 
   /** Returns a snapshot. It is cheap enough to call every few milliseconds. */
   StoreStatus getStatus();
+
+  /**
+   * {@code isCatchingUp} tells whether this node is a replica of a partition and does not count for
+   * its reads yet. Repairs of such a partition may use more of a full disk than client writes.
+   */
+  default void setCatchUpCheck(IntPredicate isCatchingUp) {}
 }
