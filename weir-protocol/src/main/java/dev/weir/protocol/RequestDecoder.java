@@ -197,8 +197,11 @@ public final class RequestDecoder {
     }
     // A web page can make a browser send HTTP to this port, with commands in the body.
     String name = new String(words.get(0), ISO_8859_1);
-    if (name.equalsIgnoreCase("POST") || name.equalsIgnoreCase("Host:")) {
+    if (name.equalsIgnoreCase("POST") || name.equalsIgnoreCase("Host:") || isRequestLine(words)) {
       throw line.createError("this port speaks RESP, and HTTP is on the next port");
+    }
+    if (line.getLength() > maxRequestBytes) {
+      return createRefusal("request", line.getLength(), "bytes", maxRequestBytes);
     }
     if (words.size() > MAX_ARGUMENT_COUNT) {
       return createCountRefusal(words.size());
@@ -209,6 +212,12 @@ public final class RequestDecoder {
           ErrorCode.ERR, "inline commands do not support quoting; send an array of bulk strings");
     }
     return new Request.Command(words.toArray(NO_ARGUMENTS));
+  }
+
+  private static boolean isRequestLine(List<byte[]> words) {
+    return words.size() == 3
+        && words.get(1)[0] == '/'
+        && new String(words.get(2), ISO_8859_1).matches("HTTP/1\\.[01]");
   }
 
   private static Request.Refused createCountRefusal(long argumentCount) {

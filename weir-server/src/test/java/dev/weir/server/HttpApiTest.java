@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.util.Collections;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,5 +152,64 @@ class HttpApiTest extends SharedCluster {
         .isEqualTo(countBefore + 1);
     assertThat(http.readMetric("weir_ring_members")).isEqualTo(3);
     assertThat(http.get("/readyz").status()).isEqualTo(200);
+  }
+
+  private String sendAndCloseOutput(String requests) throws IOException {
+    try (var raw = new RespTestClient(http.clientPort() + 1)) {
+      return raw.appendRaw(requests).readRawToEnd();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "If-Match: \"1\"",
+        "If-None-Match: *",
+        "Content-Range: bytes 0-0/9",
+        "Content-Encoding: gzip",
+        "Transfer-Encoding: gzip"
+      })
+  void refusesUnsupportedConditionsAndEncodings(String header) throws IOException {
+    try (var raw = new RespTestClient(http.clientPort() + 1)) {
+      raw.appendRaw("PUT /v1/kv/conditional HTTP/1.1\r\nConnection: close\r\n" + header)
+          .appendRaw("\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nv\r\n0\r\n\r\n")
+          .flush();
+      assertThat(raw.socket.getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 400");
+    }
+    assertThat(client.call("GET", "conditional")).isNull();
+  }
+
+  @Test
+  void answersPipelineAfterHalfClose() throws IOException {
+    String request = "PUT /v1/kv/half-closed?writer=w&seq=1 HTTP/1.1\r\nContent-Length: 1\r\n\r\nv";
+    assertThat(sendAndCloseOutput(request.repeat(50)).split("HTTP/1.1 200", -1)).hasSize(51);
+  }
+
+  @Test
+  void acceptsAbsoluteTargetWithUnescapedLineSeparatorByte() throws IOException {
+    sendAndCloseOutput(
+        "PUT http://localhost/v1/kv/a\u0085b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nv");
+    assertThat(client.call("GET", "a\u0085b")).isEqualTo("v");
+  }
+
+  @Test
+  void refusesHugeBodyBeforeItArrives() throws IOException {
+    assertThat(
+            sendAndCloseOutput("PUT /v1/kv/huge HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void refusesExcessiveHeaderCount() throws IOException {
+    assertThat(
+            http.get("/healthz", Collections.nCopies(200, "a: b").toArray(String[]::new))
+                .getOutcome())
+        .isEqualTo("400 ERR");
+  }
+
+  @Test
+  void decodesContextOfTheLengthThatRespAccepts() throws IOException {
+    assertThat(http.send("PUT /v1/kv/wide?context=" + "A".repeat(1 << 20), "v").getOutcome())
+        .isEqualTo("400 BADCONTEXT");
   }
 }

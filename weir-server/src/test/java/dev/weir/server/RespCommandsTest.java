@@ -296,4 +296,33 @@ class RespCommandsTest extends SharedCluster {
     assertThat(client.callForText("INFO", "cluster"))
         .isEqualTo("# Cluster\r\ncluster_enabled:1\r\n");
   }
+
+  @ParameterizedTest
+  @CsvSource({"EXEC, -EXECABORT", "DISCARD, +OK"})
+  void runsNoCommandOfATransaction(String lastCommand, String expectedReply) throws IOException {
+    client
+        .appendCommand("MULTI")
+        .appendCommand("KV.PUT", "transaction", "v")
+        .appendCommand(lastCommand)
+        .flush();
+    client.readReply();
+    assertThat((String) client.readReply()).startsWith("-ERR transactions are not supported");
+    assertThat((String) client.readReply()).startsWith(expectedReply);
+    assertThat(client.call("GET", "transaction")).isNull();
+  }
+
+  @Test
+  void refusesSetAndDelWithoutArguments() throws IOException {
+    assertThat(client.callForText("SET")).startsWith("-ERR");
+    assertThat(client.callForText("DEL")).startsWith("-ERR");
+  }
+
+  @Test
+  void doesNotRunHttpRequestLine() throws IOException {
+    try (RespTestClient browser = cluster.connect(0)) {
+      assertThat(browser.appendRaw("KV.PUT /browser HTTP/1.1\r\n").readRawToEnd())
+          .startsWith("-ERR");
+    }
+    assertThat(client.call("GET", "/browser")).isNull();
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.server.config.ConfigurationException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -165,6 +166,26 @@ class SecurityTest {
         // Sends close_notify and half-closes the socket before the reply exists.
         assertThat(client.appendCommand("KV.PUT", "k", "last").readRawToEnd()).isEqualTo("+OK\r\n");
       }
+    }
+  }
+
+  @Test
+  void newConnectionDisplacesOnlyAnUnauthenticatedOne() throws IOException {
+    WeirServer server =
+        WeirServer.start(
+            TestCluster.createOptions(directory, "n0", port, List.of("client.max_connections=2"))
+                .environment(SECRETS)
+                .build());
+    try (server;
+        var authenticated = new RespTestClient(port);
+        var idle = new RespTestClient(port)) {
+      assertThat(authenticated.call("AUTH", "for-clients")).isEqualTo("+OK");
+      assertThat(idle.callForText("PING")).startsWith("-NOAUTH");
+      try (var writer = new RespTestClient(port)) {
+        assertThat(writer.call("AUTH", "for-clients")).isEqualTo("+OK");
+      }
+      assertThatThrownBy(idle::readReply).isInstanceOf(EOFException.class);
+      assertThat(authenticated.call("PING")).isEqualTo("+PONG");
     }
   }
 }

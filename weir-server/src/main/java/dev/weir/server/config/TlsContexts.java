@@ -20,7 +20,6 @@ import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
-import javax.security.auth.x500.X500Principal;
 
 /**
  * One load of a node's TLS files. Invariant: at that time, a peer with the same trust file would
@@ -42,9 +41,8 @@ record TlsContexts(SslContext server, SslContext client, X509Certificate firstTo
     PrivateKey key = readMatchingKey(keyFile, certificateFile, chain.get(0));
     chain.forEach(certificate -> checkValidity(certificateFile, certificate));
     List<X509Certificate> path = new ArrayList<>(chain);
-    X500Principal rootName = chain.get(chain.size() - 1).getIssuerX500Principal();
     trusted.stream()
-        .filter(certificate -> certificate.getSubjectX500Principal().equals(rootName))
+        .filter(certificate -> isIssuer(certificate, chain.get(chain.size() - 1)))
         .max(BY_EXPIRY)
         .ifPresent(
             root -> {
@@ -67,6 +65,16 @@ record TlsContexts(SslContext server, SslContext client, X509Certificate firstTo
           "the certificate in %s must name the advertised host %s and be trusted by %s: %s"
               .formatted(certificateFile, advertisedHost, trustFile, e.getMessage()),
           e);
+    }
+  }
+
+  /** The old and the new CA of a rotation can have one name. */
+  private static boolean isIssuer(X509Certificate issuer, X509Certificate certificate) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal());
+    } catch (GeneralSecurityException e) {
+      return false;
     }
   }
 

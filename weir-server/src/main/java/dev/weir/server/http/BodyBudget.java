@@ -35,7 +35,11 @@ final class BodyBudget {
     }
 
     void release() {
-      usedBytes.addAndGet(-heldBytes.getAndSet(0));
+      shrinkTo(0);
+    }
+
+    void shrinkTo(long byteCount) {
+      usedBytes.addAndGet(byteCount - heldBytes.getAndSet(byteCount));
     }
   }
 }

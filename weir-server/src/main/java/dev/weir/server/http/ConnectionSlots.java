@@ -12,6 +12,12 @@ import java.util.Set;
  * <p>Thread ownership: the HTTP thread only.
  */
 final class ConnectionSlots {
+  /** The request line and headers that every connection may buffer before it is authorized. */
+  static final int MAX_SMALL_HEAD_BYTES = 80 * 1024;
+
+  private static final int MAX_LARGE_HEAD_COUNT = 16;
+
+  private final EvictingChannelSet largeHeads = new EvictingChannelSet(MAX_LARGE_HEAD_COUNT);
   private final int maxClientCount;
   private final Set<Channel> clients = new HashSet<>();
   private final EvictingChannelSet unclassified;
@@ -25,6 +31,15 @@ final class ConnectionSlots {
 
   void addChannel(Channel channel) {
     unclassified.addChannel(channel);
+  }
+
+  /** Counts {@code channel} until it closes, or a budget takes over its request's head. */
+  void addLargeHead(Channel channel) {
+    largeHeads.addChannel(channel);
+  }
+
+  void removeLargeHead(Channel channel) {
+    largeHeads.removeChannel(channel);
   }
 
   /** Returns false if {@code channel} may not serve a request with this {@code access}. */

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.server.data.RequestException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,21 +46,28 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           + " object-src 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Fits a percent-encoded key and writer, and a context that covers many siblings. */
-  private static final int MAX_REQUEST_LINE_BYTES = 64 * 1024;
+  /** Fits a percent-encoded key and writer, and the longest context that RESP accepts. */
+  private static final int MAX_REQUEST_LINE_BYTES = Limits.MAX_VALUE_BYTES + 8 * 1024;
+
+  /** The codec's buffer, the URI and its decoded parameters. */
+  private static final int URI_COPY_COUNT = 3;
 
   private static final int MAX_HEADER_BYTES = 16 * 1024;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final int IDLE_TIMEOUT_SECONDS = 60;
 
-  /** More requests than fit in one 64 KiB read. Past it, the codec drops the connection. */
-  private static final int MAX_PIPELINE_DEPTH = 8192;
+  /** More requests than fit in one slice of {@link InputGate}. */
+  private static final int MAX_PIPELINE_DEPTH = 1024;
+
+  /** A refused body is read first, because many clients see no reply until they have sent it. */
+  private static final long MAX_DISCARDED_BODY_BYTES = 256 << 20;
 
   /** While memory is short, a large body must arrive within this time. */
   private static final long BODY_TIMEOUT_MS = 2_000;
 
   private final HttpResources resources;
   private final EventLoop nodeLoop;
+  private final InputGate gate;
 
   /** Replaced for each request, before that request is passed to the node's event loop. */
   private BodyBudget.Reservation reservation;
@@ -67,10 +76,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
   private @Nullable HttpError refusal;
+  private long headBytes;
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
-  private HttpConnection(HttpResources resources) {
+  private HttpConnection(HttpResources resources, InputGate gate) {
+    this.gate = gate;
     this.resources = resources;
     nodeLoop = resources.nodeLoop();
     reservation = resources.readBudget().new Reservation();
@@ -78,22 +89,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   static void addHandlers(Channel channel, HttpResources resources) {
     resources.slots().addChannel(channel);
+    var gate = new InputGate(resources.slots());
     channel
         .pipeline()
         .addLast(
+            gate,
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
+                    .setHeadersFactory(BoundedHeaders.FACTORY)
+                    .setTrailersFactory(BoundedHeaders.FACTORY)
                     .setMaxChunkSize(MAX_CHUNK_BYTES),
                 MAX_PIPELINE_DEPTH),
             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
             new FlowControlHandler(),
-            new HttpConnection(resources));
+            new HttpConnection(resources, gate));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    gate.recordMessage();
     if (message.decoderResult().isFailure()) {
       String cause = message.decoderResult().cause().getMessage();
       refuseAndClose(context, HttpError.createBadRequest("malformed HTTP request: " + cause));
@@ -137,7 +153,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void discardBody(HttpError reason) {
     refusal = reason;
     body = new ByteArrayOutputStream();
-    reservation.release();
+    reservation.shrinkTo(headBytes);
   }
 
   private void cancelBodyTimer() {
@@ -148,10 +164,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest request) {
-    isKeepAlive = HttpUtil.isKeepAlive(request);
+    // The codec never shrinks the buffer of a long line.
+    boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
+    isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
+    long bodyBytes = HttpUtil.getContentLength(request, 0L);
     refusal = null;
     try {
-      match = resources.router().findRoute(request.method().name(), request.uri());
+      match = resources.router().findRoute(request.method().name(), getOriginForm(request));
       resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
       if (!resources.slots().tryClassify(context.channel(), match.access())) {
         isKeepAlive = false;
@@ -164,13 +183,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       reservation.release();
       reservation = resources.getBudget(match.access(), request.method().name()).new Reservation();
-      checkBodySize(HttpUtil.getContentLength(request, 0L));
+      UnsupportedHeaders.checkRequest(request);
+      checkBodySize(bodyBytes);
+      if (match.access() != Access.PUBLIC) {
+        headBytes = hasLargeHead ? (long) URI_COPY_COUNT * request.uri().length() : 0;
+        reservation.addBytes(headBytes);
+        resources.slots().removeLargeHead(context.channel());
+      }
     } catch (HttpError e) {
       refusal = e;
     } catch (RuntimeException e) {
       refusal = reportFailure("HTTP decoding", e);
     }
-    if (HttpUtil.is100ContinueExpected(request)) {
+    if (refusal != null && bodyBytes > MAX_DISCARDED_BODY_BYTES) {
+      refuseAndClose(context, refusal);
+    } else if (HttpUtil.is100ContinueExpected(request)) {
       if (refusal == null) {
         context.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -178,6 +205,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         refuseAndClose(context, refusal);
       }
     }
+  }
+
+  /** Returns the request's target without the scheme and host of the absolute form. */
+  private static String getOriginForm(HttpRequest request) {
+    String host = request.headers().get(HttpHeaderNames.HOST);
+    return host == null || request.uri().startsWith("/")
+        ? request.uri()
+        : request.uri().replaceFirst("(?i)^https?://" + Pattern.quote(host) + "/", "/");
   }
 
   private void finishRequest(ChannelHandlerContext context) {
@@ -275,11 +310,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
               reservation.release();
               if (result.isSuccess() && isKeepAlive) {
                 // A task, so that pipelined requests do not recurse.
-                context.executor().execute(() -> context.channel().config().setAutoRead(true));
+                context.executor().execute(() -> resumeInput(context));
               } else {
                 context.close();
               }
             });
+  }
+
+  private void resumeInput(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(true);
+    if (context.channel().isOpen()) {
+      gate.forwardInput(context.pipeline().context(gate));
+    }
   }
 
   @Override

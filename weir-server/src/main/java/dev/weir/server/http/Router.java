@@ -40,7 +40,8 @@ public final class Router {
       String method, String pathTemplate, Access access, int maxBodyBytes, Route route) {
     Matcher parameters = PATH_PARAMETER.matcher(pathTemplate);
     List<String> names = parameters.results().map(result -> result.group(1)).toList();
-    Pattern path = Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E");
+    Pattern path =
+        Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E", Pattern.DOTALL);
     entries.add(new Entry(method, path, names, access, maxBodyBytes, route));
     return this;
   }

@@ -117,8 +117,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isReadSizeLimited() {
-    return scheduler.isInputFull()
-        && !(scheduler.hasCapacityToShed() && isExpired(scheduler.getNanos()));
+    return !isAuthenticated()
+        || (scheduler.isInputFull()
+            && !(scheduler.hasCapacityToShed() && isExpired(scheduler.getNanos())));
   }
 
   void runTurn(long nowNanos) {
@@ -294,7 +295,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private void updateAutoRead() {
     int maxBytes = replies.isUnordered() ? UNORDERED_READ_AHEAD_BYTES : ORDERED_READ_AHEAD_BYTES;
     boolean hasCapacity =
-        input.isEmpty() || (input.getCapacityBytes() < maxBytes && !scheduler.isInputFull());
+        input.isEmpty()
+            || (isAuthenticated()
+                && input.getCapacityBytes() < maxBytes
+                && !scheduler.isInputFull());
     channel.config().setAutoRead(hasCapacity && !isInputEnded);
   }
 
@@ -312,6 +316,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       turnRequestNanos = scheduler.getNanos();
       scheduler.requestTurn(this);
     }
+  }
+
+  boolean isAuthenticated() {
+    return session.isAuthenticated();
   }
 
   Session.Role getRole() {
@@ -382,7 +390,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Commands that have started still run; their replies are discarded. */
-  private void closeConnection() {
+  void closeConnection() {
     endInput();
     channel.close();
   }

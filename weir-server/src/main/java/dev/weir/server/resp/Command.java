@@ -22,8 +22,8 @@ enum Command {
   KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
   KV_REPLICAS(Kind.READ, 1, 1),
   KV_UNORDERED(Kind.BARRIER, 0, 0),
-  SET(Kind.WRITE, 0, Integer.MAX_VALUE),
-  DEL(Kind.WRITE, 0, Integer.MAX_VALUE),
+  SET(Kind.WRITE, 1, Integer.MAX_VALUE),
+  DEL(Kind.WRITE, 1, Integer.MAX_VALUE),
   DIRECT_CLOCK(Kind.OTHER, 0, 0),
   PING(Kind.OTHER, 0, 1),
   ECHO(Kind.OTHER, 1, 1),
@@ -36,7 +36,10 @@ enum Command {
   CLUSTER(Kind.OTHER, 1, 2),
   SELECT(Kind.OTHER, 1, 1),
   READONLY(Kind.OTHER, 0, 0),
-  READWRITE(Kind.OTHER, 0, 0);
+  READWRITE(Kind.OTHER, 0, 0),
+  MULTI(Kind.OTHER, 0, 0),
+  EXEC(Kind.OTHER, 0, 0),
+  DISCARD(Kind.OTHER, 0, 0);
 
   enum Kind {
     WRITE,
@@ -97,6 +100,10 @@ enum Command {
 
   boolean isAllowedBeforeAuthentication() {
     return this == AUTH || this == HELLO || this == QUIT;
+  }
+
+  boolean endsTransaction() {
+    return this == EXEC || this == DISCARD || this == QUIT;
   }
 
   boolean accessesData() {

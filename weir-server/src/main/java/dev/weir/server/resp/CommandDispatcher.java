@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RequestDecoder;
+import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.Arguments;
@@ -15,6 +16,10 @@ record CommandDispatcher(
 
   static final ReplyWriter AUTHENTICATION_REQUIRED =
       ReplyWriter.ofError(ErrorCode.NOAUTH, "Authentication required.");
+
+  private static final String TRANSACTION_MESSAGE =
+      "transactions are not supported, so no command runs between MULTI and EXEC or DISCARD;"
+          + " use a pipeline without a transaction";
 
   private static final ReplyWriter PONG = ReplyWriter.ofStatus("PONG");
 
@@ -34,6 +39,12 @@ record CommandDispatcher(
       @Nullable Command command,
       byte[][] arguments,
       DeadlinePolicy.Receipt receipt) {
+    // This precedes every refusal, because the client has already sent the following commands.
+    if (command == Command.MULTI && session.isAuthenticated()) {
+      session.isInTransaction = true;
+    } else if (command != null && command.endsTransaction()) {
+      session.isInTransaction = false;
+    }
     int requestBytes = estimateRequestBytes(command, arguments);
     if (!session.replies.hasMemoryForCall(requestBytes)
         && !isImmediateWrite(session, command, arguments)) {
@@ -81,6 +92,9 @@ record CommandDispatcher(
   /** Returns null if the command finishes {@code call} itself. */
   private @Nullable ReplyWriter runCommand(
       Session session, Call call, Command command, byte[][] arguments) {
+    if (session.isInTransaction && command != Command.MULTI) {
+      throw new RequestException(TRANSACTION_MESSAGE);
+    }
     if (command.isWrite() && session.permission != Permission.READ_WRITE) {
       throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
     }
@@ -119,7 +133,9 @@ record CommandDispatcher(
       case SELECT -> SessionCommands.selectDatabase(arguments[1]);
       case CLUSTER -> cluster.runSubcommand(arguments);
       case INFO -> info.startInfo(session, call, arguments);
-      case READONLY, READWRITE -> ReplyWriter.OK;
+      case READONLY, READWRITE, MULTI, DISCARD -> ReplyWriter.OK;
+      case EXEC ->
+          (output, version) -> RespWriter.writeError(output, "EXECABORT " + TRANSACTION_MESSAGE);
       case KV_UNORDERED -> {
         session.replies.enableUnorderedMode();
         session.sequencer.allowWritesToPassReads();

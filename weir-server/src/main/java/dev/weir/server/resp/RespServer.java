@@ -55,6 +55,7 @@ public final class RespServer {
   private final int maxConnectionCount;
   private final long outputTimeoutNanos;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
+  private final Set<ClientConnection> evictionCandidates = new LinkedHashSet<>();
   private long lastConnectionId;
   private long refusedConnectionCount;
 
@@ -107,16 +108,36 @@ public final class RespServer {
 
   /** Takes over a socket accepted on the client port. */
   public void acceptChannel(Channel channel) {
-    if (connections.size() >= maxConnectionCount) {
+    if (connections.size() >= maxConnectionCount && !evictUnauthenticated()) {
       refuseChannel(channel);
       return;
     }
     var connection = new ClientConnection(resources, channel, ++lastConnectionId);
     connections.add(connection);
-    channel.closeFuture().addListener(closed -> connections.remove(connection));
+    evictionCandidates.add(connection);
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              connections.remove(connection);
+              evictionCandidates.remove(connection);
+            });
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.pipeline().addLast(connection);
+  }
+
+  /** Closes the oldest connection that has not authenticated; returns false if there is none. */
+  private boolean evictUnauthenticated() {
+    while (!evictionCandidates.isEmpty()) {
+      ClientConnection oldest = evictionCandidates.iterator().next();
+      evictionCandidates.remove(oldest);
+      if (!oldest.isAuthenticated()) {
+        oldest.closeConnection();
+        return true;
+      }
+    }
+    return false;
   }
 
   private void refuseChannel(Channel channel) {

@@ -36,6 +36,9 @@ final class Session {
   Permission permission;
   int failedAuthenticationCount;
 
+  /** A library reports the failure of {@code EXEC} for every command since {@code MULTI}. */
+  boolean isInTransaction;
+
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
 

@@ -1,0 +1,68 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The memory of connections that have sent no password. */
+class HttpConnectionTest {
+  /** Counts the decoded requests, and completes no write, like a client that does not read. */
+  private static final class BlockedOutput extends ChannelDuplexHandler {
+    int requestCount;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      requestCount += message instanceof HttpRequest ? 1 : 0;
+      context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {}
+  }
+
+  private final BodyBudget budget = new BodyBudget(1 << 20);
+  private final HttpResources resources =
+      new HttpResources(
+          new Router(), null, null, null, new ConnectionSlots(512, 512), budget, budget, budget);
+
+  private EmbeddedChannel openChannel() {
+    var channel = new EmbeddedChannel();
+    HttpConnection.addHandlers(channel, resources);
+    return channel;
+  }
+
+  @Test
+  void decodesLittleOfAPipelineWhoseRepliesAreUnread() {
+    EmbeddedChannel channel = openChannel();
+    var output = new BlockedOutput();
+    channel
+        .pipeline()
+        .addAfter(channel.pipeline().context(HttpServerCodec.class).name(), null, output);
+    String request = "GET /x HTTP/1.1\r\n" + "a:b\r\n".repeat(100) + "\r\n";
+
+    channel.writeInbound(Unpooled.copiedBuffer(request.repeat(100), US_ASCII));
+
+    assertThat(output.requestCount).isEqualTo(1);
+  }
+
+  @Test
+  void fewConnectionsBufferALongRequestLine() {
+    List<EmbeddedChannel> channels = Stream.generate(this::openChannel).limit(40).toList();
+
+    for (EmbeddedChannel channel : channels) {
+      channel.writeInbound(Unpooled.copiedBuffer("GET /" + "x".repeat(100_000), US_ASCII));
+    }
+
+    assertThat(channels).filteredOn(EmbeddedChannel::isOpen).isEqualTo(channels.subList(24, 40));
+  }
+}
