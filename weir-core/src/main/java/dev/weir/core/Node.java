@@ -113,7 +113,7 @@ public final class Node {
     health.start(() -> repair.isFarBehind() && health.areOtherReplicasUsable());
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
-    repair.start();
+    repair.start(lastCopies::collectDiskLosses);
     transfers.start();
     hintReceiver.start();
     Futures.detachFuture(

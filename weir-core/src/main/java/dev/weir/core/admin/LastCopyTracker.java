@@ -11,6 +11,7 @@ import dev.weir.core.metadata.Membership;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
 import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.repair.sync.DiskLosses;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
@@ -22,7 +23,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,8 +60,19 @@ public final class LastCopyTracker implements DataLossCheck {
 
   private record Holders(List<NodeId> nodes, long viewEpoch) {}
 
-  /** The reasons why the node in the request may hold a last copy. */
-  private record Risks(int notCaughtUpPartitionCount, boolean unconfirmed) {}
+  /**
+   * The reasons why the node in the request may hold a last copy.
+   *
+   * @param diskFailing whether the responder has failed its {@link DiskProbe}
+   * @param diskUnchecked whether its peers may still reveal a rollback of its directory
+   * @param diskLossMs its {@link DiskLossTime}, or null from protocol version 4
+   */
+  private record Risks(
+      int notCaughtUpPartitionCount,
+      boolean unconfirmed,
+      boolean diskFailing,
+      boolean diskUnchecked,
+      @Nullable Long diskLossMs) {}
 
   /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
   private static final Command<Long, Holders> LIST_HOLDERS =
@@ -84,6 +98,7 @@ public final class LastCopyTracker implements DataLossCheck {
   private final FanOut fanOut;
   private final HintAge hintAge;
   private final SyncAge syncAge;
+  private final DiskLossTime diskLossTime;
   private final BlobWriter<Saved> blob;
   private final Map<Long, Long> firstQueryNanosByLossId = new HashMap<>();
   private @Nullable Loss loss;
@@ -102,6 +117,7 @@ public final class LastCopyTracker implements DataLossCheck {
     this.fanOut = fanOut;
     this.hintAge = new HintAge(context.loop(), handoff);
     this.syncAge = new SyncAge(context, membership, health, repair);
+    this.diskLossTime = new DiskLossTime(context, membership, repair.getCatchUp());
     this.blob =
         new BlobWriter<>(
             context,
@@ -113,8 +129,10 @@ public final class LastCopyTracker implements DataLossCheck {
   public void start() {
     hintAge.start();
     syncAge.start();
+    diskLossTime.start();
     fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
-    fanOut.registerCommand(GET_RISKS, node -> completedFuture(getRisks(node)));
+    fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
+    repair.getCatchUp().addRollbackListener(this::recordLoss);
     context.store().addDataLossListener(partitionIndex -> recordLoss());
     membership.addListener(this::followView);
     followView();
@@ -158,15 +176,40 @@ public final class LastCopyTracker implements DataLossCheck {
         .thenApply(result -> describeRisks(node, result));
   }
 
+  /** Asks the other members, any of which may have acknowledged a write together with this node. */
+  public CompletableFuture<DiskLosses> collectDiskLosses() {
+    NodeId self = context.selfId();
+    return fanOut
+        .callMembers(requireView(), GET_RISKS, self, QUERY_TIMEOUT_MS)
+        .thenApply(
+            result -> {
+              Map<NodeId, Risks> others = new TreeMap<>(result.responses());
+              others.remove(self);
+              return new DiskLosses(
+                  others.values().stream()
+                      .mapToLong(
+                          it ->
+                              Objects.requireNonNullElse(it.diskLossMs(), DiskLossTime.UNKNOWN_MS))
+                      .max()
+                      .orElse(Long.MIN_VALUE),
+                  result.unreachableNodes().stream().allMatch(self::equals)
+                      && others.values().stream()
+                          .noneMatch(it -> it.diskFailing() || it.diskUnchecked()));
+            });
+  }
+
   private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
     Set<NodeId> silent = new TreeSet<>(result.unreachableNodes());
+    Set<NodeId> failing = new TreeSet<>();
     Set<NodeId> notCaughtUp = new TreeSet<>();
     Set<NodeId> tracking = new TreeSet<>();
     result
         .responses()
         .forEach(
             (member, risks) -> {
-              if (risks.notCaughtUpPartitionCount() > 0) {
+              if (risks.diskFailing()) {
+                failing.add(member);
+              } else if (risks.notCaughtUpPartitionCount() > 0) {
                 notCaughtUp.add(member);
               } else if (risks.unconfirmed()) {
                 tracking.add(member);
@@ -183,6 +226,9 @@ public final class LastCopyTracker implements DataLossCheck {
     addRisk.accept(
         silent, "no answer came from %s, which may have acknowledged writes together with %s");
     addRisk.accept(
+        failing,
+        "the disk of %s fails or stalls, and may have had the second copy of writes on %s");
+    addRisk.accept(
         notCaughtUp, "%s may have lost data, and cannot count as caught up before a sync from %s");
     addRisk.accept(
         tracking,
@@ -190,14 +236,26 @@ public final class LastCopyTracker implements DataLossCheck {
     return risks;
   }
 
-  private Risks getRisks(NodeId node) {
+  private CompletableFuture<Risks> answerRiskQuery(NodeId node) {
+    return node.equals(context.selfId())
+        ? completedFuture(getRisks(node, true))
+        : DiskProbe.probeDisk(context.loop(), context.store())
+            .thenApply(isWorking -> getRisks(node, isWorking));
+  }
+
+  private Risks getRisks(NodeId node, boolean isDiskWorking) {
     ClusterView view = requireView();
     long notCaughtUpCount =
         view.getOwnedPartitions(context.selfId()).stream()
             .filter(index -> view.getPlacement(index).isOwner(node))
             .filter(index -> !repair.getCatchUp().isCaughtUp(index))
             .count();
-    return new Risks((int) notCaughtUpCount, loss != null && !loss.confirmedNodes.contains(node));
+    return new Risks(
+        (int) notCaughtUpCount,
+        loss != null && !loss.confirmedNodes.contains(node),
+        !isDiskWorking,
+        !repair.getCatchUp().isDiskChecked(),
+        diskLossTime.getLossMs());
   }
 
   /** Counts from the first query: an age from another node's clock would ignore a suspension. */
@@ -221,6 +279,7 @@ public final class LastCopyTracker implements DataLossCheck {
     // A transfer target acknowledges writes, but neither hands them off nor is compared with a
     // replica.
     if (hintAge.getAgeMs() >= ageMs
+        || repair.hasPendingBackfill()
         || requireView().getTransferringPlacements().stream()
             .anyMatch(placement -> placement.isTransferTarget(context.selfId()))) {
       nodes.add(context.selfId());
@@ -244,9 +303,8 @@ public final class LastCopyTracker implements DataLossCheck {
       return;
     }
     if (previous != null) {
-      if (!previous
-          .getOwnedPartitions(context.selfId())
-          .equals(view.getOwnedPartitions(context.selfId()))) {
+      if (view.listChangedPlacements(previous).stream()
+          .anyMatch(it -> hasOtherRole(previous.getPlacement(it.partitionIndex()), it))) {
         // The earlier deliveries and syncs covered other partitions.
         firstQueryNanosByLossId.clear();
       }
@@ -266,6 +324,12 @@ public final class LastCopyTracker implements DataLossCheck {
     } else if (!new Saved(context.lineage().id()).equals(blob.readBlob())) {
       recordLoss();
     }
+  }
+
+  private boolean hasOtherRole(Placement before, Placement after) {
+    NodeId self = context.selfId();
+    return before.isReplica(self) != after.isReplica(self)
+        || before.isTransferTarget(self) != after.isTransferTarget(self);
   }
 
   private void recordLoss() {

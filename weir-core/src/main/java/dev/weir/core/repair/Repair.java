@@ -7,6 +7,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.exchange.Exchange;
 import dev.weir.core.repair.sync.Backfill;
+import dev.weir.core.repair.sync.DiskLosses;
 import dev.weir.core.repair.sync.OrphanCheck;
 import dev.weir.core.repair.sync.PartitionStates;
 import dev.weir.core.repair.sync.PartitionSync;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * A node's anti-entropy: the continuous exchange, catch-up, the watermark and operator repairs.
@@ -68,9 +70,9 @@ public final class Repair {
   }
 
   /** Must run before any component that deletes the data of a partition that the node has left. */
-  public void start() {
+  public void start(Supplier<CompletableFuture<DiskLosses>> diskLossQuery) {
     context.partitions().start();
-    orphanCheck.start(catchUp.getLossDetector()::hasLoss);
+    orphanCheck.start(catchUp.getLossDetector()::hasLoss, diskLossQuery);
     new SyncSource(
             context, orphanCheck, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced)
         .start();
@@ -89,6 +91,11 @@ public final class Repair {
   /** See {@link Exchange#getSyncLagsMs}. */
   public Map<NodeId, Long> getSyncLagsMs() {
     return exchange.getSyncLagsMs();
+  }
+
+  /** Returns whether this node may hold old writes that no other replica has found yet. */
+  public boolean hasPendingBackfill() {
+    return context.partitions().hasBackfillRequests();
   }
 
   /** See {@link Exchange#isFarBehind}. */

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.ring.Transfer;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A write is on two nodes. One loses its disk, and an operator tries to give up the other. */
 class DataLossCheckTest {
@@ -195,6 +198,44 @@ class DataLossCheckTest {
     holder.getLoop().resume();
     driver.waitUntilDeleted(erased);
     driver.verifyKeys(1, "value");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILING", "STALLED"})
+  void refusesWhileTheOtherNodeRunsOnADeadDisk(Condition condition) {
+    SimulatedHost holder = getHost(3);
+    SimulatedHost failed = getHost(4);
+    writeToPair(holder, failed);
+    failed.getDisk().setCondition(condition);
+    holder.crash();
+    cluster.getNetwork().heal();
+
+    assertRefused(holder, "the disk of " + failed);
+  }
+
+  @Test
+  void targetOfAbortedTransferIsNotConfirmedBeforeItsHandoff() {
+    driver.runOperation(it -> it.hangTransfers(null, 1));
+    SimulatedHost erased = getHost(0);
+    driver.runOperation(it -> it.removeNode(getHost(2).getId(), false, false));
+    cluster.runUntil(() -> cluster.getPlacement(KEY).transfer() != null, ClusterDriver.TIMEOUT);
+    Transfer transfer = cluster.getPlacement(KEY).requireTransfer();
+    SimulatedHost target = cluster.getHost(transfer.target());
+    cluster.runFor(Duration.ofSeconds(1));
+    writeToPair(target, erased);
+    erased.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != HINT_OFFER_MESSAGE_ID);
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(driver.runOperation(it -> it.abortTransfer(transfer.id(), false)).changed())
+        .isTrue();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getDurableValues(erased, KEY)).isEmpty();
+    assertThat(driver.expectFailure(REFUSED, it -> it.removeNode(target.getId(), true, true)))
+        .contains("possible loss");
   }
 
   @Test

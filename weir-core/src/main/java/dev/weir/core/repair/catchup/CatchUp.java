@@ -13,6 +13,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +97,7 @@ public final class CatchUp {
     this.sync = sync;
     this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
     this.registry = new PositionRegistry(context.node());
-    this.lossDetector = new DataLossDetector(context.node());
+    this.lossDetector = new DataLossDetector(context.node(), diskCheck.getPositions());
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -123,6 +125,25 @@ public final class CatchUp {
   /** Returns whether this node is restoring a copy that its disk may have lost. */
   public boolean isCopyLost(int partitionIndex) {
     return !isCaughtUp(partitionIndex) && lossDetector.mayHaveLostCopy(partitionIndex);
+  }
+
+  /** {@code listener} runs when a peer shows that this directory lacks durable data of its name. */
+  public void addRollbackListener(Runnable listener) {
+    diskCheck.addRollbackListener(listener);
+  }
+
+  /** Returns whether every peer has compared this directory with its records. */
+  public boolean isDiskChecked() {
+    return diskCheck.isChecked();
+  }
+
+  public RecoveredPositions getRecoveredPositions() {
+    return diskCheck.getPositions();
+  }
+
+  /** Returns the position that {@code peer} last reported to this node, if any. */
+  public @Nullable LogPosition findPeerPosition(NodeId peer) {
+    return registry.findLatestPosition(peer);
   }
 
   public DataLossDetector getLossDetector() {

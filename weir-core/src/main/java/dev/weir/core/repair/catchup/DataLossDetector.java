@@ -3,7 +3,6 @@ package dev.weir.core.repair.catchup;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
-import dev.weir.core.store.LogPosition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ public final class DataLossDetector {
   /** An empty disk looks like a new one until a peer remembers an earlier process. */
   private final Map<Integer, Set<NodeId>> unconfirmedLosses = new TreeMap<>();
 
-  /** Whether this process started on an empty disk, and has not been found rolled back. */
+  /** Whether this directory started empty, and has not been found rolled back. */
   private boolean isDiskUnverified;
 
   /** From a rollback until every partition is caught up, across restarts. */
@@ -41,9 +40,9 @@ public final class DataLossDetector {
 
   private boolean hasRecordedRollback;
 
-  DataLossDetector(NodeContext context) {
+  DataLossDetector(NodeContext context, RecoveredPositions positions) {
     this.context = context;
-    this.isDiskUnverified = context.store().getRecoveredPosition().equals(LogPosition.EMPTY);
+    this.isDiskUnverified = positions.hasStartedEmpty();
     this.blob =
         new BlobWriter<>(
             context, "repair-data-loss", Saved.class, () -> new Saved(isDiskLost, listLosses()));

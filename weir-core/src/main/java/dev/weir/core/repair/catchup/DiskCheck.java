@@ -3,10 +3,12 @@ package dev.weir.core.repair.catchup;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.PositionRegistry.Reply;
 import dev.weir.core.repair.catchup.PositionRegistry.Report;
+import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.RepairContext;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,15 +27,21 @@ final class DiskCheck {
   private static final long REPORT_INTERVAL_MS = 1_000;
   private static final long REPORT_TIMEOUT_MS = 1_000;
 
+  /** {@code uncheckedPositions} is null once all peers have answered. */
+  record Saved(@Nullable RecoveredPositions uncheckedPositions) {}
+
   private final RepairContext context;
   private final Consumer<NodeId> conflictListener;
   private final Consumer<NodeId> suspensionListener;
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
-  private final LogPosition recoveredPosition;
+  private final RecoveredPositions positions;
+  private final BlobWriter<Saved> blob;
+  private final List<Runnable> rollbackListeners = new ArrayList<>();
   private final Map<NodeId, Reply> replies = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private boolean isRolledBack;
+  private boolean isChecked;
 
   /**
    * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
@@ -47,10 +55,21 @@ final class DiskCheck {
     this.context = context;
     this.conflictListener = conflictListener;
     this.lineage = context.node().lineage();
-    this.recoveredPosition = context.store().getRecoveredPosition();
+    this.blob =
+        new BlobWriter<>(
+            context.node(), "repair-recovered-positions", Saved.class, this::createSaved);
+    LogPosition recovered = context.store().getRecoveredPosition();
+    Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
+    RecoveredPositions earlier = saved == null ? null : saved.uncheckedPositions();
+    this.positions =
+        earlier == null
+            ? new RecoveredPositions(
+                recovered, context.store().getDurablePosition().incarnation(), recovered)
+            : new RecoveredPositions(earlier.first(), earlier.firstIncarnation(), recovered);
   }
 
   void start() {
+    blob.requestWrite();
     context.loop().scheduleRepeating(REPORT_INTERVAL_MS, this::reportToAllPeers);
     // No connection survives the restore of a memory snapshot.
     context
@@ -67,6 +86,17 @@ final class DiskCheck {
   /** Reports to the peers that have not answered this process yet. */
   void reportToNewPeers() {
     context.getPeers().stream().filter(peer -> !hasClaimAt(peer)).forEach(this::reportPosition);
+    finishCheckIfAnswered();
+  }
+
+  private void finishCheckIfAnswered() {
+    if (!isChecked
+        && context.topology().getView() != null
+        && !context.topology().isReplayingViews()
+        && replies.keySet().containsAll(context.getPeers())) {
+      isChecked = true;
+      blob.requestWrite();
+    }
   }
 
   /** Returns whether {@code peer} has durably recorded this process's lineage. */
@@ -85,9 +115,26 @@ final class DiskCheck {
     return isRolledBack;
   }
 
+  /** Returns whether all peers have answered this process, at some time. */
+  boolean isChecked() {
+    return isChecked;
+  }
+
+  RecoveredPositions getPositions() {
+    return positions;
+  }
+
+  void addRollbackListener(Runnable listener) {
+    rollbackListeners.add(listener);
+  }
+
+  private Saved createSaved() {
+    return new Saved(isChecked ? null : positions);
+  }
+
   /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
   boolean isFirstStart(List<NodeId> peers) {
-    return recoveredPosition.equals(LogPosition.EMPTY)
+    return positions.latest().equals(LogPosition.EMPTY)
         && !isRolledBack
         && peers.stream()
             .map(replies::get)
@@ -95,6 +142,7 @@ final class DiskCheck {
   }
 
   private void reportToAllPeers() {
+
     context.getPeers().forEach(this::reportPosition);
   }
 
@@ -124,7 +172,10 @@ final class DiskCheck {
             ? isAheadOfRecoveredPosition(reply.position())
             : !reply.lineagePosition().equals(previous.lineagePosition())
                 && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
-    isRolledBack |= showsRollback;
+    if (showsRollback) {
+      isRolledBack = true;
+      rollbackListeners.forEach(Runnable::run);
+    }
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
     boolean isEvidenceWrong = showsRollback && (previous != null || lineage.isContinued());
     if (isEvidenceWrong
@@ -132,12 +183,13 @@ final class DiskCheck {
             && reply.claim().predecessorCount() > previous.claim().predecessorCount())) {
       conflictListener.accept(peer);
     }
+    finishCheckIfAnswered();
   }
 
   private boolean isAheadOfRecoveredPosition(@Nullable LogPosition remembered) {
     // Only an earlier lineage with a fast clock can be ahead of a continued one's new incarnation.
     return remembered != null
-        && remembered.compareTo(recoveredPosition) > 0
+        && positions.lacksPosition(remembered)
         && !(lineage.isContinued()
             && remembered.compareTo(context.store().getDurablePosition()) > 0);
   }

@@ -76,6 +76,11 @@ final class PositionRegistry {
             });
   }
 
+  @Nullable LogPosition findLatestPosition(NodeId peer) {
+    History history = histories.get(peer.name());
+    return history == null ? null : history.latest();
+  }
+
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
     LogPosition remembered = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);

@@ -18,19 +18,24 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Discards the <i>orphans</i> of a restored directory: writers' values that a replica has never
- * seen although it is complete beyond their stamps. Such a value was never acknowledged, and its
- * key may have forgotten the write that replaced it. An intact directory has none.
+ * seen although it is complete beyond their stamps. The key may have forgotten the write that
+ * replaced such a value. An intact directory has none.
+ *
+ * <p>An acknowledged value looks the same if its second disk has left service too. So nothing is
+ * discarded before every other member has ruled that out; see {@link DiskLosses}.
  *
  * <p>Invariant: a process neither syncs a partition nor sends its values before this check. The
  * replicas that answer {@linkplain PartitionStates#holdCompleteTimes hold their complete times}, so
@@ -57,6 +62,12 @@ public final class OrphanCheck {
 
   private final Map<Integer, CompletableFuture<Void>> runningChecks = new TreeMap<>();
 
+  /** Partitions with suspected orphans, which are not searched again before all members answer. */
+  private final Map<Integer, Long> undecidedHorizonsMs = new TreeMap<>();
+
+  private @Nullable Supplier<CompletableFuture<DiskLosses>> diskLossQuery;
+  private @Nullable CompletableFuture<DiskLosses> nextDiskLosses;
+
   public OrphanCheck(RepairContext context) {
     this.context = context;
     this.store = context.store();
@@ -64,7 +75,9 @@ public final class OrphanCheck {
   }
 
   /** Where {@code hasDataLoss}, an old disk may hold acknowledged writes that this copy lacks. */
-  public void start(IntPredicate hasDataLoss) {
+  public void start(
+      IntPredicate hasDataLoss, Supplier<CompletableFuture<DiskLosses>> diskLossQuery) {
+    this.diskLossQuery = diskLossQuery;
     context
         .node()
         .rpc()
@@ -174,7 +187,47 @@ public final class OrphanCheck {
       return completedFuture(null);
     }
     var search = new Search(partitionIndex, List.copyOf(timesMs.keySet()), completeMs);
-    return Futures.repeatUntilDone(context.loop(), search::checkNextPage);
+    Long horizonMs = undecidedHorizonsMs.get(partitionIndex);
+    return (horizonMs == null
+            ? completedFuture(true)
+            : checkUnacknowledged(partitionIndex, horizonMs))
+        .thenCompose(decided -> Futures.repeatUntilDone(context.loop(), search::checkNextPage));
+  }
+
+  /**
+   * Returns whether no other disk can have left service with a write from {@code horizonMs} on.
+   * Fails while that is unknown.
+   */
+  private CompletableFuture<Boolean> checkUnacknowledged(int partitionIndex, long horizonMs) {
+    undecidedHorizonsMs.put(partitionIndex, horizonMs);
+    return queryDiskLosses()
+        .thenApply(
+            losses -> {
+              boolean isUnacknowledged = losses.latestLossMs() < horizonMs;
+              if (isUnacknowledged && !losses.isComplete()) {
+                throw new OperationException(
+                    "the orphan check of partitionIndex=%d needs an answer from every member"
+                        .formatted(partitionIndex));
+              }
+              undecidedHorizonsMs.remove(partitionIndex);
+              return isUnacknowledged;
+            });
+  }
+
+  /** The partitions share a query, which starts after each of their calls. */
+  private CompletableFuture<DiskLosses> queryDiskLosses() {
+    if (nextDiskLosses == null) {
+      nextDiskLosses =
+          context
+              .loop()
+              .delayMillis(RETRY_INTERVAL_MS)
+              .thenCompose(
+                  elapsed -> {
+                    nextDiskLosses = null;
+                    return Objects.requireNonNull(diskLossQuery).get();
+                  });
+    }
+    return nextDiskLosses;
   }
 
   /** Compares the versions from this copy's watermark, below which all replicas had them. */
@@ -184,6 +237,7 @@ public final class OrphanCheck {
     private final long fromMs;
     private final long toMs;
     private final Map<Key, Set<Dot>> orphansByKey = new TreeMap<>();
+    private long minHorizonMs = Long.MAX_VALUE;
     private byte @Nullable [] cursor;
 
     Search(int partitionIndex, List<NodeId> replicas, long toMs) {
@@ -211,7 +265,7 @@ public final class OrphanCheck {
           .thenCompose(
               unused ->
                   cursor == null
-                      ? discardOrphans().thenApply(done -> true)
+                      ? resolveOrphans().thenApply(done -> true)
                       : completedFuture(false));
     }
 
@@ -266,6 +320,7 @@ public final class OrphanCheck {
               && responses.stream()
                   .allMatch(it -> it.keyStates().get(index).findVersion(version.dot()) == null)) {
             dots.add(version.dot());
+            minHorizonMs = Math.min(minHorizonMs, version.horizonMs());
           }
         }
       }
@@ -274,11 +329,17 @@ public final class OrphanCheck {
       }
     }
 
-    /** The reset makes this copy fetch again what the orphans had replaced. */
-    private CompletableFuture<Void> discardOrphans() {
+    private CompletableFuture<Void> resolveOrphans() {
       if (orphansByKey.isEmpty()) {
         return completedFuture(null);
       }
+      return checkUnacknowledged(partitionIndex, minHorizonMs)
+          .thenCompose(
+              isUnacknowledged -> isUnacknowledged ? discardOrphans() : completedFuture(null));
+    }
+
+    /** The reset makes this copy fetch again what the orphans had replaced. */
+    private CompletableFuture<Void> discardOrphans() {
       LOGGER.warn(
           "the data directory is an old one; discarding unacknowledged values of keyCount={} in partitionIndex={}",
           orphansByKey.size(),

@@ -180,6 +180,10 @@ public final class PartitionStates {
     }
   }
 
+  public boolean hasBackfillRequests() {
+    return !backfillRequests.isEmpty();
+  }
+
   List<Map.Entry<Integer, Long>> listBackfillRequests() {
     return backfillRequests.entrySet().stream().map(Map.Entry::copyOf).toList();
   }

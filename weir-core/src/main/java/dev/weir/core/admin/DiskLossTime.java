@@ -1,0 +1,88 @@
+package dev.weir.core.admin;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.metadata.Membership;
+import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.store.LogPosition;
+
+/**
+ * The stamp time of the latest disk loss that this node knows: an empty, rolled-back or corrupt
+ * directory under its own name, or the removal of any member. No operator command clears it.
+ *
+ * <p>Invariant: it is at least the horizon of every write on the lost disk. A timestamp can be
+ * higher, because the stamp clock may have restarted from a member that stopped earlier.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class DiskLossTime {
+  static final long UNKNOWN_MS = Long.MAX_VALUE;
+  private static final long NO_LOSS_MS = -1;
+
+  record Saved(long lossMs, int bannedNodeCount) {}
+
+  private final NodeContext context;
+  private final Membership membership;
+  private final CatchUp catchUp;
+  private final BlobWriter<Saved> blob;
+  private long lossMs = UNKNOWN_MS;
+  private int bannedNodeCount;
+  private boolean hasRecord;
+
+  DiskLossTime(NodeContext context, Membership membership, CatchUp catchUp) {
+    this.context = context;
+    this.membership = membership;
+    this.catchUp = catchUp;
+    this.blob =
+        new BlobWriter<>(
+            context, "disk-loss-time", Saved.class, () -> new Saved(lossMs, bannedNodeCount));
+    Saved saved = blob.readBlob();
+    if (saved != null && !context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
+      hasRecord = true;
+      lossMs = saved.lossMs();
+      bannedNodeCount = saved.bannedNodeCount();
+    }
+  }
+
+  void start() {
+    context.store().addDataLossListener(partitionIndex -> recordLoss());
+    catchUp.addRollbackListener(this::recordLoss);
+    membership.addListener(this::followView);
+    followView();
+  }
+
+  long getLossMs() {
+    return lossMs;
+  }
+
+  /** Gives a recorded loss its time, once the stamp clock has caught up with those of the peers. */
+  void resolveUnknownTime() {
+    if (lossMs == UNKNOWN_MS && catchUp.isDiskChecked() && context.stamps().hasHeardFromPeer()) {
+      lossMs = context.stamps().getMillis();
+      blob.requestWrite();
+    }
+  }
+
+  private void followView() {
+    ClusterView view = membership.getView();
+    if (view == null) {
+      return;
+    }
+    if (!hasRecord && membership.isNewMember()) {
+      lossMs = NO_LOSS_MS;
+      blob.requestWrite();
+    }
+    hasRecord = true;
+    // Even a member that has handed over its data takes its own record with it.
+    if (bannedNodeCount < view.getBannedIds().size()) {
+      bannedNodeCount = view.getBannedIds().size();
+      recordLoss();
+    }
+  }
+
+  private void recordLoss() {
+    lossMs = UNKNOWN_MS;
+    blob.requestWrite();
+  }
+}

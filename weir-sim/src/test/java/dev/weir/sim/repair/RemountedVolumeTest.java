@@ -1,0 +1,70 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.net.NodeId;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Both disks of an acknowledged write are away while the watermark passes it, and then return. */
+class RemountedVolumeTest extends SingleKeyScenario {
+  private final Map<SimulatedHost, DiskImage> volumes = new LinkedHashMap<>();
+
+  RemountedVolumeTest() {
+    super(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true", "2, false", "2, true"})
+  void acknowledgedWriteReturnsWithItsVolumes(int replicaCount, boolean isRolling) {
+    runWithoutVolumes(replicaCount);
+    if (!isRolling) {
+      volumes.keySet().forEach(SimulatedHost::crash);
+    }
+    volumes.keySet().forEach(this::mountVolume);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void acknowledgedWriteReturnsWithOneVolumeAfterTheOtherNodeHasLeft() {
+    runWithoutVolumes(1);
+    NodeId leaving = fallbacks.get(0).getId();
+    cluster.callNode(third, node -> node.getOperations().removeNode(leaving, false, false));
+    cluster.runUntil(() -> cluster.getView().isBanned(leaving), TIMEOUT);
+    mountVolume(first);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  private void runWithoutVolumes(int replicaCount) {
+    List<SimulatedHost> holders = new ArrayList<>(replicas.subList(0, replicaCount));
+    holders.addAll(fallbacks.subList(0, 2 - replicaCount));
+    waitUntilWatermarkPassesNow();
+    separateHosts(holders);
+    fixture.runSeconds(5);
+    putSequence(holders.get(0), 1, 0).getResult();
+    for (SimulatedHost holder : holders) {
+      volumes.put(holder, holder.getDisk().getImage().copy());
+      holder.replaceDisk(new DiskImage());
+    }
+    cluster.getNetwork().heal();
+    holders.forEach(SimulatedHost::start);
+    waitUntilWatermarkPassesNow();
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
+  }
+
+  private void mountVolume(SimulatedHost host) {
+    host.replaceDisk(volumes.get(host));
+    host.start();
+    fixture.runSeconds(5);
+  }
+}
