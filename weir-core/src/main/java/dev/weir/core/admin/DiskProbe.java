@@ -15,8 +15,8 @@ final class DiskProbe {
   private DiskProbe() {}
 
   /**
-   * Returns true if a sync and a read succeed within {@link #TIMEOUT_MS}, and no read has failed
-   * recently. A full disk only has to read.
+   * Returns true if a sync and a read succeed within {@link #TIMEOUT_MS}, and the store knows of no
+   * damage. A full disk only has to read.
    */
   static CompletableFuture<Boolean> probeDisk(EventLoop loop, Store store) {
     List<CompletableFuture<?>> operations = new ArrayList<>();
@@ -34,7 +34,9 @@ final class DiskProbe {
         unused -> {
           StoreStatus status = store.getStatus();
           isWorking.complete(
-              status.recentReadError() == null && (status.error() == null || status.hasFullDisk()));
+              status.fault() == null
+                  && status.recentReadError() == null
+                  && (status.error() == null || status.hasFullDisk()));
         },
         failure -> isWorking.complete(false));
     return isWorking;
