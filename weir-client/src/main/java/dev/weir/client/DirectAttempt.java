@@ -4,6 +4,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.direct.DirectQuorum;
 import dev.weir.protocol.direct.DirectQuorum.Decision;
+import dev.weir.protocol.direct.DirectRefusal;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
@@ -83,6 +84,10 @@ final class DirectAttempt<T> {
   private boolean lacksVote;
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
+  private boolean isSuperseded;
+
+  /** This attempt's part of {@link Operation#possiblyStoredCount}. */
+  private int possiblyStoredCount;
 
   DirectAttempt(
       Dispatcher dispatcher,
@@ -115,9 +120,6 @@ final class DirectAttempt<T> {
       DirectRole role = index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY;
       sendCopy(replicas.get(index), role, nowNanos);
     }
-    if (fallback != null) {
-      sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
-    }
   }
 
   /** Lets the fallback's copy count from now on. */
@@ -128,7 +130,7 @@ final class DirectAttempt<T> {
   }
 
   private boolean isUndecided() {
-    return !operation.done && !hasFallenBack && !operation.isDirectAttemptSuperseded;
+    return !operation.done && !hasFallenBack && !isSuperseded;
   }
 
   private Decision recordFailure(Copy copy, long nowNanos) {
@@ -139,6 +141,7 @@ final class DirectAttempt<T> {
 
   private void sendCopy(Connection connection, DirectRole role, long nowNanos) {
     unfinishedCount++;
+    possiblyStoredCount++;
     operation.possiblyStoredCount++;
     connection.sendCopy(new Copy(this, role), role != DirectRole.FETCH, nowNanos);
   }
@@ -175,26 +178,38 @@ final class DirectAttempt<T> {
     lacksVote |= parsed.vote() == Vote.NONE;
     if (tryFinishCopy(copy)) {
       applyDecision(quorum.recordReply(connection, parsed, nowNanos), nowNanos);
+      if (fallback != null && isUndecided() && quorum.tryStartFallback()) {
+        sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
+      }
     }
   }
 
   private void handleError(Copy copy, WeirException failure, long nowNanos) {
-    if (failure instanceof RefusedException) {
+    boolean isCopySuperseded = failure.getCode() == ErrorCode.SUPERSEDED;
+    if ((isCopySuperseded || failure instanceof RefusedException) && !isSuperseded) {
+      possiblyStoredCount--;
       operation.possiblyStoredCount--;
-      isRequestInvalid |= !failure.isTemporary();
     }
+    isRequestInvalid |= failure instanceof RefusedException && !failure.isTemporary();
     if (!tryFinishCopy(copy)) {
       return;
     }
-    Decision decision =
-        failure.getCode() == ErrorCode.SUPERSEDED && copy.role != DirectRole.FALLBACK
-            ? quorum.recordSuperseded()
-            : recordFailure(copy, nowNanos);
+    if (isCopySuperseded && copy.role != DirectRole.FALLBACK) {
+      handleRefusal(DirectRefusal.parseMessage(failure.getDetail()), nowNanos);
+    } else {
+      applyDecision(recordFailure(copy, nowNanos), nowNanos);
+    }
+  }
+
+  private void handleRefusal(DirectRefusal refusal, long nowNanos) {
+    Decision decision = quorum.recordSuperseded(refusal.vote(), nowNanos);
     if (decision == Decision.SUPERSEDED) {
       dispatcher.counters.directResults.increment();
-      operation.isDirectAttemptSuperseded = true;
+      isSuperseded = true;
+      operation.possiblyStoredCount -= possiblyStoredCount;
       operation.activeAttemptCount--;
-      dispatcher.handleSuperseded(operation, failure);
+      dispatcher.handleConflict(
+          operation, new ConflictException(ErrorCode.SUPERSEDED, refusal.reason()));
     } else {
       applyDecision(decision, nowNanos);
     }

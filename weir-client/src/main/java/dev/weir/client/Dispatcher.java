@@ -127,7 +127,7 @@ final class Dispatcher {
   private @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
     int maxSentCount = operation.command.isIdempotent() ? MAX_SENT_ATTEMPT_COUNT : 1;
     return operation.done
-            || operation.supersededError != null
+            || operation.conflictError != null
             || operation.sentAttemptCount >= maxSentCount
         ? null
         : router.selectNode(operation, nowNanos);
@@ -200,11 +200,14 @@ final class Dispatcher {
       Operation<?> operation, Node node, WeirException failure, long nowNanos) {
     if (failure instanceof RefusedException) {
       operation.possiblyStoredCount--;
-      operation.refusedAttemptCount++;
     }
-    if (failure.getCode() == ErrorCode.SUPERSEDED) {
-      operation.refusedAttemptCount++;
-      handleSuperseded(operation, failure);
+    // A write without a context may still appear after SIBLINGS.
+    if (failure.getCode() == ErrorCode.SUPERSEDED
+        || (failure instanceof ConflictException
+            && operation.command instanceof WriteCommand write
+            && write.options().context != null)) {
+      operation.possiblyStoredCount--;
+      handleConflict(operation, failure);
       return;
     }
     if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
@@ -396,24 +399,24 @@ final class Dispatcher {
                 + operation.sentAttemptCount));
   }
 
-  /** Waits for the other attempts if one of them could outlast the write that replaced this one. */
-  void handleSuperseded(Operation<?> operation, WeirException failure) {
-    operation.supersededError = failure;
-    if (operation.activeAttemptCount == 0 || operation.isCoveredBy(failure)) {
+  /** Waits for the other attempts, since a conflict says nothing about them. */
+  void handleConflict(Operation<?> operation, WeirException failure) {
+    operation.conflictError = failure;
+    if (operation.activeAttemptCount == 0 || operation.possiblyStoredCount == 0) {
       failOperation(operation, failure);
     }
   }
 
-  /** Reports a refusal as an unknown outcome if any attempt may still take effect. */
+  /** Reports a refusal as an unknown outcome if any attempt may take effect. */
   void failOperation(Operation<?> operation, WeirException failure) {
-    WeirException superseded = operation.supersededError;
-    WeirException reported = superseded == null ? failure : superseded;
-    if (superseded != null && !operation.isCoveredBy(superseded)) {
+    WeirException conflict = operation.conflictError;
+    WeirException reported = conflict == null ? failure : conflict;
+    if (conflict != null && operation.possiblyStoredCount > 0) {
       reported =
           new OutcomeUnknownException(
               ErrorCode.UNAVAILABLE,
               "one attempt was refused, but another may still take effect: "
-                  + superseded.getDetail());
+                  + conflict.getDetail());
     } else if (reported instanceof RefusedException && operation.possiblyStoredCount > 0) {
       reported = new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail());
     }

@@ -1,6 +1,5 @@
 package dev.weir.client;
 
-import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -39,16 +38,12 @@ final class Operation<T> implements OutboundRequest {
   /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
 
-  /** Those of them that a {@link RefusedException} or {@code SUPERSEDED} has answered. */
-  int refusedAttemptCount;
-
-  /** The latest {@code SUPERSEDED}, after which no attempt starts. */
-  @Nullable WeirException supersededError;
+  /** The latest conflict that voided its own attempt. No attempt starts after it. */
+  @Nullable WeirException conflictError;
 
   boolean hasDirectAttempt;
-  boolean isDirectAttemptSuperseded;
 
-  /** Sent attempts that no {@link RefusedException} has answered. */
+  /** Sent attempts and direct copies that may take effect, or may have done so. */
   int possiblyStoredCount;
 
   /** The node of the latest hedge. */
@@ -79,13 +74,6 @@ final class Operation<T> implements OutboundRequest {
     cancelAttempt(node);
     activeAttemptCount++;
     hasDirectAttempt = true;
-  }
-
-  /** Returns whether no attempt can outlast the write that caused {@code superseded}. */
-  boolean isCoveredBy(WeirException superseded) {
-    return SupersededTerm.parseMessage(superseded.getDetail())
-        .coversAttempts(
-            hasDirectAttempt && !isDirectAttemptSuperseded, sentAttemptCount > refusedAttemptCount);
   }
 
   boolean hasTried(Node node) {

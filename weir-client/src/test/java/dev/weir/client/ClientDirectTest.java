@@ -180,15 +180,15 @@ class ClientDirectTest extends ClientTestBase {
 
   @ParameterizedTest
   @EnumSource(SupersededTerm.class)
-  void reportsSupersededOnlyIfItCoversTheStoredDirectAttempt(SupersededTerm term) {
+  void reportsUnknownOutcomeIfTheDirectAttemptMayBeStored(SupersededTerm term) {
     replicas.forEach(node -> node.directReply = ":0\r\n");
 
-    assertSupersededOutcome(putSupersededValue(term), term, term != SupersededTerm.ENDING);
+    assertUnknownOutcome(putSupersededValue(term), term);
   }
 
   @ParameterizedTest
   @EnumSource(SupersededTerm.class)
-  void reportsSupersededOnlyIfItCoversTheAttemptOfASilentCoordinator(SupersededTerm term) {
+  void reportsUnknownOutcomeIfAnotherCoordinatorIsSilent(SupersededTerm term) {
     var silentNode = new CompletableFuture<MockNode>();
     replicas.forEach(node -> node.directReply = ":0\r\n");
     cluster.nodes.forEach(
@@ -202,7 +202,35 @@ class ClientDirectTest extends ClientTestBase {
 
     silentNode.join().kill();
 
-    assertSupersededOutcome(result, term, term == SupersededTerm.PERMANENT);
+    assertUnknownOutcome(result, term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUPERSEDED", "SIBLINGS"})
+  void reportsUnknownOutcomeIfAnEarlierAttemptMayHaveStoredTheContext(String code) {
+    cluster.nodes.forEach(node -> node.fixedReply = "-" + code + " refused\r\n");
+    firstNode.fixedReply = "-UNAVAILABLE the write is durable on 1 node\r\n";
+
+    assertFailure(
+        client.put(key, VALUE, LATE_WRITER.withContext("seen")),
+        OutcomeUnknownException.class,
+        ErrorCode.UNAVAILABLE);
+    assertThat(countCoordinatedLateWrites()).isGreaterThan(1);
+  }
+
+  @Test
+  void supersededHedgeWaitsForTheAttemptThatWasApplied() {
+    var gate = new CompletableFuture<Void>();
+    cluster.nodes.forEach(node -> node.fixedReply = "-SUPERSEDED a context had seen it\r\n");
+    firstNode.fixedReply = "+OK\r\n";
+    firstNode.replyGate = gate;
+
+    var result = client.put(key, VALUE, LATE_WRITER.withContext("seen"));
+    waitUntil(() -> countCoordinatedLateWrites() >= 2);
+    // Lets the hedge's reply arrive first. The expected result is the same in either order.
+    gate.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS).join();
+
+    assertThat(result.join()).isEqualTo(WriteOutcome.OK);
   }
 
   @ParameterizedTest
@@ -254,13 +282,8 @@ class ClientDirectTest extends ClientTestBase {
     return client.put(key, VALUE, LATE_WRITER);
   }
 
-  private void assertSupersededOutcome(
-      CompletableFuture<WriteOutcome> result, SupersededTerm term, boolean isFinal) {
-    Class<? extends WeirException> expectedType =
-        isFinal ? ConflictException.class : OutcomeUnknownException.class;
-    ErrorCode expectedCode = isFinal ? ErrorCode.SUPERSEDED : ErrorCode.UNAVAILABLE;
-
-    assertThat(assertFailure(result, expectedType, expectedCode))
+  private void assertUnknownOutcome(CompletableFuture<WriteOutcome> result, SupersededTerm term) {
+    assertThat(assertFailure(result, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE))
         .hasMessageEndingWith(describeSuperseded(term));
   }
 

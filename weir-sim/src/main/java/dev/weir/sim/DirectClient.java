@@ -9,6 +9,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectQuorum;
+import dev.weir.protocol.direct.DirectRefusal;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
@@ -91,19 +92,15 @@ public final class DirectClient {
         (link, role, onVote) ->
             link.service.write(
                 request, time, recipients.selectForRole(role), link.loop.getNanos(), onVote);
-    var attempt =
-        new Attempt<>(getLinks(replicas), fallback != null, call, DirectReply::ofWrite, callback);
+    var attempt = new Attempt<>(getLinks(replicas), fallback, call, DirectReply::ofWrite, callback);
     attempt.hintedResult = WriteOutcome.HINTED;
     attempt.start();
-    if (fallback != null) {
-      attempt.sendToFallback(fallback);
-    }
   }
 
   public void read(List<SimulatedHost> recipients, Key key, ResultCallback<ReadResult> callback) {
     Call<DirectReply<ReadResult>> call =
         (link, role, onReply) -> link.service.read(key, role, link.loop.getNanos(), onReply);
-    new Attempt<>(getLinks(recipients), /* hasFallback= */ false, call, reply -> reply, callback)
+    new Attempt<>(getLinks(recipients), /* fallback= */ null, call, reply -> reply, callback)
         .start();
   }
 
@@ -133,6 +130,7 @@ public final class DirectClient {
 
   private final class Attempt<R, T> {
     private final List<Link> recipients;
+    private final @Nullable Link fallback;
     private final Call<R> call;
     private final Function<R, DirectReply<T>> parser;
     private final ResultCallback<T> callback;
@@ -142,15 +140,16 @@ public final class DirectClient {
 
     Attempt(
         List<Link> recipients,
-        boolean hasFallback,
+        @Nullable Link fallback,
         Call<R> call,
         Function<R, DirectReply<T>> parser,
         ResultCallback<T> callback) {
       this.recipients = recipients;
+      this.fallback = fallback;
       this.call = call;
       this.parser = parser;
       this.callback = callback;
-      quorum = new DirectQuorum<>(recipients.size(), hasFallback, simulator.getNanos());
+      quorum = new DirectQuorum<>(recipients.size(), fallback != null, simulator.getNanos());
     }
 
     void start() {
@@ -162,7 +161,7 @@ public final class DirectClient {
           () -> failRequest(ErrorCode.UNAVAILABLE, NO_RESULT));
     }
 
-    void sendToFallback(Link link) {
+    private void sendToFallback(Link link) {
       DirectClient.this.<R>sendMessage(
           link,
           onReply -> call.run(link, DirectRole.FALLBACK, onReply),
@@ -185,6 +184,9 @@ public final class DirectClient {
         failRequest(ErrorCode.SUPERSEDED, reply.getErrorMessage());
       }
       applyDecision(decision);
+      if (fallback != null && !isFinished && quorum.tryStartFallback()) {
+        sendToFallback(fallback);
+      }
     }
 
     private void applyDecision(DirectQuorum.Decision decision) {
@@ -204,9 +206,11 @@ public final class DirectClient {
       if (reply.isSuccess()) {
         return quorum.recordReply(link, parser.apply(reply.getResult()), simulator.getNanos());
       }
-      return reply.getErrorCode() == ErrorCode.SUPERSEDED
-          ? quorum.recordSuperseded()
-          : quorum.recordFailure();
+      if (reply.getErrorCode() != ErrorCode.SUPERSEDED) {
+        return quorum.recordFailure();
+      }
+      var refusal = DirectRefusal.parseMessage(reply.getErrorMessage().split(" ", 2)[1]);
+      return quorum.recordSuperseded(refusal.vote(), simulator.getNanos());
     }
 
     private void completeRequest(T result) {

@@ -98,6 +98,22 @@ class DirectRequestTest {
         .containsExactly("v2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void supersededWriteReachesNoFallback(boolean namesFallback) {
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    writeSequence(replicas, 9).getResult();
+    third.crash();
+    cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(
+            writeSequence(List.of(first, second), namesFallback ? fallback : null, 1)
+                .getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(getState(fallback).isEmpty()).isTrue();
+  }
+
   @Test
   void fallbackGivesHintedAndHandsTheWriteToTheReplicas() {
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);

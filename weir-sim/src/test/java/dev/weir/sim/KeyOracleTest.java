@@ -125,6 +125,13 @@ class KeyOracleTest {
   }
 
   @Test
+  void rejectsValueThatGotSupersededByAnUnacknowledgedWrite() {
+    sendPut("a", "first", 9, Set.of(), 0);
+    sendPut("b", "first", 8, Set.of(), 0).recordSuperseded();
+    assertThat(checkRead("b")).get().asString().contains("superseded value is visible");
+  }
+
+  @Test
   void rejectsCycleOfReplacements() {
     acknowledgeWrite(sendPut("a", "first", 9, Set.of(), 0), WriteOutcome.OK);
     acknowledgeWrite(sendPut("b", "second", 1, Set.of("a"), 0), WriteOutcome.OK);

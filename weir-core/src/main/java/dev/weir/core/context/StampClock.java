@@ -118,6 +118,11 @@ public final class StampClock {
     return hasHeardFromPeer;
   }
 
+  /** Returns false while the clock may lag after a start or a detected suspension. */
+  public boolean isConfirmed() {
+    return lags.isConfirmed();
+  }
+
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
   public boolean isTimelineNew() {
     return isStarted()

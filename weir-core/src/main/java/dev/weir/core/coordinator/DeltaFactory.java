@@ -43,7 +43,7 @@ final class DeltaFactory {
   /** For a request with a writer, every node builds the same delta from the same {@code time}. */
   KeyState createDelta(long clusterId, WriteRequest request, WriteTime time) {
     validateRequest(request);
-    return createDelta(clusterId, request, time, null);
+    return createDelta(clusterId, request, time, null, /* extendsTtl= */ false);
   }
 
   /**
@@ -51,14 +51,21 @@ final class DeltaFactory {
    * that a context which saw an earlier copy replaces it. Only a generated dot with a new horizon
    * does not, because a floor may already cover it; no node may then hold {@code previous}.
    *
+   * @param extendsTtl whether the TTL grows by 1 ms, so that this copy's times win a merge. They
+   *     then also win against an earlier request for the same write.
    * @throws RefusedException as {@link #createDelta(long, WriteRequest)} does
    */
-  KeyState restampDelta(long clusterId, WriteRequest request, KeyState previous, WriteTime time) {
-    return createDelta(clusterId, request, time, previous);
+  KeyState restampDelta(
+      long clusterId, WriteRequest request, KeyState previous, WriteTime time, boolean extendsTtl) {
+    return createDelta(clusterId, request, time, previous, extendsTtl);
   }
 
   private KeyState createDelta(
-      long clusterId, WriteRequest request, WriteTime time, @Nullable KeyState previous) {
+      long clusterId,
+      WriteRequest request,
+      WriteTime time,
+      @Nullable KeyState previous,
+      boolean extendsTtl) {
     VersionVector replaced = decodeContext(clusterId, request, time.stampMs());
     byte[] value = request.value();
     byte[] writer = request.writer();
@@ -82,8 +89,7 @@ final class DeltaFactory {
               writer, request.epoch(), request.sequence(), value, request.context());
     }
     if (previous != null && value != null && ttlMs != Version.NEVER_EXPIRES) {
-      // The longer TTL wins a merge. Otherwise a copy with the refused times would set the expiry.
-      ttlMs = previous.versions().get(0).getTtlMs() + 1;
+      ttlMs = previous.versions().get(0).getTtlMs() + (extendsTtl ? 1 : 0);
     }
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : time.wallMs() + ttlMs;
     Version version =
@@ -106,13 +112,11 @@ final class DeltaFactory {
   }
 
   static String describeSuperseded(Dot dot, ApplyResult refusal) {
-    boolean isSamePosition =
-        refusal.currentEpoch() == dot.epoch() && refusal.currentSequence() == dot.sequence();
     return describePosition(dot.epoch(), dot.sequence())
         + " of writer "
         + dot.actor()
         + " is replaced by "
-        + (isSamePosition ? "a write whose context had seen " : "")
+        + (refusal.hasHigherPosition(dot) ? "" : "a write whose context had seen ")
         + describePosition(refusal.currentEpoch(), refusal.currentSequence())
         + refusal.term().getMessageSuffix();
   }

@@ -8,13 +8,16 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.direct.DirectRefusal;
 import dev.weir.protocol.direct.Recipients;
 import dev.weir.protocol.direct.Vote;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's copy of a direct write. The primary also forwards the copies that the client does not
- * send; no reply waits for those.
+ * send, once it has stored the write itself; no reply waits for those.
  */
 final class DirectWrite extends Operation<Long> {
   private final DirectService service;
@@ -22,6 +25,9 @@ final class DirectWrite extends Operation<Long> {
   private final int sizeBytes;
   private final long fallbackHash;
   private boolean isFallback;
+
+  /** Null on a secondary, and after the deadline, so that a stalled disk retains no value. */
+  private @Nullable KeyState forwardedDelta;
 
   DirectWrite(DirectService service, Start<Long> start, KeyState delta, long fallbackHash) {
     super(service.coordinator.dispatcher, start);
@@ -35,7 +41,7 @@ final class DirectWrite extends Operation<Long> {
   void startAsFallback(KeyState delta, boolean isSpare) {
     isFallback = true;
     if ((!isSpare || service.coordinator.sendsSpareCopy) && service.replica.acceptsHint(isSpare)) {
-      storeDelta(delta, isSpare);
+      storeDelta(delta, isSpare, this::handleResult);
     } else {
       succeed(Vote.NONE);
     }
@@ -43,41 +49,48 @@ final class DirectWrite extends Operation<Long> {
 
   /** {@code recipientHashes} is empty unless this node is the primary. */
   void startAsReplica(KeyState delta, long[] recipientHashes) {
-    if (recipientHashes.length > 0) {
-      forwardCopies(delta, recipientHashes);
-    }
     if (placement.isOwner(dispatcher.context.selfId())) {
-      storeDelta(delta, /* isSpare= */ false);
+      forwardedDelta = recipientHashes.length > 0 ? delta : null;
+      storeDelta(
+          delta,
+          /* isSpare= */ false,
+          result -> {
+            if (forwardedDelta != null && result.status() == ApplyResult.Status.DURABLE) {
+              forwardCopies(forwardedDelta, recipientHashes, dispatcher.context.loop().getNanos());
+            }
+            handleResult(result);
+          });
     } else {
       succeed(Vote.NONE);
     }
   }
 
-  private void storeDelta(KeyState delta, boolean isSpare) {
+  private void storeDelta(KeyState delta, boolean isSpare, Consumer<ApplyResult> callback) {
     dispatcher.registerOperation(this);
-    service.replica.applyWrite(placement, key, delta, isSpare, this::handleResult);
+    service.replica.applyWrite(placement, key, delta, isSpare, callback);
   }
 
-  private void forwardCopies(KeyState delta, long[] recipientHashes) {
+  private void forwardCopies(KeyState delta, long[] recipientHashes, long nowNanos) {
     boolean lacksCopy = false;
     List<NodeId> replicas = placement.replicas();
     for (int index = 0; index < replicas.size(); index++) {
-      lacksCopy |= !tryReachOwner(replicas.get(index), delta, recipientHashes);
+      lacksCopy |= !tryReachOwner(replicas.get(index), delta, recipientHashes, nowNanos);
     }
     Transfer transfer = placement.transfer();
     if (transfer != null) {
-      tryReachOwner(transfer.target(), delta, recipientHashes);
+      tryReachOwner(transfer.target(), delta, recipientHashes, nowNanos);
     }
     if (lacksCopy && fallbackHash == Recipients.NO_FALLBACK && service.coordinator.sendsSpareCopy) {
       Peer fallback = findFirstPeer(placement.fallbacks(), Peer::isUsable);
       if (fallback != null) {
-        sendDelta(fallback, delta, /* isSpare= */ true, startNanos);
+        sendDelta(fallback, delta, /* isSpare= */ true, nowNanos);
       }
     }
   }
 
   /** Returns whether {@code owner} gets the write, from the client or from this node. */
-  private boolean tryReachOwner(NodeId owner, KeyState delta, long[] recipientHashes) {
+  private boolean tryReachOwner(
+      NodeId owner, KeyState delta, long[] recipientHashes, long nowNanos) {
     long ownerHash = VoteIssuer.hashNode(owner);
     for (long hash : recipientHashes) {
       if (hash == ownerHash) {
@@ -87,7 +100,7 @@ final class DirectWrite extends Operation<Long> {
     Peer peer = findAvailablePeer(owner);
     return peer != null
         && isSelected(peer)
-        && sendDelta(peer, delta, /* isSpare= */ false, startNanos).isPending();
+        && sendDelta(peer, delta, /* isSpare= */ false, nowNanos).isPending();
   }
 
   private void handleResult(ApplyResult result) {
@@ -104,7 +117,14 @@ final class DirectWrite extends Operation<Long> {
               isFallback
                   ? Vote.createReceipt(view.getClusterId(), placement.epoch())
                   : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
-      case SUPERSEDED -> fail(ErrorCode.SUPERSEDED, DeltaFactory.describeSuperseded(dot, result));
+      case SUPERSEDED -> {
+        long vote =
+            result.hasHigherPosition(dot)
+                ? service.votes.getVote(placement.partitionIndex())
+                : Vote.NONE;
+        var refusal = new DirectRefusal(vote, DeltaFactory.describeSuperseded(dot, result));
+        fail(ErrorCode.SUPERSEDED, refusal.toMessage());
+      }
       case SUPERSEDED_UNTIL_WATERMARK,
           TOO_MANY_SIBLINGS,
           TOO_MUCH_METADATA,
@@ -126,6 +146,7 @@ final class DirectWrite extends Operation<Long> {
 
   @Override
   void releaseResources() {
+    forwardedDelta = null;
     service.writeAdmission.release(sizeBytes);
   }
 }

@@ -9,12 +9,15 @@ import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededRule;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * durable copies, once that quorum is impossible or later than the hedge delay.
  *
  * <p>Invariant: no acknowledgement without durable replies from two nodes, on distinct hosts if the
- * cluster spans three. A write with a context is reported as refused only if no node can have
- * stored it, because a stored context replaces siblings.
+ * cluster spans three. {@code SUPERSEDED} follows {@link SupersededRule}, and a write with a
+ * context gets no refusal if a node can have stored it. A spare copy is sent only after a replica
+ * has stored the write, because a fallback would store what the replicas refuse.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
 
@@ -36,6 +40,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private @Nullable WriteRequest request;
   private KeyState delta;
   private final boolean sendsSpareCopy;
+
+  /** The stamp clock was confirmed at the start, so no node tracks a lag of the first stamp. */
+  private final boolean wasClockConfirmed;
 
   /** False while {@link SequenceChecker} holds the write. */
   private boolean isStarted;
@@ -58,6 +65,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** Whether every replica was usable at the start, and got the write. */
   private boolean reachedAllReplicas;
 
+  /** Whether a fallback gets the copy of a skipped replica once another replica has stored it. */
+  private boolean isSpareCopyDue;
+
+  /** The caught-up owners that hold a higher sequence, as a mask for {@code isQuorum}. */
+  private int supersedingOwnerMask;
+
   /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
@@ -79,6 +92,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.request = request;
     this.hasContext = request.context() != null;
     this.delta = delta;
+    this.wasClockConfirmed = dispatcher.context.stamps().isConfirmed();
     this.sizeBytes = getWriteBytes(delta);
     this.sendsSpareCopy = sendsSpareCopy;
     admission.acquire(sizeBytes);
@@ -123,15 +137,33 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     attempts.clear();
     refusal = null;
+    supersedingOwnerMask = 0;
+    isSpareCopyDue = false;
     try {
       delta =
           deltaFactory.restampDelta(
-              view.getClusterId(), Objects.requireNonNull(request), delta, time);
+              view.getClusterId(),
+              Objects.requireNonNull(request),
+              delta,
+              time,
+              mayHaveUntrackedLag(time, nowNanos));
     } catch (RefusedException e) {
       failAsRefused(e.code, e.reason);
       return;
     }
     sendToOwners(nowNanos);
+  }
+
+  /**
+   * Returns whether a stored copy may have a stamp that lags {@code time} with no record of it,
+   * after a pause that stopped all clocks of this host. That copy would shorten the TTL.
+   */
+  private boolean mayHaveUntrackedLag(WriteTime time, long nowNanos) {
+    long jumpMs =
+        time.stampMs()
+            - delta.versions().get(0).timestampMs()
+            - TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
+    return possibleCopyCount > 0 && wasClockConfirmed && jumpMs > Version.MAX_CLOCK_SKEW_MS;
   }
 
   /** Sends the write to the usable replicas, with a fallback in place of each other one. */
@@ -153,9 +185,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       while (!expectsQuorum(nowNanos)
           && (sendToFirst(replicas, Peer::isUsable, false, nowNanos)
               || sendToFirst(replicas, Peer::isReachable, false, nowNanos))) {}
-      if (sendsSpareCopy && countExpectedCopies(nowNanos) == QUORUM_SIZE) {
-        sendToFirst(placement.fallbacks(), Peer::isUsable, true, nowNanos);
-      }
+      isSpareCopyDue = sendsSpareCopy && countExpectedCopies(nowNanos) == QUORUM_SIZE;
       advance(nowNanos);
     }
   }
@@ -185,8 +215,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
       case DURABLE -> {
         boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
+        if (isSpareCopyDue && refusal == null && placement.isReplica(attempt.peer.getId())) {
+          isSpareCopyDue = false;
+          sendToFirst(placement.fallbacks(), Peer::isUsable, true, nowNanos);
+        }
       }
-      case SUPERSEDED, SUPERSEDED_UNTIL_WATERMARK -> recordRefusal(reply.result());
+      case SUPERSEDED -> {
+        recordRefusal(reply.result());
+        if (reply.result().hasHigherPosition(delta.versions().get(0).dot())
+            && isOwner(attempt)
+            && checkEpoch(attempt, reply.epoch())) {
+          supersedingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
+        }
+      }
+      case SUPERSEDED_UNTIL_WATERMARK -> recordRefusal(reply.result());
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -246,15 +288,21 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      if (!mayStillSucceed && (isRefusalFinal() || !hasPendingAttempt())) {
+      // A skipped replica can still complete a quorum, of either copies or refusals.
+      if (!mayStillSucceed
+          && (isRefusalFinal()
+              || (!hasPendingAttempt()
+                  && !sendToFirst(placement.replicas(), Peer::isReachable, false, nowNanos)))) {
         expire();
       }
       return;
     }
     // With all replicas usable, a late quorum means two slow nodes or a slow coordinator. That is
-    // rare, so a brief pause is not worth the weaker HINTED answer.
+    // rare, so a brief pause is not worth the weaker HINTED answer. The same holds for two replicas
+    // of which neither has answered, and a fallback would store a write that both may refuse.
     long hedgeDelayNanos =
-        reachedAllReplicas && areAllAttemptsUsable()
+        (reachedAllReplicas || (expectsQuorum(startNanos) && countDurableCopies() == 0))
+                && areAllAttemptsUsable()
             ? Dispatcher.MAX_HEDGE_DELAY_NANOS
             : dispatcher.getHedgeDelayNanos();
     if (hasTwoCopies()) {
@@ -286,9 +334,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void expire() {
-    if (refusal != null
-        && (refusal.status() == ApplyResult.Status.TOO_MANY_SIBLINGS
-            || refusal.status() == ApplyResult.Status.TOO_MUCH_METADATA)) {
+    if (refusal != null && isRefusedForKeyLimit()) {
       failAsRefused(ErrorCode.SIBLINGS, describeLimit(refusal.status()));
     } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
       failAsRefused(ErrorCode.OVERLOADED, describeLimit(refusal.status()));
@@ -303,11 +349,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else if (attempts.isEmpty() && possibleCopyCount == 0) {
       fail(ErrorCode.OVERLOADED, "the window of every replica and fallback is full; retry later");
     } else {
-      long durableCount = attempts.stream().filter(WriteOperation::isDurable).count();
       fail(
           ErrorCode.UNAVAILABLE,
           "the write is durable on "
-              + durableCount
+              + countDurableCopies()
               + " of the 2 required nodes (replicas "
               + placement.replicas()
               + "); it may still appear"
@@ -317,12 +362,17 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Returns false while a stored copy may change what reads show, despite the refusal. */
   private boolean isRefusalFinal() {
-    boolean mayCopyTakeEffect =
-        hasContext
-            || (refusal != null
-                && (refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
-                    || refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED));
-    return isHorizonConfirmed && !(mayCopyTakeEffect && possibleCopyCount > 0);
+    return isHorizonConfirmed
+        && ((isRefusedForKeyLimit() && !hasContext)
+            || SupersededRule.isFinal(
+                possibleCopyCount, hasContext, placement.isQuorum(supersedingOwnerMask)));
+  }
+
+  /** Returns whether the answer is {@code SIBLINGS}, after which a value may still appear. */
+  private boolean isRefusedForKeyLimit() {
+    return refusal != null
+        && (refusal.status() == ApplyResult.Status.TOO_MANY_SIBLINGS
+            || refusal.status() == ApplyResult.Status.TOO_MUCH_METADATA);
   }
 
   private void failAsRefused(ErrorCode code, String reason) {
@@ -365,6 +415,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
       count += isDurable(attempt) || isExpected ? 1 : 0;
     }
     return count;
+  }
+
+  private long countDurableCopies() {
+    return attempts.stream().filter(WriteOperation::isDurable).count();
   }
 
   private boolean hasTwoCopies() {

@@ -1,5 +1,6 @@
 package dev.weir.core.store;
 
+import dev.weir.core.version.Dot;
 import dev.weir.protocol.SupersededTerm;
 
 /**
@@ -26,6 +27,11 @@ public record ApplyResult(
   public static ApplyResult ofSuperseded(
       long currentEpoch, long currentSequence, SupersededTerm term) {
     return new ApplyResult(Status.SUPERSEDED, currentEpoch, currentSequence, term);
+  }
+
+  /** Returns whether the replacing write follows {@code dot}, rather than having read it. */
+  public boolean hasHigherPosition(Dot dot) {
+    return new Dot(dot.actor(), currentEpoch, currentSequence, 0).comparePosition(dot) > 0;
   }
 
   /** The ordinal is part of the peer format. */

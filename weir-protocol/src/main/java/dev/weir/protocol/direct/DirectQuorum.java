@@ -1,5 +1,6 @@
 package dev.weir.protocol.direct;
 
+import dev.weir.protocol.SupersededRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * leaves all others to a coordinator. It does no I/O and reads no clock, so the client and the
  * simulator both run it.
  *
- * <p>A write may also go to one fallback. Its copy, like that of a replica with a provisional vote,
- * counts once two full votes are impossible or late.
+ * <p>A write may also go to one fallback, after a replica has stored it. A fallback lacks the key's
+ * state, so it would store what the replicas refuse. Its copy, like that of a replica with a
+ * provisional vote, counts once two full votes are impossible or late.
  *
  * <p>The caller records one reply or failure for each request, until the decision is final.
  *
@@ -40,19 +42,22 @@ public final class DirectQuorum<N, T> {
   private record Counted<N, T>(N node, DirectReply<T> reply) {}
 
   private final long startNanos;
+  private final int replicaCount;
+  private final List<Long> refusalVotes = new ArrayList<>();
   private final List<Counted<N, T>> counted = new ArrayList<>(4);
   private @Nullable Counted<N, T> confirmed;
   private int pendingCount;
   private int fullVoteCount;
-  private int supersededCount;
   private boolean hasFetched;
   private boolean isFallbackPending;
+  private boolean isFallbackStarted;
   private long receipt = Vote.NONE;
   private boolean hasTwoCopies;
   private boolean isLate;
 
   /** {@code startNanos} precedes the first send. */
   public DirectQuorum(int replicaCount, boolean hasFallback, long startNanos) {
+    this.replicaCount = replicaCount;
     this.pendingCount = replicaCount;
     this.isFallbackPending = hasFallback;
     this.startNanos = startNanos;
@@ -73,8 +78,25 @@ public final class DirectQuorum<N, T> {
     return finishRequest();
   }
 
-  public Decision recordSuperseded() {
-    return ++supersededCount == 2 ? Decision.SUPERSEDED : finishRequest();
+  /** {@code vote} is that of the {@link DirectRefusal}. */
+  public Decision recordSuperseded(long vote, long nowNanos) {
+    boolean isReplacedOnQuorum =
+        !isExpired(nowNanos) && refusalVotes.stream().anyMatch(other -> Vote.isQuorum(vote, other));
+    refusalVotes.add(vote);
+    return refusalVotes.size() >= 2
+            && SupersededRule.isFinal(
+                replicaCount - refusalVotes.size(), /* hasContext= */ false, isReplacedOnQuorum)
+        ? Decision.SUPERSEDED
+        : finishRequest();
+  }
+
+  /** Returns true at most once, after a {@link #recordReply}. The caller then sends that copy. */
+  public boolean tryStartFallback() {
+    if (!isFallbackPending || isFallbackStarted || counted.isEmpty() || !refusalVotes.isEmpty()) {
+      return false;
+    }
+    isFallbackStarted = true;
+    return true;
   }
 
   /** Records any other error, or that the caller has stopped waiting for one reply. */
@@ -124,8 +146,8 @@ public final class DirectQuorum<N, T> {
 
   private Decision decideWithoutQuorum() {
     boolean expectsQuorum =
-        pendingCount > 0 && Math.max(fullVoteCount, supersededCount) + pendingCount >= 2;
-    if (supersededCount > 0) {
+        pendingCount > 0 && Math.max(fullVoteCount, refusalVotes.size()) + pendingCount >= 2;
+    if (!refusalVotes.isEmpty()) {
       return expectsQuorum ? Decision.WAIT : Decision.FALL_BACK;
     }
     // Two full votes without a quorum are those of a read whose states differ.

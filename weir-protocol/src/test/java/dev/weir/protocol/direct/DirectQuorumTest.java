@@ -65,11 +65,38 @@ class DirectQuorumTest {
     assertThat(quorum.recordFailure()).isEqualTo(Decision.FALL_BACK);
   }
 
-  @Test
-  void reportsSupersededOnlyAfterTwoRefusals() {
-    assertThat(quorum.recordSuperseded()).isEqualTo(Decision.WAIT);
+  @ParameterizedTest
+  @CsvSource({
+    "7, 4, false, 0, SUPERSEDED",
+    "8, 4, false, 0, FALL_BACK",
+    "7, 1, false, 0, FALL_BACK",
+    "7, 4, true, 0, FALL_BACK",
+    "7, 4, false, 1501, FALL_BACK"
+  })
+  void storedWriteIsSupersededOnlyByAQuorumOfRefusals(
+      long epoch, int hostMask, boolean isProvisional, long elapsedMs, Decision expected) {
+    long vote = Vote.createVote(1000, epoch, hostMask);
+    assertThat(quorum.recordSuperseded(Vote.createVote(1000, 7, 1), 0)).isEqualTo(Decision.WAIT);
     assertThat(recordRead(1, 5, "stored")).isEqualTo(Decision.WAIT);
-    assertThat(quorum.recordSuperseded()).isEqualTo(Decision.SUPERSEDED);
+
+    assertThat(
+            quorum.recordSuperseded(
+                isProvisional ? Vote.makeProvisional(vote) : vote, elapsedMs * 1_000_000))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void writeThatAllRecipientsRefuseIsSupersededWithoutVotes() {
+    assertThat(withFallback.recordSuperseded(Vote.NONE, 0)).isEqualTo(Decision.WAIT);
+    assertThat(withFallback.recordSuperseded(Vote.NONE, 0)).isEqualTo(Decision.SUPERSEDED);
+  }
+
+  @Test
+  void startsFallbackOnceAfterAReplicaHasStoredTheWrite() {
+    assertThat(withFallback.tryStartFallback()).isFalse();
+    withFallback.recordReply(0, createReply(APPROVAL), 0);
+    assertThat(withFallback.tryStartFallback()).isTrue();
+    assertThat(withFallback.tryStartFallback()).isFalse();
   }
 
   @Test
@@ -111,7 +138,7 @@ class DirectQuorumTest {
   @Test
   void answersNoHintedAfterARefusal() {
     withFallback.recordReceipt(RECEIPT, 0);
-    withFallback.recordSuperseded();
+    withFallback.recordSuperseded(Vote.NONE, 0);
 
     assertThat(withFallback.recordReply(0, createReply(APPROVAL), 0)).isEqualTo(Decision.FALL_BACK);
   }

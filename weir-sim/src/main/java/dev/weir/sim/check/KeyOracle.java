@@ -227,7 +227,9 @@ public final class KeyOracle {
                   .findFirst()
                   .map(
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
-      if (violation.isEmpty() && isSupersededByRequiredWrite(attempt, required)) {
+      if (violation.isEmpty()
+          && attempt.isSuperseded
+          && attempt.interval.endNanos < read.startNanos) {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
@@ -237,18 +239,6 @@ public final class KeyOracle {
       hasLiveAttempt |= violation.isEmpty();
     }
     return hasLiveAttempt ? Optional.empty() : violation;
-  }
-
-  /** A refusal may rest on an unacknowledged write, which a read need not see. */
-  private boolean isSupersededByRequiredWrite(WriteAttempt attempt, List<WriteAttempt> required) {
-    return attempt.isSuperseded
-        && attempts.stream()
-            .filter(it -> it.interval.startNanos <= attempt.interval.endNanos)
-            .filter(
-                it ->
-                    it.write.followsInSequence(attempt.write)
-                        || it.write.contextValues().contains(attempt.write.name()))
-            .allMatch(required::contains);
   }
 
   private boolean mustReplaceAll(WriteAttempt replacer, String value, RequestInterval read) {

@@ -10,7 +10,6 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
-import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.DirectClient;
@@ -30,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Random reads and writes on a few keys. Every answer is checked when it arrives. */
 final class Workload {
@@ -257,7 +255,7 @@ final class Workload {
   }
 
   private void sendWrite(TrackedKey tracked, Write write, int retryCount) {
-    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request, null));
+    sender.openRequest().ifPresent(request -> sendAttempt(tracked, write, request));
     if (write.record().writer() != null
         && retryCount < MAX_RETRY_COUNT
         && random.nextInt(10) == 0) {
@@ -265,9 +263,7 @@ final class Workload {
     }
   }
 
-  /** {@code directAttempt} precedes this one, where the Java client would have fallen back. */
-  private void sendAttempt(
-      TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
+  private void sendAttempt(TrackedKey tracked, Write write, Request request) {
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
     request.sendWrite(
         attempt,
@@ -292,21 +288,12 @@ final class Workload {
           } else if (RequestSender.isSuperseded(response)) {
             if (response.getErrorCode() == ErrorCode.SUPERSEDED) {
               attempt.recordSuperseded();
-              if (directAttempt != null
-                  && SupersededTerm.parseMessage(response.getErrorMessage())
-                      .coversAttempts(true, false)) {
-                directAttempt.recordSuperseded();
-              }
             }
             reportViolation(
                 tracked, response::getErrorMessage, tracked.oracle.checkSuperseded(attempt));
           } else if (response.getErrorMessage().endsWith(DirectClient.NO_RESULT)) {
             scheduleWhileRunning(
-                0,
-                () ->
-                    sender
-                        .openRequest()
-                        .ifPresent(next -> sendAttempt(tracked, write, next, attempt)));
+                0, () -> sender.openRequest().ifPresent(next -> sendAttempt(tracked, write, next)));
           }
         });
   }

@@ -297,12 +297,14 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void singleRefusalIsReportedWhenNoQuorumForms() {
+  void singleRefusalIsReportedAsUnknownWhenNoQuorumForms() {
     fixture.runSeconds(1);
     fixture.storeState(KEY, createWrite("writer", 2, fixture.getNowMs()), first);
     second.getLoop().pause();
 
-    assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(putSequence(first, 1, 0).getErrorMessage())
+        .startsWith("UNAVAILABLE")
+        .contains("is replaced by sequence 2");
   }
 
   @Test

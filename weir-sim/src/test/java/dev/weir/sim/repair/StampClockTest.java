@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
 class StampClockTest extends SingleKeyScenario {
@@ -179,6 +180,47 @@ class StampClockTest extends SingleKeyScenario {
     assertThat(writeKey(first, writer, 0, "report", null, 60).getResult())
         .isEqualTo(WriteOutcome.OK);
     assertReplicasHold("report");
+  }
+
+  @Test
+  void retryThroughStartingNodeDoesNotReviveExpiredValue() {
+    putSequence(first, 1, 3).getResult();
+    first.crash();
+    fixture.runSeconds(6);
+    first.start();
+
+    putSequence(first, 1, 3).getResult();
+
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
+  @Test
+  void retryWithRefusedStampDoesNotReviveExpiredValue() {
+    putSequence(first, 1, 3).getResult();
+    first.cutPower();
+    fixture.runSeconds(6);
+    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.DESCRIBE_MESSAGE_ID);
+    first.start();
+    fixture.runSeconds(2);
+
+    putSequence(first, 1, 3).getResult();
+
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "VE-7: the copy that must win against the lagging one also wins against the original")
+  void retryJustAfterHiddenPauseDoesNotReviveExpiredValue() {
+    putSequence(first, 1, 3).getResult();
+    first.getLoop().suspend();
+    fixture.runSeconds(6);
+    first.setClockSkewMs(-6_000);
+    first.getLoop().resume();
+
+    putSequence(first, 1, 3).getResult();
+
+    assertThat(cluster.readValues(second, KEY)).isEmpty();
   }
 
   @ParameterizedTest

@@ -1,0 +1,113 @@
+package dev.weir.sim.repair;
+
+import static dev.weir.sim.repair.RepairFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a write can still do after replicas have refused it. */
+class RefusedWriteTest extends SingleKeyScenario {
+  private static final int WRITE_REPLY_MESSAGE_ID = 2;
+
+  RefusedWriteTest() {
+    super(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40})
+  void siblingThatBothRunningReplicasRefuseDoesNotAppear(long replyDelayMs) {
+    writeMaxSiblings();
+    third.crash();
+    fixture.runSeconds(1);
+    for (SimulatedHost host : List.of(first, second)) {
+      cluster.getNetwork().delayFrames(host.getId(), WRITE_REPLY_MESSAGE_ID, replyDelayMs);
+    }
+
+    assertThat(writeKey(fallbacks.get(0), null, 0, "refused", null, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SIBLINGS);
+    third.start();
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(first, KEY)).hasSize(Limits.MAX_SIBLING_COUNT);
+  }
+
+  @Test
+  void hintedSiblingArrivesAlthoughThePausedReplicasRefuseIt() {
+    writeMaxSiblings();
+    replicas.forEach(host -> host.getLoop().pause());
+
+    assertThat(writeKey(fallbacks.get(0), null, 0, "hinted", null, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    replicas.forEach(host -> host.getLoop().resume());
+    cluster.waitUntilConverged();
+
+    assertThat(replicas).allMatch(host -> fixture.getValues(host, KEY).contains("hinted"));
+  }
+
+  @Test
+  void supersededWriteDoesNotSupersedeLaterWrites() {
+    fixture.deleteKey(first, KEY, 100);
+    third.crash();
+    fixture.runSeconds(1);
+
+    assertThat(putSequence(first, 50, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    third.start();
+    fixture.runSeconds(30);
+
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void writeThatOutlastsTheOnlyRefusingDiskIsNotSuperseded() {
+    fixture.runSeconds(1);
+    fixture.disableExchange();
+    third.crash();
+    fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first);
+
+    assertThat(putSequence(second, 9, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    first.replaceDisk(new DiskImage());
+    replicas.forEach(SimulatedHost::start);
+    cluster.getNetwork().heal();
+
+    assertReplicasHold("writer:9");
+  }
+
+  @Test
+  void writeThatAQuorumRefusesIsSupersededAlthoughTheThirdReplicaStoresIt() {
+    fixture.runSeconds(1);
+    fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first, second);
+
+    assertThat(putSequence(third, 9, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    first.replaceDisk(new DiskImage());
+    first.start();
+
+    assertReplicasHold("writer:10");
+  }
+
+  @Test
+  void writeThatWasReadAndReplacedInFlightIsNotSuperseded() {
+    fixture.runSeconds(1);
+    cluster.getNetwork().delayFrames(first.getId(), WRITE_MESSAGE_ID, 50);
+    var write = submitWrite(first, "writer", 1, "writer:1", null, 0);
+    fixture.runSeconds(0.01);
+
+    writeKey(second, null, 0, "merged", readContext(first), 0).getResult();
+
+    assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private void writeMaxSiblings() {
+    for (int index = 0; index < Limits.MAX_SIBLING_COUNT; index++) {
+      writeKey(first, null, 0, "sibling" + index, null, 0).getResult();
+    }
+    fixture.runSeconds(0.1);
+  }
+}
