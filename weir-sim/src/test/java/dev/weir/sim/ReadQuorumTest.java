@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -104,8 +105,11 @@ class ReadQuorumTest {
     cluster.runUntil(
         () -> reads.stream().filter(Response::isDone).count() >= 2,
         SimulatedCluster.REQUEST_TIMEOUT);
-    int readMessageId = 3;
-    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != readMessageId);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id != ReplicaProtocol.READ.id() && id != ReplicaProtocol.LIVE_READ.id());
     cluster.runFor(Duration.ofMillis(100));
     // The first read, and up to three groups of 4 that started before the filter.
     assertThat(reads).filteredOn(Response::isDone).hasSizeLessThanOrEqualTo(13);

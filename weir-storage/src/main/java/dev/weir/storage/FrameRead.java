@@ -21,24 +21,27 @@ final class FrameRead {
 
   private static final int MAX_RUN_BYTES = 256 << 10;
 
+  private static final byte[] NO_FRAME = {};
+
   final int keyIndex;
+  final Key key;
   final Version version;
-  final byte[] frame;
+
+  /** Empty before its allocation, and after {@link #verifyFrame} unless {@link #retainsFrame}. */
+  byte[] frame = NO_FRAME;
+
+  boolean retainsFrame;
 
   /** The length of the prefix of {@link #frame} that comes from disk. */
-  final int missingBytes;
-
-  private final Key key;
+  int missingBytes;
 
   /** Null unless the frame has passed {@link #verifyFrame}. */
   byte @Nullable [] value;
 
-  FrameRead(int keyIndex, Key key, Version version, byte[] frame, int missingBytes) {
+  FrameRead(int keyIndex, Key key, Version version) {
     this.keyIndex = keyIndex;
     this.key = key;
     this.version = version;
-    this.frame = frame;
-    this.missingBytes = missingBytes;
   }
 
   long getAddress() {
@@ -52,6 +55,9 @@ final class FrameRead {
   void verifyFrame(FrameFormat format) {
     if (format.isValid(getAddress(), ByteBuffer.wrap(frame)) && RecordFormat.hasKey(frame, key)) {
       value = Arrays.copyOfRange(frame, frame.length - version.valueLength(), frame.length);
+    }
+    if (!retainsFrame) {
+      frame = NO_FRAME;
     }
   }
 

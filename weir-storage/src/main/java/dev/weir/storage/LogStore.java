@@ -14,10 +14,13 @@ import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.storage.index.IndexMigration;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.PartitionSummary;
@@ -40,7 +43,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +111,11 @@ public final class LogStore implements Store, AutoCloseable {
         new DeferredDeletes(resources, writer, clientWrites, this::makeRoomForDeletes);
     repairWrites = new BulkWrites(resources, index, log, diskSpace, writer);
     remover = new KeyRemover(index);
-    reader = new ValueReader(resources, index, dataLoss);
+    checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
+    reader = new ValueReader(resources, index, dataLoss, checkpointer::getExpiryTime);
     scanner = new KeyScanner(resources, index);
     treeRebuilder = new TreeRebuilder(resources, index);
     rangeReader = new RangeReader(scanner, reader, resources.rangeReaders);
-    checkpointer = new Checkpointer(resources, recovery, log, diskSpace, clientWrites);
     collector = new TombstoneCollector(resources, index);
     cleaner = new SegmentCleaner(resources, index, checkpointer, diskSpace, dataLoss);
     fileCheck = new SegmentFileCheck(resources, dataLoss);
@@ -250,42 +255,75 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public ValueBudget getValueBudget() {
+    return resources.valueBudget;
+  }
+
+  @Override
   public void read(
-      int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
+      int partitionIndex,
+      Key key,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Consumer<@Nullable KeyState> callback) {
     if (pendingReadCount >= MAX_PENDING_READ_COUNT) {
       resources.mailbox.post(() -> callback.accept(null));
       return;
     }
     clientWrites.applyQueuedWrites();
     pendingReadCount++;
+    Reservation reservation = getValueBudget().createReservation(ValueBudget.Use.CLIENT_LOAD);
     var owner = new PartitionKey(partitionIndex, key);
     (clientWrites.hasUnmergedAnswers(owner) ? clientWrites.awaitMerged() : COMPLETED)
-        .thenCompose(unused -> reader.readForClient(owner, maxValueBytes))
+        .thenCompose(unused -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
         .whenComplete(
             (states, failure) -> {
               pendingReadCount--;
               if (failure != null) {
                 resources.translateFailure(failure);
               }
-              resources.mailbox.post(() -> callback.accept(failure == null ? states.get(0) : null));
+              resources.mailbox.post(
+                  () -> {
+                    reservation.release();
+                    callback.accept(failure == null ? states.get(0) : null);
+                  });
             });
   }
 
   @Override
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
-    return runAfter(
-        awaitAnsweredWrites(), () -> rangeReader.readRange(partitionIndex, range, limit));
+    return getValueBudget()
+        .runWithReservation(
+            ValueBudget.Use.CLIENT_LOAD,
+            reservation ->
+                runAfter(
+                    awaitAnsweredWrites(),
+                    () -> rangeReader.readRange(partitionIndex, range, limit, reservation)));
   }
 
   @Override
-  public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
+  public CompletableFuture<List<KeyState>> readStates(
+      int partitionIndex, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
     List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return runQuery(() -> reader.readStates(owners, ValueReader.Purpose.REPAIR));
+    return getValueBudget()
+        .runWithReservation(
+            ValueBudget.Use.BACKGROUND_LOAD,
+            reservation ->
+                runQuery(
+                    () ->
+                        reader.readStates(
+                            owners, selector, ValueReader.Purpose.REPAIR, reservation)));
   }
 
   @Override
-  public CompletableFuture<List<KeyState>> loadValues(int partitionIndex, List<KeyEntry> entries) {
-    return runQuery(() -> reader.loadListedValues(partitionIndex, entries));
+  public CompletableFuture<List<KeyState>> loadValues(
+      int partitionIndex, List<KeyEntry> entries, UnaryOperator<List<KeyState>> selector) {
+    return getValueBudget()
+        .runWithReservation(
+            ValueBudget.Use.BACKGROUND_LOAD,
+            reservation ->
+                runQuery(
+                    () -> reader.loadListedValues(partitionIndex, entries, selector, reservation)));
   }
 
   @Override

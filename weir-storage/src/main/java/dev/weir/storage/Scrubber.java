@@ -1,10 +1,13 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.SegmentTable.Segment;
@@ -12,11 +15,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +41,11 @@ final class Scrubber {
 
   private static final long MIN_SCRUB_BYTES = 256 << 10;
   private static final int BYTES_PER_SWEPT_KEY = 256;
+
+  private record ListedValue(PartitionKey key, Version version) {}
+
+  /** The values of the sweep's last page that it has not moved yet. */
+  private final List<ListedValue> listedValues = new ArrayList<>();
 
   private final StoreResources resources;
   private final KeyIndex index;
@@ -71,7 +82,7 @@ final class Scrubber {
 
   /** Advances the sweep for damaged segments; returns 0 if there are none. */
   CompletableFuture<Long> runSweepStep(long maxBytes) {
-    if (sweepPartitions.isEmpty()) {
+    if (sweepPartitions.isEmpty() && listedValues.isEmpty()) {
       dataLoss.damagedSegmentIds.removeAll(sweepSegmentIds);
       sweepSegmentIds = new IntOpenHashSet(dataLoss.damagedSegmentIds);
       if (sweepSegmentIds.isEmpty() || index.summaries.isEmpty()) {
@@ -82,33 +93,29 @@ final class Scrubber {
     if (diskSpace.hasCopyBacklog()) {
       return CompletableFuture.completedFuture(0L);
     }
+    if (!listedValues.isEmpty()) {
+      return evacuateValues();
+    }
     int partitionIndex = sweepPartitions.getInt(sweepPartitions.size() - 1);
     return scanner
         .readPage(
             partitionIndex,
             KeyRange.ALL.startAfter(lastSweptKey),
             (int) Math.max(1, maxBytes / BYTES_PER_SWEPT_KEY))
-        .thenCompose(
+        .thenApply(
             page -> {
-              List<Key> keys =
-                  page.entries().stream()
-                      .filter(this::isInSweptSegment)
-                      .map(KeyEntry::key)
-                      .toList();
-              return evacuateValues(KeyIndex.toPartitionKeys(partitionIndex, keys))
-                  .thenApply(
-                      unused -> {
-                        lastSweptKey = page.lastKey();
-                        if (lastSweptKey == null) {
-                          sweepPartitions.removeInt(sweepPartitions.size() - 1);
-                        }
-                        return (page.entries().size() + 1L) * BYTES_PER_SWEPT_KEY;
-                      });
+              for (KeyEntry entry : page.entries()) {
+                var key = new PartitionKey(partitionIndex, entry.key());
+                entry.state().versions().stream()
+                    .filter(this::isSwept)
+                    .forEach(version -> listedValues.add(new ListedValue(key, version)));
+              }
+              lastSweptKey = page.lastKey();
+              if (lastSweptKey == null) {
+                sweepPartitions.removeInt(sweepPartitions.size() - 1);
+              }
+              return (page.entries().size() + 1L) * BYTES_PER_SWEPT_KEY;
             });
-  }
-
-  private boolean isInSweptSegment(KeyEntry entry) {
-    return entry.state().versions().stream().anyMatch(this::isSwept);
   }
 
   private boolean isSwept(Version version) {
@@ -116,28 +123,59 @@ final class Scrubber {
   }
 
   /**
-   * The cleaner cannot do this: a scan does not find the frames after a corrupt one in a commit.
+   * Moves the first listed values, and returns their size. The cleaner cannot do this: a scan does
+   * not find the frames after a corrupt one in a commit.
    */
-  private CompletableFuture<Void> evacuateValues(List<PartitionKey> keys) {
-    return reader
-        .readStates(keys, ValueReader.Purpose.SCRUB)
-        .thenCompose(
-            loaded ->
-                index.visitStates(
-                    keys, (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i))));
+  private CompletableFuture<Long> evacuateValues() {
+    var locations = new LongOpenHashSet();
+    long frameBytes = 0;
+    for (int i = 0; i < listedValues.size() && frameBytes < Limits.MAX_VALUE_BYTES; i++) {
+      ListedValue listed = listedValues.get(i);
+      locations.add(listed.version().location());
+      frameBytes += RecordFormat.getValueFrameBytes(listed.key().key(), listed.version());
+    }
+    long stepBytes = frameBytes;
+    List<ListedValue> batch = listedValues.subList(0, locations.size());
+    List<PartitionKey> keys = batch.stream().map(ListedValue::key).distinct().toList();
+    UnaryOperator<List<KeyState>> selector =
+        states ->
+            states.stream()
+                .map(
+                    state ->
+                        state.retainVersions(version -> locations.contains(version.location())))
+                .toList();
+    return resources
+        .valueBudget
+        .runWithReservation(
+            ValueBudget.Use.BACKGROUND_LOAD,
+            reservation ->
+                reader
+                    .readStates(keys, selector, ValueReader.Purpose.SCRUB, reservation)
+                    .thenCompose(
+                        loaded ->
+                            index.visitStates(
+                                keys,
+                                (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i)))))
+        .thenApply(
+            unused -> {
+              batch.clear();
+              return stepBytes;
+            });
   }
 
   private void relocateSwept(PartitionKey key, KeyState state, KeyState loaded) {
-    for (Version version : loaded.versions()) {
-      KeyState current = index.getCurrentState(key, state);
-      Version live = KeyIndex.findVersionAt(current, version.location());
-      if (isSwept(version)
-          && live != null
-          && version.value() != null
-          && diskSpace.hasQuota(SpaceUse.DELETION)) {
-        diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(key.key(), live));
+    ExpiryTime expiryTime = checkpointer.getExpiryTime();
+    for (Version version : index.markFreedValues(state).versions()) {
+      if (!isSwept(version)) {
+        continue;
+      }
+      Version copy = KeyIndex.findVersionAt(loaded, version.location());
+      if (expiryTime.hasExpired(version)) {
+        index.relocateValue(key, index.getCurrentState(key, state), version, expiryTime);
+      } else if (copy != null && copy.value() != null && diskSpace.hasQuota(SpaceUse.DELETION)) {
+        diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(key.key(), version));
         index.relocateValue(
-            key, current, live.withValue(version.value()), checkpointer.getExpiryTime());
+            key, index.getCurrentState(key, state), version.withValue(copy.value()), expiryTime);
       }
     }
   }

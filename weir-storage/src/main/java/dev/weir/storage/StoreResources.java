@@ -5,6 +5,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.storage.index.IndexDatabase;
 import dev.weir.storage.index.KeyFilters;
 import dev.weir.storage.index.StateEncoder;
@@ -45,6 +46,7 @@ final class StoreResources implements AutoCloseable {
 
   final Path directory;
   final Settings settings;
+  final ValueBudget valueBudget = new ValueBudget(Runtime.getRuntime().maxMemory());
   final EventLoop loop;
   final DiskFaults faults;
   final Mailbox mailbox;

@@ -1,18 +1,30 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.Key;
+import dev.weir.core.store.StoreException;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.store.ValueBudget.Reservation;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.io.IoExecutor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
-/** Reads states with their values, each verified against its checksum. Event loop only. */
+/**
+ * Reads states with their values, each verified against its checksum.
+ *
+ * <p>Invariant: a frame is allocated only under the caller's reservation. Event loop only.
+ */
 final class ValueReader {
   /** Splits a large batch over the reader threads. */
   private static final int FRAMES_PER_TASK = 16;
@@ -35,8 +47,14 @@ final class ValueReader {
   private final StoreResources resources;
   private final KeyIndex index;
   private final DataLossTracker dataLoss;
+  private final Supplier<ExpiryTime> expiryTime;
 
-  ValueReader(StoreResources resources, KeyIndex index, DataLossTracker dataLoss) {
+  ValueReader(
+      StoreResources resources,
+      KeyIndex index,
+      DataLossTracker dataLoss,
+      Supplier<ExpiryTime> expiryTime) {
+    this.expiryTime = expiryTime;
     this.resources = resources;
     this.index = index;
     this.dataLoss = dataLoss;
@@ -47,62 +65,125 @@ final class ValueReader {
   }
 
   /** Reads for a client, and caches the state for the next time. */
-  CompletableFuture<List<KeyState>> readForClient(PartitionKey key, long maxValueBytes) {
-    List<PartitionKey> keys = List.of(key);
+  CompletableFuture<List<KeyState>> readForClient(
+      PartitionKey key,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Reservation reservation) {
     KeyState known = index.getKnownState(key);
     if (known != null) {
-      return loadClientValues(keys, known, maxValueBytes);
+      return loadClientValues(key, known, maxValueBytes, isSelected, reservation);
     }
     return index
-        .loadStates(keys, resources.clientReaders)
+        .loadStates(List.of(key), resources.clientReaders)
         .thenCompose(
             states -> {
               index.cacheLoadedState(key, states.get(0));
-              return loadClientValues(keys, states.get(0), maxValueBytes);
+              return loadClientValues(key, states.get(0), maxValueBytes, isSelected, reservation);
             });
   }
 
   private CompletableFuture<List<KeyState>> loadClientValues(
-      List<PartitionKey> keys, KeyState state, long maxValueBytes) {
-    return state.getValueBytes() > maxValueBytes
-        ? CompletableFuture.completedFuture(List.of(state))
-        : loadValues(keys, List.of(state), Purpose.CLIENT);
+      PartitionKey key,
+      KeyState current,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Reservation reservation) {
+    List<KeyState> states = List.of(markExpiredValues(current));
+    return states.get(0).getValueBytes(isSelected) > maxValueBytes
+        ? CompletableFuture.completedFuture(states)
+        : loadValues(List.of(key), states, isSelected, Purpose.CLIENT, reservation)
+            .thenCompose(
+                loaded ->
+                    loaded
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(
+                            () -> readForClient(key, maxValueBytes, isSelected, reservation)));
   }
 
-  CompletableFuture<List<KeyState>> readStates(List<PartitionKey> keys, Purpose purpose) {
+  CompletableFuture<List<KeyState>> readStates(
+      List<PartitionKey> keys,
+      UnaryOperator<List<KeyState>> selector,
+      Purpose purpose,
+      Reservation reservation) {
     return index
         .loadStates(keys, getReaders(purpose))
-        .thenCompose(states -> loadValues(keys, states, purpose));
+        .thenCompose(states -> loadSelectedStates(keys, states, selector, purpose, reservation));
   }
 
   /** A value that has moved since its listing needs a lookup, or it would count as expired. */
-  CompletableFuture<List<KeyState>> loadListedValues(int partitionIndex, List<KeyEntry> entries) {
+  CompletableFuture<List<KeyState>> loadListedValues(
+      int partitionIndex,
+      List<KeyEntry> entries,
+      UnaryOperator<List<KeyState>> selector,
+      Reservation reservation) {
     List<PartitionKey> keys = KeyIndex.listPartitionKeys(partitionIndex, entries);
     List<KeyState> states = entries.stream().map(KeyEntry::state).toList();
     return states.stream().anyMatch(index::hasFreedValue)
-        ? readStates(keys, Purpose.REPAIR)
-        : loadValues(keys, states, Purpose.REPAIR);
+        ? readStates(keys, selector, Purpose.REPAIR, reservation)
+        : loadSelectedStates(keys, states, selector, Purpose.REPAIR, reservation);
   }
 
-  CompletableFuture<List<KeyState>> loadValues(
-      List<PartitionKey> keys, List<KeyState> currentStates, Purpose purpose) {
-    var states = new ArrayList<KeyState>(keys.size());
-    var reads = new ArrayList<FrameRead>(keys.size());
-    var diskReads = new ArrayList<FrameRead>();
-    for (int i = 0; i < keys.size(); i++) {
-      states.add(index.markFreedValues(currentStates.get(i)));
-      for (Version version : states.get(i).versions()) {
-        if (version.kind() == Version.Kind.VALUE) {
-          FrameRead read = readCachedBytes(i, keys.get(i).key(), version, purpose);
-          reads.add(read);
-          if (read.missingBytes > 0) {
-            diskReads.add(read);
-          }
+  private CompletableFuture<List<KeyState>> loadSelectedStates(
+      List<PartitionKey> keys,
+      List<KeyState> states,
+      UnaryOperator<List<KeyState>> selector,
+      Purpose purpose,
+      Reservation reservation) {
+    List<KeyState> selected = selector.apply(states.stream().map(this::markExpiredValues).toList());
+    return loadValues(keys, selected, version -> true, purpose, reservation)
+        .thenCompose(
+            loaded ->
+                loaded
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> readStates(keys, selector, purpose, reservation)));
+  }
+
+  KeyState markExpiredValues(KeyState state) {
+    return expiryTime.get().dropExpiredValues(index.markFreedValues(state));
+  }
+
+  /**
+   * Loads the values that {@code isSelected} accepts. The result is empty if one has moved or was
+   * corrupt: the caller must then select again, because the states may have grown.
+   *
+   * @param currentStates those of a prefix of {@code keys}, after {@link #markExpiredValues}
+   */
+  CompletableFuture<Optional<List<KeyState>>> loadValues(
+      List<PartitionKey> keys,
+      List<KeyState> currentStates,
+      Predicate<Version> isSelected,
+      Purpose purpose,
+      Reservation reservation) {
+    var states = new ArrayList<>(currentStates);
+    var reads = new ArrayList<FrameRead>(states.size());
+    long heapBytes = 0;
+    for (int i = 0; i < states.size(); i++) {
+      KeyState state = states.get(i);
+      heapBytes += state.getCostBytes() - state.getValueBytes();
+      for (Version version : state.versions()) {
+        if (version.kind() == Version.Kind.VALUE && isSelected.test(version)) {
+          reads.add(new FrameRead(i, keys.get(i).key(), version));
+          heapBytes += RecordFormat.getValueFrameBytes(keys.get(i).key(), version);
         }
       }
     }
+    // A frame for the hot frame cache stays on the heap beside the copy of its value.
+    boolean retainsFrames = purpose == Purpose.CLIENT && heapBytes <= ValueBudget.MAX_PART_BYTES;
+    reservation.release();
+    if (!reads.isEmpty() && !reservation.tryAddBytes(retainsFrames ? 2 * heapBytes : heapBytes)) {
+      return CompletableFuture.failedFuture(
+          new StoreException("the node has no memory for loading valueBytes=" + heapBytes));
+    }
+    var diskReads = new ArrayList<FrameRead>();
+    for (FrameRead read : reads) {
+      readCachedBytes(read, retainsFrames);
+      if (read.missingBytes > 0) {
+        diskReads.add(read);
+      }
+    }
     if (diskReads.isEmpty()) {
-      return attachValues(keys, states, reads, purpose);
+      return attachValues(keys, states, reads);
     }
     diskReads.sort(Comparator.comparingLong(FrameRead::getAddress));
     int framesPerTask = purpose == Purpose.REPAIR ? REPAIR_FRAMES_PER_TASK : FRAMES_PER_TASK;
@@ -114,8 +195,7 @@ final class ValueReader {
           getValueReaders(purpose)
               .run(() -> FrameRead.readFrames(part, resources.files, resources.format)));
     }
-    return Futures.awaitAll(tasks)
-        .thenCompose(unused -> attachValues(keys, states, reads, purpose));
+    return Futures.awaitAll(tasks).thenCompose(unused -> attachValues(keys, states, reads));
   }
 
   private IoExecutor getReaders(Purpose purpose) {
@@ -135,40 +215,43 @@ final class ValueReader {
   }
 
   /** Copies what the caches hold, and verifies the frame if that is all of it. */
-  private FrameRead readCachedBytes(int keyIndex, Key key, Version version, Purpose purpose) {
-    byte[] frame = purpose == Purpose.CLIENT ? hotFrames.findFrame(version.location()) : null;
-    int missingBytes = 0;
-    if (frame == null) {
-      frame = new byte[RecordFormat.getValueFrameBytes(key, version)];
-      missingBytes = resources.pages.copyCachedBytes(version.location(), frame);
+  private void readCachedBytes(FrameRead read, boolean retainsFrame) {
+    read.retainsFrame = retainsFrame;
+    byte[] hotFrame = retainsFrame ? hotFrames.findFrame(read.getAddress()) : null;
+    if (hotFrame != null) {
+      read.frame = hotFrame;
+    } else {
+      read.frame = new byte[RecordFormat.getValueFrameBytes(read.key, read.version)];
+      read.missingBytes = resources.pages.copyCachedBytes(read.getAddress(), read.frame);
     }
-    var read = new FrameRead(keyIndex, key, version, frame, missingBytes);
-    if (missingBytes == 0) {
+    if (read.missingBytes == 0) {
       read.verifyFrame(resources.format);
     }
-    return read;
   }
 
-  private CompletableFuture<List<KeyState>> attachValues(
-      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads, Purpose purpose) {
+  private CompletableFuture<Optional<List<KeyState>>> attachValues(
+      List<PartitionKey> keys, List<KeyState> states, List<FrameRead> reads) {
     var invalidReads = new ArrayList<FrameRead>();
+    var valuesByLocation = new Long2ObjectOpenHashMap<byte[]>(reads.size());
     for (FrameRead read : reads) {
-      long location = read.version.location();
-      byte[] value = read.value;
-      if (value != null) {
-        if (purpose == Purpose.CLIENT && read.missingBytes > 0) {
-          hotFrames.recordDiskRead(location, read.frame);
-        }
-        KeyState state = states.get(read.keyIndex);
-        states.set(
-            read.keyIndex,
-            state.mapVersions(each -> each.location() == location ? each.withValue(value) : each));
-      } else {
+      if (read.value == null) {
         invalidReads.add(read);
+        continue;
+      }
+      valuesByLocation.put(read.getAddress(), read.value);
+      if (read.retainsFrame && read.missingBytes > 0) {
+        hotFrames.recordDiskRead(read.getAddress(), read.frame);
       }
     }
     if (invalidReads.isEmpty()) {
-      return CompletableFuture.completedFuture(states);
+      states.replaceAll(
+          state ->
+              state.mapVersions(
+                  version -> {
+                    byte[] value = valuesByLocation.get(version.location());
+                    return value == null ? version : version.withValue(value);
+                  }));
+      return CompletableFuture.completedFuture(Optional.of(states));
     }
     List<PartitionKey> retryKeys =
         invalidReads.stream().map(read -> keys.get(read.keyIndex)).toList();
@@ -183,13 +266,6 @@ final class ValueReader {
                 dataLoss.dropVersion(retryKeys.get(i), current, corrupt);
               }
             })
-        .thenCompose(unused -> readStates(retryKeys, purpose))
-        .thenApply(
-            retriedStates -> {
-              for (int i = 0; i < retriedStates.size(); i++) {
-                states.set(invalidReads.get(i).keyIndex, retriedStates.get(i));
-              }
-              return states;
-            });
+        .thenApply(unused -> Optional.empty());
   }
 }

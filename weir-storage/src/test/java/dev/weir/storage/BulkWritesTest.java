@@ -205,7 +205,7 @@ class BulkWritesTest extends StoreTestBase {
                       .anyMatch(fixture.store.index::hasFreedValue));
         });
 
-    assertThat(fixture.loop.call(() -> fixture.store.loadValues(0, listed)))
+    assertThat(fixture.loop.call(() -> fixture.store.loadValues(0, listed, all -> all)))
         .hasSameSizeAs(listed)
         .allMatch(state -> state.getValueBytes() == 1000)
         .allSatisfy(StoreFixture::verifyValues);

@@ -112,7 +112,7 @@ class ExpiryModelTest {
   private void verifyAcknowledgedWrites() {
     acknowledged.values().removeIf(version -> version.expiresAtMs() < nowMs - ROUND_MS);
     List<Key> keys = List.copyOf(acknowledged.keySet());
-    List<KeyState> states = fixture.loop.call(() -> fixture.store.readStates(0, keys));
+    List<KeyState> states = fixture.loop.call(() -> fixture.store.readStates(0, keys, all -> all));
 
     for (int i = 0; i < keys.size(); i++) {
       Version expected = acknowledged.get(keys.get(i));

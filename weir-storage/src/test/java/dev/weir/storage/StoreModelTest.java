@@ -194,7 +194,8 @@ class StoreModelTest {
     fixture.verifySummary(partitionIndex);
 
     List<Key> keys = List.copyOf(expected.keySet());
-    List<KeyState> states = fixture.loop.call(() -> fixture.store.readStates(partitionIndex, keys));
+    List<KeyState> states =
+        fixture.loop.call(() -> fixture.store.readStates(partitionIndex, keys, all -> all));
     assertThat(states).isEqualTo(List.copyOf(expected.values()));
     states.forEach(StoreFixture::verifyValues);
     for (int i = 0; i < keys.size(); i += 50) {

@@ -34,8 +34,12 @@ abstract class StoreTestBase {
 
   /** Occupies every thread of {@code executor} until the result is completed. */
   static CompletableFuture<Void> blockThreads(IoExecutor executor) {
+    return blockThreads(executor, 8);
+  }
+
+  static CompletableFuture<Void> blockThreads(IoExecutor executor, int threadCount) {
     var release = new CompletableFuture<Void>();
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < threadCount; i++) {
       executor.execute(release::join);
     }
     return release;

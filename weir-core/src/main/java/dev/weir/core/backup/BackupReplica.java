@@ -17,6 +17,7 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -126,17 +127,32 @@ public final class BackupReplica {
             sender,
             request,
             metadata.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES,
-            () -> store.readStates(request.partitionIndex(), keys))
-        .thenApply(
-            states -> {
-              List<KeyEntry> entries = new ArrayList<>();
-              for (int i = 0; i < keys.size(); i++) {
-                entries.add(new KeyEntry(keys.get(i), states.get(i)));
-              }
-              // The states may have grown since the scan.
-              return new BackupPage(entries, metadata.lastKey())
-                  .truncate(BackupProtocol.MAX_PAGE_BYTES);
-            });
+            () ->
+                store.readStates(
+                    request.partitionIndex(),
+                    keys,
+                    // The states may have grown since the scan.
+                    states ->
+                        states.subList(
+                            0,
+                            createPage(metadata, states)
+                                .truncate(BackupProtocol.MAX_PAGE_BYTES)
+                                .entries()
+                                .size())))
+        .thenApply(states -> createPage(metadata, states));
+  }
+
+  /** Returns the first keys of {@code listed}, with {@code states}. */
+  private static BackupPage createPage(BackupPage listed, List<KeyState> states) {
+    List<KeyEntry> entries = new ArrayList<>();
+    for (int i = 0; i < states.size(); i++) {
+      entries.add(new KeyEntry(listed.entries().get(i).key(), states.get(i)));
+    }
+    return new BackupPage(
+        entries,
+        states.size() == listed.entries().size()
+            ? listed.lastKey()
+            : entries.get(states.size() - 1).key());
   }
 
   /** The copy must count throughout {@code read}, or the result could lack acknowledged writes. */

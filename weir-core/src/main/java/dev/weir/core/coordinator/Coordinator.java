@@ -81,7 +81,7 @@ public final class Coordinator {
     this.topology = topology;
     dispatcher = new Dispatcher(context, topology, health);
     deltaFactory = new DeltaFactory(context);
-    readBudget = new ReadBudget(context.loop());
+    readBudget = new ReadBudget(context.loop(), context.store().getValueBudget());
     readRepair = new ReadRepair(context, health);
     sequenceReader = new LocalSequenceReader(context);
     sequenceChecker = new SequenceChecker(dispatcher);

@@ -4,12 +4,15 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateSummaries;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.StateSummary;
 import dev.weir.protocol.direct.Vote;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's part of a direct read. Its reply has a vote only if that held throughout. */
@@ -49,7 +52,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     } else {
       service.replica.countRead();
       dispatcher.registerOperation(this);
-      runStep(() -> readStore(maxValueBytes));
+      runStep(() -> readStore(maxValueBytes, version -> true));
     }
   }
 
@@ -64,14 +67,20 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     }
   }
 
-  private void readStore(long maxValueBytes) {
+  private void readStore(long maxValueBytes, Predicate<Version> isSelected) {
     context
         .store()
         .read(
             partitionIndex,
             key,
             maxValueBytes,
+            isSelected,
             state -> runStep(() -> handleState(state, maxValueBytes)));
+  }
+
+  private void readLiveValues() {
+    readStore(
+        Objects.requireNonNull(reservation).getSizeBytes(), context.stamps().getReadTime()::isLive);
   }
 
   private void handleState(@Nullable KeyState state, long maxValueBytes) {
@@ -82,10 +91,19 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
             service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs))
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
+    } else if (reservation != null) {
+      // A coordinator answers for a key that is too large, or has outgrown the reservation.
+      ReadResult result = createResult(state);
+      succeed(
+          result.isLoaded()
+              ? new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result)
+              : UNCOUNTED);
     } else if (state.getCostBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
       reservation =
           service.coordinator.readBudget.reserve(
-              state.getCostBytes(), () -> runStep(() -> readStore(Long.MAX_VALUE)));
+              state.getCostBytes(),
+              () -> runStep(this::readLiveValues),
+              () -> fail(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE));
     } else {
       ReadResult result = state.getCostBytes() > maxValueBytes ? null : createResult(state);
       succeed(new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result));

@@ -58,6 +58,7 @@ final class Dispatcher {
   void start() {
     context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
     context.messenger().register(ReplicaProtocol.READ_REPLY, this::handleReadReply);
+    context.messenger().register(ReplicaProtocol.LIVE_READ_REPLY, this::handleReadReply);
   }
 
   /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */

@@ -17,6 +17,7 @@ final class LocalRead {
   private final Key key;
   private final ResultCallback<ReadResult> callback;
   private ReadBudget.@Nullable Reservation reservation;
+  private Cancellable timeout = () -> {};
   private boolean isFinished;
 
   LocalRead(
@@ -33,54 +34,45 @@ final class LocalRead {
   }
 
   void start(int partitionIndex, long timeoutNanos) {
-    Cancellable timeout = context.loop().schedule(timeoutNanos, () -> finishRead(null));
-    readStore(partitionIndex, ReadBudget.MIN_UNRESERVED_LIMIT_BYTES, timeout);
+    timeout =
+        context
+            .loop()
+            .schedule(
+                timeoutNanos, () -> failRead(ErrorCode.UNAVAILABLE, describeFailure(context)));
+    readStore(partitionIndex);
   }
 
-  private void readStore(int partitionIndex, long maxValueBytes, Cancellable timeout) {
+  private void readStore(int partitionIndex) {
+    long maxValueBytes =
+        reservation == null ? ReadBudget.MIN_UNRESERVED_LIMIT_BYTES : reservation.getSizeBytes();
     try {
-      startStoreRead(partitionIndex, maxValueBytes, timeout);
+      context
+          .store()
+          .read(
+              partitionIndex,
+              key,
+              maxValueBytes,
+              context.stamps().getReadTime()::isLive,
+              state -> handleState(partitionIndex, state));
     } catch (RuntimeException e) {
-      context.loop().reportRequestFailure("local read", e);
-      timeout.cancel();
-      finishRead(null);
+      failWithInternalError(e);
     }
-  }
-
-  private void startStoreRead(int partitionIndex, long maxValueBytes, Cancellable timeout) {
-    context
-        .store()
-        .read(
-            partitionIndex,
-            key,
-            maxValueBytes,
-            state -> {
-              if (state != null && state.getCostBytes() > maxValueBytes && !isFinished) {
-                reservation =
-                    budget.reserve(
-                        state.getCostBytes(),
-                        () -> readStore(partitionIndex, Long.MAX_VALUE, timeout));
-              } else {
-                timeout.cancel();
-                finishRead(state);
-              }
-            });
   }
 
   static String describeFailure(NodeContext context) {
     return "the read from the disk of node " + context.selfId() + " failed or timed out";
   }
 
-  private void finishRead(@Nullable KeyState state) {
+  private void handleState(int partitionIndex, @Nullable KeyState state) {
     if (isFinished) {
       return;
     }
-    isFinished = true;
-    if (reservation != null) {
-      reservation.release();
-    }
     if (state == null) {
-      callback.onFailure(ErrorCode.UNAVAILABLE, describeFailure(context));
+      failRead(ErrorCode.UNAVAILABLE, describeFailure(context));
+      return;
+    }
+    if (reservation == null && state.getCostBytes() > ReadBudget.MIN_UNRESERVED_LIMIT_BYTES) {
+      waitForBudget(partitionIndex, state.getCostBytes());
       return;
     }
     ReadResult result;
@@ -88,10 +80,48 @@ final class LocalRead {
       ReadTime time = context.stamps().getReadTime();
       result = ReadResult.of(clusterId, key, state, /* watermarkMs= */ 0, time, ReadSource.LOCAL);
     } catch (RuntimeException e) {
-      context.loop().reportRequestFailure("local read", e);
-      callback.onFailure(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+      failWithInternalError(e);
       return;
     }
-    callback.onSuccess(result);
+    long maxReadBytes = context.store().getValueBudget().getMaxReadBytes();
+    if (result.isLoaded()) {
+      finishRead();
+      callback.onSuccess(result);
+    } else if (result.getValueBytes() > maxReadBytes) {
+      failRead(ErrorCode.TOOLARGE, result.describeExcess(clusterId, key, state, maxReadBytes));
+    } else {
+      waitForBudget(partitionIndex, result.getValueBytes());
+    }
+  }
+
+  private void waitForBudget(int partitionIndex, long valueBytes) {
+    releaseReservation();
+    reservation =
+        budget.reserve(
+            valueBytes,
+            () -> readStore(partitionIndex),
+            () -> failRead(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE));
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.release();
+    }
+  }
+
+  private void finishRead() {
+    isFinished = true;
+    timeout.cancel();
+    releaseReservation();
+  }
+
+  private void failWithInternalError(RuntimeException cause) {
+    context.loop().reportRequestFailure("local read", cause);
+    failRead(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);
+  }
+
+  private void failRead(ErrorCode code, String message) {
+    finishRead();
+    callback.onFailure(code, message);
   }
 }

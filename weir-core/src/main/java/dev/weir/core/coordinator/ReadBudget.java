@@ -1,5 +1,6 @@
 package dev.weir.core.coordinator;
 
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.Limits;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
  * <p>Thread ownership: the event loop.
  */
 final class ReadBudget {
+  static final String OVERLOAD_MESSAGE = "too many large values are being read; retry later";
   static final long MIN_UNRESERVED_LIMIT_BYTES = 8 << 10;
   private static final long MAX_RESERVED_BYTES = 4 << 20;
 
@@ -22,9 +24,13 @@ final class ReadBudget {
   final class Reservation {
     private final long sizeBytes;
     private final Runnable grantListener;
+    private final Runnable refusalListener;
+    private final ValueBudget.Reservation heap =
+        valueBudget.createReservation(ValueBudget.Use.RESULT);
     private boolean isGranted;
 
-    private Reservation(long sizeBytes, Runnable grantListener) {
+    private Reservation(long sizeBytes, Runnable grantListener, Runnable refusalListener) {
+      this.refusalListener = refusalListener;
       this.sizeBytes = sizeBytes;
       this.grantListener = grantListener;
     }
@@ -41,16 +47,19 @@ final class ReadBudget {
     void release() {
       reservedBytes -= isGranted ? sizeBytes : 0;
       isGranted = false;
+      heap.release();
       waiting.remove(this);
       scheduleGrants();
     }
   }
 
   private final Executor loop;
+  private final ValueBudget valueBudget;
   private final Set<Reservation> waiting = new LinkedHashSet<>();
   private long reservedBytes;
 
-  ReadBudget(Executor loop) {
+  ReadBudget(Executor loop, ValueBudget valueBudget) {
+    this.valueBudget = valueBudget;
     this.loop = loop;
   }
 
@@ -60,10 +69,12 @@ final class ReadBudget {
   }
 
   /**
-   * Reserves {@code valueBytes} and room for growth. {@code grantListener} runs in a later task.
+   * Reserves {@code valueBytes} and room for growth, up to {@link ValueBudget#getMaxReadBytes}. One
+   * listener runs in a later task: {@code refusalListener} if unsent results fill the heap's share.
    */
-  Reservation reserve(long valueBytes, Runnable grantListener) {
-    var reservation = new Reservation(valueBytes + valueBytes / 8, grantListener);
+  Reservation reserve(long valueBytes, Runnable grantListener, Runnable refusalListener) {
+    long sizeBytes = Math.min(valueBytes + valueBytes / 8, valueBudget.getMaxReadBytes());
+    var reservation = new Reservation(sizeBytes, grantListener, refusalListener);
     waiting.add(reservation);
     scheduleGrants();
     return reservation;
@@ -79,6 +90,11 @@ final class ReadBudget {
     while (!waiting.isEmpty() && reservedBytes < MAX_RESERVED_BYTES) {
       Reservation first = waiting.iterator().next();
       waiting.remove(first);
+      // A read holds one copy of the values while it decodes the next.
+      if (!first.heap.tryAddBytes(2 * first.sizeBytes)) {
+        first.refusalListener.run();
+        continue;
+      }
       first.isGranted = true;
       reservedBytes += first.sizeBytes;
       first.grantListener.run();

@@ -17,6 +17,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,9 @@ final class ReadOperation extends Operation<ReadResult> {
   private @Nullable KeyState staleState;
   private ReadBudget.@Nullable Reservation reservation;
   private long maxValueBytes;
+
+  /** Set under a granted reservation. The copies then have no values of their own. */
+  private @Nullable ReadValues values;
 
   /** The largest size that a reply in {@link #countedCopies} or {@link #staleState} omitted. */
   private long omittedBytes;
@@ -124,9 +128,13 @@ final class ReadOperation extends Operation<ReadResult> {
   private void recordReply(Attempt attempt, ReadReply reply) {
     NodeId node = attempt.peer.getId();
     boolean isOwner = isOwner(attempt);
+    if (values != null && reply.omittedBytes() > getMaxReadBytes()) {
+      return; // A replica of protocol version 4 sends a state only with all its values.
+    }
+    KeyState state = values == null ? reply.state() : values.detachValues(reply.state());
     if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
-      countedCopies.add(new ReplicaCopy(node, reply.state(), reply.watermarkMs()));
+      countedCopies.add(new ReplicaCopy(node, state, reply.watermarkMs()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
       isRetryUseful |= isOwner;
@@ -134,10 +142,24 @@ final class ReadOperation extends Operation<ReadResult> {
     // That a fallback lacks the key says nothing about it.
     if (allowsStale
         && reply.status() != ReadStatus.FAILED
-        && (isOwner || !reply.state().isEmpty() || reply.omittedBytes() > 0)) {
+        && (isOwner || !state.isEmpty() || reply.omittedBytes() > 0)) {
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
-      staleState = staleState == null ? reply.state() : staleState.merge(reply.state());
+      staleState = staleState == null ? state : staleState.merge(state);
     }
+    if (values != null) {
+      KeyState counted = ReplicaCopy.mergeCopies(countedCopies);
+      KeyState stale = Objects.requireNonNullElse(staleState, KeyState.EMPTY);
+      values.retainValues(
+          dot -> counted.findVersion(dot) != null || stale.findVersion(dot) != null, maxValueBytes);
+    }
+  }
+
+  private long getMaxReadBytes() {
+    return dispatcher.context.store().getValueBudget().getMaxReadBytes();
+  }
+
+  private KeyState attachValues(KeyState state) {
+    return values == null ? state : values.attachValues(state);
   }
 
   private void advanceRound(long nowNanos) {
@@ -239,7 +261,7 @@ final class ReadOperation extends Operation<ReadResult> {
 
   /** Only a result with an expiring version waits for a starting process to confirm its clock. */
   private void finishWithQuorum(long nowNanos) {
-    KeyState merged = ReplicaCopy.mergeCopies(countedCopies);
+    KeyState merged = attachValues(ReplicaCopy.mergeCopies(countedCopies));
     boolean lacksClock =
         !dispatcher.context.stamps().canDetectExpiry() && merged.hasExpiringVersion();
     boolean isStaleDue = allowsStale && nowNanos - startNanos >= STALE_DELAY_NANOS;
@@ -286,10 +308,7 @@ final class ReadOperation extends Operation<ReadResult> {
   /** Only a read that has enough replies reserves, so that one without a quorum delays no other. */
   private void waitForBudget(long nowNanos) {
     releaseReservation();
-    reservation =
-        resources
-            .budget()
-            .reserve(omittedBytes, () -> startRound(dispatcher.context.loop().getNanos()));
+    reservation = resources.budget().reserve(omittedBytes, this::startReservedRound, this::expire);
     maxValueBytes = reservation.getSizeBytes();
     attempts.clear();
     countedCopies.clear();
@@ -298,7 +317,13 @@ final class ReadOperation extends Operation<ReadResult> {
     roundStartNanos = nowNanos;
   }
 
+  private void startReservedRound() {
+    values = new ReadValues(dispatcher.context.stamps().getReadTime());
+    startRound(dispatcher.context.loop().getNanos());
+  }
+
   private void releaseReservation() {
+    values = null;
     if (reservation != null) {
       reservation.release();
     }
@@ -329,9 +354,9 @@ final class ReadOperation extends Operation<ReadResult> {
   @Override
   void expire() {
     if (reservation != null && !reservation.isGranted()) {
-      fail(ErrorCode.OVERLOADED, "too many large values are being read; retry later");
+      fail(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE);
     } else if (staleState != null && omittedBytes == 0) {
-      succeedWith(staleState, /* watermarkMs= */ 0, ReadSource.STALE);
+      succeedWith(attachValues(staleState), /* watermarkMs= */ 0, ReadSource.STALE);
     } else {
       fail(
           ErrorCode.UNAVAILABLE,
@@ -353,9 +378,31 @@ final class ReadOperation extends Operation<ReadResult> {
   private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {
     ReadTime time = dispatcher.context.stamps().getReadTime();
     try {
-      succeed(ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, source));
+      ReadResult result = ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, source);
+      if (result.isLoaded()) {
+        succeed(result);
+      } else {
+        handleMissingValues(state, result);
+      }
     } catch (RuntimeException e) {
       failWithInternalError("read coordination", e);
+    }
+  }
+
+  /** The key is too large, or it has grown or the read's time has changed since the reservation. */
+  private void handleMissingValues(KeyState state, ReadResult result) {
+    long nowNanos = dispatcher.context.loop().getNanos();
+    long copyBytes = Objects.requireNonNull(values).getMaxCopyBytes();
+    if (result.getValueBytes() > getMaxReadBytes()) {
+      fail(
+          ErrorCode.TOOLARGE,
+          result.describeExcess(view.getClusterId(), key, state, getMaxReadBytes()));
+    } else if (maxValueBytes == getMaxReadBytes() || isOverdue(nowNanos)) {
+      fail(
+          ErrorCode.UNAVAILABLE, "the replicas of this large key differ; retry after their repair");
+    } else {
+      omittedBytes = Math.max(maxValueBytes, Math.max(copyBytes, result.getValueBytes()));
+      waitForBudget(nowNanos);
     }
   }
 
@@ -393,9 +440,20 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private void sendRead(Peer peer, long nowNanos) {
     Attempt attempt = addAttempt(peer);
+    ReadTime time =
+        values != null
+                && dispatcher.context.messenger().getProtocolVersion(peer.getId())
+                    >= ReplicaProtocol.LIVE_READ_PROTOCOL_VERSION
+            ? values.time
+            : null;
     var read =
         new ReplicaProtocol.Read(
-            attempt.requestId, placement.partitionIndex(), key, maxValueBytes, allowsStale);
-    dispatcher.sendAttempt(attempt, ReplicaProtocol.READ, read, key.getBytes().length, nowNanos);
+            attempt.requestId, placement.partitionIndex(), key, maxValueBytes, allowsStale, time);
+    dispatcher.sendAttempt(
+        attempt,
+        time == null ? ReplicaProtocol.READ : ReplicaProtocol.LIVE_READ,
+        read,
+        key.getBytes().length,
+        nowNanos);
   }
 }

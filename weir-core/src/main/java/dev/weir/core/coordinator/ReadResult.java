@@ -5,8 +5,10 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StatePart;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ReadSource;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,9 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
   public static final String UNSETTLED_RESTART_MESSAGE =
       "a writer restarted its sequence before the key had forgotten the higher one; retry when the watermark has passed it, or read with STALE";
 
+  /** No budget counts error messages. */
+  private static final int MAX_ERROR_CONTEXT_BYTES = 3800;
+
   private static final Comparator<Version> NEWEST_FIRST =
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
@@ -34,5 +39,43 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
         ContextToken.encode(clusterId, key, ReadContext.createContext(state, watermarkMs, time)),
         siblings,
         source);
+  }
+
+  public long getValueBytes() {
+    return siblings.stream().mapToLong(Version::valueLength).sum();
+  }
+
+  /** No client gets a result that lacks a value. */
+  boolean isLoaded() {
+    for (int i = 0; i < siblings.size(); i++) {
+      if (siblings.get(i).value() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the error for a result of {@code state} that exceeds {@code maxValueBytes}. Its context
+   * covers the oldest values: as few as make the key readable, or as many as fit the message.
+   */
+  String describeExcess(long clusterId, Key key, KeyState state, long maxValueBytes) {
+    int retainedCount = siblings.size();
+    for (long bytes = getValueBytes(); bytes > maxValueBytes; ) {
+      bytes -= siblings.get(--retainedCount).valueLength();
+    }
+    for (int count = siblings.size() - retainedCount; ; count /= 2) {
+      List<Version> oldest = siblings.subList(siblings.size() - count, siblings.size());
+      byte[] token = ContextToken.encode(clusterId, key, StatePart.coverVersions(state, oldest));
+      if (token.length <= MAX_ERROR_CONTEXT_BYTES || count == 1) {
+        return "the key has %d values with %d bytes, and a read returns at most %d; a delete with this context removes the oldest %d: %s"
+            .formatted(
+                siblings.size(),
+                getValueBytes(),
+                maxValueBytes,
+                count,
+                new String(token, StandardCharsets.US_ASCII));
+      }
+    }
   }
 }

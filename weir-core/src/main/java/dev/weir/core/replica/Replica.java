@@ -2,6 +2,7 @@ package dev.weir.core.replica;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.hint.Handoff;
+import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.Read;
 import dev.weir.core.replica.ReplicaProtocol.ReadReply;
@@ -67,6 +68,7 @@ public final class Replica {
   public void start() {
     context.messenger().register(ReplicaProtocol.WRITE, this::handleWrite);
     context.messenger().register(ReplicaProtocol.READ, this::handleRead);
+    context.messenger().register(ReplicaProtocol.LIVE_READ, this::handleRead);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
     new SequenceCheckService(context, this).start();
   }
@@ -255,7 +257,17 @@ public final class Replica {
             partitionIndex,
             read.key(),
             read.maxValueBytes(),
+            read::selectsValue,
             state -> runReadStep(coordinator, read, () -> finishRead.accept(state)));
+  }
+
+  private static MessageType<ReadReply> selectReplyType(Read read, KeyState state) {
+    if (read.time() != null && !state.isEmpty()) {
+      return ReplicaProtocol.LIVE_READ_REPLY;
+    }
+    return state.getValueBytes() > ReplicaProtocol.MAX_SMALL_READ_REPLY_BYTES
+        ? ReplicaProtocol.LARGE_READ_REPLY
+        : ReplicaProtocol.READ_REPLY;
   }
 
   private void sendReadFailure(NodeId coordinator, Read read, long epoch) {
@@ -271,16 +283,10 @@ public final class Replica {
       long watermarkMs,
       KeyState storedState) {
     long costBytes = storedState.getCostBytes();
-    long omittedBytes = costBytes > read.maxValueBytes() ? costBytes : 0;
+    long omittedBytes = read.time() == null && costBytes > read.maxValueBytes() ? costBytes : 0;
     KeyState state = omittedBytes > 0 ? KeyState.EMPTY : storedState;
     var reply = new ReadReply(read.requestId(), epoch, status, watermarkMs, state, omittedBytes);
-    boolean isLarge = reply.state().getValueBytes() > ReplicaProtocol.MAX_SMALL_READ_REPLY_BYTES;
-    context
-        .messenger()
-        .send(
-            coordinator,
-            isLarge ? ReplicaProtocol.LARGE_READ_REPLY : ReplicaProtocol.READ_REPLY,
-            reply);
+    context.messenger().send(coordinator, selectReplyType(read, state), reply);
     readProgress.recordReply(coordinator);
   }
 

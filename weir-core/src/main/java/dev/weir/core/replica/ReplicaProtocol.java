@@ -11,6 +11,8 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -128,22 +130,37 @@ public final class ReplicaProtocol {
   /**
    * Larger values than {@code maxValueBytes} in total are not sent. A copy that is not caught up is
    * read only if the request {@code allowsStale}.
+   *
+   * @param time null except in {@link #LIVE_READ}
    */
   public record Read(
-      long requestId, int partitionIndex, Key key, long maxValueBytes, boolean allowsStale) {
+      long requestId,
+      int partitionIndex,
+      Key key,
+      long maxValueBytes,
+      boolean allowsStale,
+      @Nullable ReadTime time) {
+    boolean selectsValue(Version version) {
+      return time == null || time.isLive(version);
+    }
+
     private void encode(ByteBuf output) {
       Key.CODEC.encode(key, output.writeLong(requestId).writeShort(partitionIndex));
       Wire.writeVarLong(output, maxValueBytes);
       output.writeBoolean(allowsStale);
+      if (time != null) {
+        ReadTime.CODEC.encode(time, output);
+      }
     }
 
-    private static Read decode(ByteBuf input) {
+    private static Read decode(ByteBuf input, boolean hasTime) {
       return new Read(
           input.readLong(),
           input.readUnsignedShort(),
           Key.CODEC.decode(input),
           Wire.readVarLong(input),
-          input.readBoolean());
+          input.readBoolean(),
+          hasTime ? ReadTime.CODEC.decode(input) : null);
     }
   }
 
@@ -171,20 +188,25 @@ public final class ReplicaProtocol {
       long omittedBytes) {
     private static final ReadStatus[] STATUSES = ReadStatus.values();
 
-    private void encode(ByteBuf output) {
+    private static Codec<ReadReply> createCodec(KeyStateCodec stateCodec) {
+      return Codec.of(
+          (reply, output) -> reply.encode(output, stateCodec), input -> decode(input, stateCodec));
+    }
+
+    private void encode(ByteBuf output, KeyStateCodec stateCodec) {
       output.writeLong(requestId).writeLong(epoch).writeByte(status.ordinal());
       Wire.writeVarLong(output, watermarkMs);
-      KeyStateCodec.WITH_VALUES.encode(state, output);
+      stateCodec.encode(state, output);
       Wire.writeVarLong(output, omittedBytes);
     }
 
-    private static ReadReply decode(ByteBuf input) {
+    private static ReadReply decode(ByteBuf input, KeyStateCodec stateCodec) {
       return new ReadReply(
           input.readLong(),
           input.readLong(),
           Wire.readEnum(input, STATUSES),
           Wire.readVarLong(input),
-          KeyStateCodec.WITH_VALUES.decode(input),
+          stateCodec.decode(input),
           Wire.readVarLong(input));
     }
   }
@@ -197,14 +219,30 @@ public final class ReplicaProtocol {
           2, TrafficClass.FOREGROUND, Codec.of(WriteReply::encode, WriteReply::decode));
 
   public static final MessageType<Read> READ =
-      new MessageType<>(3, TrafficClass.FOREGROUND, Codec.of(Read::encode, Read::decode));
+      new MessageType<>(
+          3, TrafficClass.FOREGROUND, Codec.of(Read::encode, input -> Read.decode(input, false)));
 
   public static final MessageType<ReadReply> READ_REPLY =
-      new MessageType<>(4, TrafficClass.FOREGROUND, Codec.of(ReadReply::encode, ReadReply::decode));
+      new MessageType<>(
+          4, TrafficClass.FOREGROUND, ReadReply.createCodec(KeyStateCodec.WITH_VALUES));
 
   /** {@link #READ_REPLY} on a connection where it cannot fill the send buffer of the writes. */
   static final MessageType<ReadReply> LARGE_READ_REPLY =
       new MessageType<>(READ_REPLY.id(), TrafficClass.RANGE, READ_REPLY.codec());
+
+  public static final int LIVE_READ_PROTOCOL_VERSION = 5;
+
+  /**
+   * Asks for all metadata of a large key, and for the values that are live at the read's time. The
+   * reply has none of those if they exceed the limit, and its {@code omittedBytes} is 0.
+   */
+  public static final MessageType<Read> LIVE_READ =
+      new MessageType<>(
+          13, TrafficClass.FOREGROUND, Codec.of(Read::encode, input -> Read.decode(input, true)));
+
+  public static final MessageType<ReadReply> LIVE_READ_REPLY =
+      new MessageType<>(
+          14, TrafficClass.RANGE, ReadReply.createCodec(KeyStateCodec.WITH_LOADED_VALUES));
 
   /** A full window of such replies takes half of the default send buffer. */
   static final long MAX_SMALL_READ_REPLY_BYTES = 2048;

@@ -1,5 +1,6 @@
 package dev.weir.core.store;
 
+import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 
 /** The present on both clocks. A value is freed only when both have passed its expiry. */
@@ -12,5 +13,12 @@ public record ExpiryTime(long wallMs, long stampMs) {
 
   public boolean hasExpired(Version version) {
     return hasPassed(version.expiresAtMs(), version.getExpiryStampMs());
+  }
+
+  /** Returns {@code state} with kind {@code EXPIRED} for each value that may be freed. */
+  public KeyState dropExpiredValues(KeyState state) {
+    return state.hasExpiringVersion()
+        ? state.mapVersions(version -> hasExpired(version) ? version.toExpired() : version)
+        : state;
   }
 }

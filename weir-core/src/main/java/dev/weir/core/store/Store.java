@@ -4,16 +4,21 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.StatePart;
+import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +69,25 @@ public interface Store {
     }
   }
 
+  /** Every method that loads values reserves them here, and fails if they do not fit. */
+  ValueBudget getValueBudget();
+
   /**
-   * Reads a state with its values, for a client. A version whose bytes were freed is {@code
-   * EXPIRED}. The callback gets {@link KeyState#EMPTY} for an absent key, and null on failure. A
-   * state whose {@link KeyState#getValueBytes} exceeds {@code maxValueBytes} may lack its values.
+   * Reads a state for a client, with the values that {@code isSelected} accepts, or with none if
+   * those exceed {@code maxValueBytes}. A version whose bytes may be freed is {@code EXPIRED}. The
+   * callback gets {@link KeyState#EMPTY} for an absent key, and null on failure.
    */
-  void read(int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback);
+  void read(
+      int partitionIndex,
+      Key key,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Consumer<@Nullable KeyState> callback);
+
+  default void read(
+      int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
+    read(partitionIndex, key, maxValueBytes, version -> true, callback);
+  }
 
   default void read(int partitionIndex, Key key, Consumer<@Nullable KeyState> callback) {
     read(partitionIndex, key, Long.MAX_VALUE, callback);
@@ -82,15 +100,38 @@ public interface Store {
    */
   CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit);
 
-  /** As {@link #read}, in the order of {@code keys}, without delaying client reads. */
-  CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys);
+  /**
+   * Loads values without delaying client reads.
+   *
+   * @param selector gets the current states of {@code keys}, as {@link #read} finds them but
+   *     without values, and returns a prefix of them, whole or in part, for the result. It may run
+   *     again.
+   */
+  CompletableFuture<List<KeyState>> readStates(
+      int partitionIndex, List<Key> keys, UnaryOperator<List<KeyState>> selector);
 
   /**
-   * As {@link #readStates}, for entries that a scan of this store has listed. It may return the
-   * listed states, which need no lookup.
+   * As {@link #readStates}, for entries that a scan of this store has listed. It may use the listed
+   * states, which need no lookup.
    */
-  default CompletableFuture<List<KeyState>> loadValues(int partitionIndex, List<KeyEntry> entries) {
-    return readStates(partitionIndex, entries.stream().map(KeyEntry::key).toList());
+  default CompletableFuture<List<KeyState>> loadValues(
+      int partitionIndex, List<KeyEntry> entries, UnaryOperator<List<KeyState>> selector) {
+    return readStates(partitionIndex, entries.stream().map(KeyEntry::key).toList(), selector);
+  }
+
+  /** Loads the next part of {@code key} for a node that has {@code known}. */
+  default CompletableFuture<StatePart> readPart(int partitionIndex, Key key, KeyState known) {
+    var isLast = new AtomicBoolean();
+    return readStates(
+            partitionIndex,
+            List.of(key),
+            states -> {
+              StatePart part =
+                  StatePart.selectNext(states.get(0), known, ValueBudget.MAX_PART_BYTES);
+              isLast.set(part.isLast());
+              return List.of(part.state());
+            })
+        .thenApply(states -> new StatePart(states.get(0), isLast.get()));
   }
 
   /** As {@link #readStates}, without loading the values. */

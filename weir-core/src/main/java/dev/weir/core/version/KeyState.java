@@ -227,6 +227,30 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return total;
   }
 
+  /** As {@link #getValueBytes()}, for the versions that {@code filter} accepts. */
+  public long getValueBytes(Predicate<Version> filter) {
+    long total = 0;
+    for (int i = 0; i < versions.size(); i++) {
+      total += filter.test(versions.get(i)) ? versions.get(i).valueLength() : 0;
+    }
+    return total;
+  }
+
+  /** Returns whether this state has all its values, and so can be stored. */
+  public boolean isLoaded() {
+    for (Version version : versions) {
+      if (version.kind() == Version.Kind.VALUE && version.value() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns this state without values and locations. */
+  public KeyState toMetadata() {
+    return mapVersions(version -> version.withLocation(0));
+  }
+
   /** Counts the metadata entries beyond those that an ordinary key can have. */
   public int countExcessEntries() {
     return Math.max(0, countMetadataEntries() - Limits.UNMETERED_METADATA_ENTRY_COUNT);

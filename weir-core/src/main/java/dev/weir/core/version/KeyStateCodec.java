@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,10 @@ import java.util.Objects;
 public enum KeyStateCodec implements Codec<KeyState> {
   /** Carries every value, which must be loaded. The last value is the end of the encoding. */
   WITH_VALUES,
+  /**
+   * Carries the values that are loaded. A byte after each value length says whether one follows.
+   */
+  WITH_LOADED_VALUES,
   /** Carries {@link Version#location} in place of each value, for an index. */
   WITH_LOCATIONS,
   /** Carries neither. The result can be compared, but not stored. */
@@ -41,9 +46,17 @@ public enum KeyStateCodec implements Codec<KeyState> {
     output.writeShort(HEADER);
     encodeVector(state.vector(), output);
     Wire.writeVarLong(output, state.versions().size());
+    if (state.versions().size() > 1) {
+      // A large buffer grows in steps of 4 MiB, each of which copies it.
+      output.ensureWritable(Math.toIntExact(state.getValueBytes(this::carriesValue)));
+    }
     for (int i = 0; i < state.versions().size(); i++) {
       encodeVersion(state.vector(), state.versions().get(i), output);
     }
+  }
+
+  private boolean carriesValue(Version version) {
+    return this == WITH_VALUES || (this == WITH_LOADED_VALUES && version.value() != null);
   }
 
   private void encodeVersion(VersionVector vector, Version version, ByteBuf output) {
@@ -65,7 +78,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     output.writeByte(version.kind().ordinal());
     if (version.kind() == Version.Kind.VALUE) {
       Wire.writeVarLong(output, version.valueLength());
-      if (this == WITH_VALUES) {
+      if (this == WITH_LOADED_VALUES) {
+        output.writeBoolean(version.value() != null);
+      }
+      if (carriesValue(version)) {
         output.writeBytes(Objects.requireNonNull(version.value(), "value is not loaded"));
       } else if (this == WITH_LOCATIONS) {
         Wire.writeVarLong(output, version.location());
@@ -127,6 +143,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
       return version.withPayload(value.length, value, 0);
     }
     int valueLength = Wire.readVarInt(input);
+    if (this == WITH_LOADED_VALUES && input.readBoolean()) {
+      return version.withPayload(
+          valueLength, ByteBufUtil.getBytes(input.readSlice(valueLength)), 0);
+    }
     return version.withPayload(
         valueLength, null, this == WITH_LOCATIONS ? Wire.readVarLong(input) : 0);
   }

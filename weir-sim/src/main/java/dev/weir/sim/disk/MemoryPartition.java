@@ -53,7 +53,7 @@ final class MemoryPartition {
     Map<Key, KeyState> remaining = cursor == null ? states : states.tailMap(new Key(cursor), false);
     for (Map.Entry<Key, KeyState> entry : remaining.entrySet()) {
       if (filter.test(entry.getKey(), entry.getValue())) {
-        entries.add(new KeyEntry(entry.getKey(), stripValues(entry.getValue())));
+        entries.add(new KeyEntry(entry.getKey(), entry.getValue().toMetadata()));
       }
       if (isShortPage || entries.size() == limit) {
         return new ScanPage(entries, entry.getKey().getBytes());
@@ -69,13 +69,9 @@ final class MemoryPartition {
           if (range.contains(key)) {
             selected.put(
                 key,
-                limit.isOversized(state) ? stripValues(state) : limit.dropExpiredValues(state));
+                limit.isOversized(state) ? state.toMetadata() : limit.dropExpiredValues(state));
           }
         });
     return limit.cutPage(selected, null);
-  }
-
-  static KeyState stripValues(KeyState state) {
-    return state.mapVersions(version -> version.withLocation(0));
   }
 }

@@ -11,7 +11,9 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,11 @@ public final class MemoryStore implements Store {
   private final LogPosition recoveredPosition;
   private final NavigableMap<Integer, MemoryPartition> partitions = new TreeMap<>();
   private final List<IntConsumer> dataLossListeners = new ArrayList<>();
+
+  /** A tenth of the default heap lets tests reach the limits with little data. */
+  private final ValueBudget valueBudget = new ValueBudget(/* heapBytes= */ 64 << 20);
+
+  private long peakLoadBytes;
   private ExpiryTime expiryTime = ExpiryTime.NONE;
   private long corruptionCount;
   private boolean isMaintenancePaused;
@@ -150,12 +158,25 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public ValueBudget getValueBudget() {
+    return valueBudget;
+  }
+
+  @Override
   public void read(
-      int partitionIndex, Key key, long maxValueBytes, Consumer<@Nullable KeyState> callback) {
-    readKeys(() -> getState(partitionIndex, key))
+      int partitionIndex,
+      Key key,
+      long maxValueBytes,
+      Predicate<Version> isSelected,
+      Consumer<@Nullable KeyState> callback) {
+    readKeys(() -> expiryTime.dropExpiredValues(getState(partitionIndex, key)))
         .thenApply(
             state ->
-                state.getValueBytes() > maxValueBytes ? MemoryPartition.stripValues(state) : state)
+                state.getValueBytes(isSelected) > maxValueBytes
+                    ? state.toMetadata()
+                    : state.mapVersions(
+                        version -> isSelected.test(version) ? version : version.withLocation(0)))
+        .thenApply(state -> checkLoad(List.of(state), ValueBudget.Use.CLIENT_LOAD).get(0))
         .whenComplete((state, failure) -> loop.execute(() -> callback.accept(state)));
   }
 
@@ -165,7 +186,34 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public CompletableFuture<List<KeyState>> readStates(int partitionIndex, List<Key> keys) {
+  public CompletableFuture<List<KeyState>> readStates(
+      int partitionIndex, List<Key> keys, UnaryOperator<List<KeyState>> selector) {
+    return readStoredStates(partitionIndex, keys)
+        .thenApply(states -> states.stream().map(expiryTime::dropExpiredValues).toList())
+        .thenApply(states -> checkLoad(selector.apply(states), ValueBudget.Use.BACKGROUND_LOAD));
+  }
+
+  /** Refuses a load that alone exceeds the budget. */
+  private List<KeyState> checkLoad(List<KeyState> states, ValueBudget.Use use) {
+    long valueBytes =
+        states.stream()
+            .mapToLong(state -> state.getValueBytes(version -> version.value() != null))
+            .sum();
+    peakLoadBytes = Math.max(peakLoadBytes, valueBytes);
+    ValueBudget.Reservation reservation = valueBudget.createReservation(use);
+    if (!reservation.tryAddBytes(valueBytes)) {
+      throw new StoreException("the node has no memory for loading valueBytes=" + valueBytes);
+    }
+    reservation.release();
+    return states;
+  }
+
+  /** Returns the most value bytes that one read or one step of background work has asked for. */
+  public long getPeakLoadBytes() {
+    return peakLoadBytes;
+  }
+
+  private CompletableFuture<List<KeyState>> readStoredStates(int partitionIndex, List<Key> keys) {
     return readKeys(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
   }
 
@@ -183,8 +231,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
-    return readStates(partitionIndex, keys)
-        .thenApply(states -> states.stream().map(MemoryPartition::stripValues).toList());
+    return readStoredStates(partitionIndex, keys)
+        .thenApply(states -> states.stream().map(KeyState::toMetadata).toList());
   }
 
   @Override

@@ -65,6 +65,7 @@ class FrameFuzzTest {
     runOutage(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
+    runLargeKey(RepairFixture.configureThreeNodes().build());
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
@@ -95,6 +96,25 @@ class FrameFuzzTest {
           .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
     }
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  private void runLargeKey(SimulatedCluster threeNodes) {
+    threeNodes.getHost(2).crash();
+    SimulatedHost first = threeNodes.getHost(0);
+    threeNodes.writeValue(first, "large", "live");
+    // Expired values keep the recorded replies small.
+    for (int i = 0; i < 3; i++) {
+      var write = new WriteRequest(Key.of("large"), new byte[1 << 20], null, 0, null, 1);
+      threeNodes.waitForResponse(threeNodes.submitWrite(first, write)).getResult();
+    }
+    first.getStore().pauseCollection();
+    threeNodes.getHost(1).getStore().pauseCollection();
+    threeNodes.runFor(Duration.ofMillis(1500));
+    threeNodes.getNetwork().setFrameListener(this::recordFrame);
+    threeNodes.readValues(first, "large");
+    threeNodes.runFor(Duration.ofSeconds(5));
+    threeNodes.getHost(2).start();
+    threeNodes.runFor(Duration.ofSeconds(10));
   }
 
   /** Causes hints, probes, catch-up and a lookup of keys that are overwritten during it. */

@@ -4,6 +4,7 @@ import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
+import dev.weir.core.repair.sync.SyncProtocol.PartRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -12,8 +13,10 @@ import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.StatePart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +182,11 @@ final class EntryFetcher {
   /** Returns the number of leading entries that the source sent. */
   private CompletableFuture<Integer> fetchBatch(Target target, List<KeyEntry> batch) {
     checkStoreAccepts();
+    if (batch.get(0).state().getValueBytes() > ValueBudget.MAX_PART_BYTES
+        && context.node().messenger().getProtocolVersion(target.source().getSourceId())
+            >= StatePart.MIN_PROTOCOL_VERSION) {
+      return fetchInParts(target, batch.get(0));
+    }
     long costBytes = computeCost(batch);
     var request =
         new KeysRequest(target.partitionIndex(), target.workClass(), costBytes, listKeys(batch));
@@ -190,7 +198,7 @@ final class EntryFetcher {
             costBytes,
             states -> {
               int stateCount = states.size();
-              target.source().checkStateCount(stateCount, 1, batch.size());
+              target.source().checkStateCount(stateCount, 0, batch.size());
               List<KeyEntry> deltas = new ArrayList<>();
               for (int i = 0; i < stateCount; i++) {
                 if (!states.get(i).isEmpty()) {
@@ -198,6 +206,56 @@ final class EntryFetcher {
                 }
               }
               return applyEntries(target, deltas).thenApply(result -> stateCount);
+            })
+        .thenCompose(
+            count ->
+                count > 0
+                    ? CompletableFuture.completedFuture(count)
+                    : fetchInParts(target, batch.get(0)));
+  }
+
+  /** Fetches only those values of one key that this node lacks. Returns 1, the entry count. */
+  private CompletableFuture<Integer> fetchInParts(Target target, KeyEntry entry) {
+    // The store may collect a part, which must not be requested again.
+    var received =
+        new Object() {
+          KeyState state = KeyState.EMPTY;
+        };
+    return Futures.repeatUntilDone(
+            context.loop(),
+            () ->
+                readLocalStates(target, List.of(entry))
+                    .thenCompose(
+                        local ->
+                            fetchPart(
+                                target,
+                                new KeyEntry(entry.key(), local.get(0).merge(received.state))))
+                    .thenApply(
+                        part -> {
+                          received.state = received.state.merge(part.state());
+                          return part.isLast();
+                        }))
+        .thenApply(unused -> 1);
+  }
+
+  /** Returns the metadata of the next part, once it is durable. */
+  private CompletableFuture<StatePart> fetchPart(Target target, KeyEntry known) {
+    checkStoreAccepts();
+    return target
+        .source()
+        .callInWindow(
+            SyncProtocol.FETCH_PART,
+            new PartRequest(target.partitionIndex(), target.workClass(), known),
+            ValueBudget.MAX_PART_BYTES,
+            part -> {
+              var metadata = new StatePart(part.state().toMetadata(), part.isLast());
+              metadata.checkProgress(known.state());
+              return applyEntries(
+                      target,
+                      part.state().isEmpty()
+                          ? List.of()
+                          : List.of(new KeyEntry(known.key(), part.state())))
+                  .thenApply(durable -> metadata);
             });
   }
 
@@ -217,6 +275,7 @@ final class EntryFetcher {
     }
     long oldestMs = findOldestTimeMs(deltas);
     long costBytes = computeCost(deltas);
+    int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
     unstoredBytes += costBytes;
     // The values have arrived, so the rate limit delays the next request and not their storage.
     CompletableFuture<Void> durable = storeDeltas(target, deltas);
@@ -224,7 +283,7 @@ final class EntryFetcher {
         .scheduler()
         .submit(target.workClass(), costBytes, () -> durable)
         .whenComplete((result, failure) -> unstoredBytes -= costBytes)
-        .thenRun(() -> recordRepair(target.partitionIndex(), deltas.size(), oldestMs));
+        .thenRun(() -> recordRepair(target.partitionIndex(), keyCount, oldestMs));
   }
 
   /** The source may fail before the third replica has fetched a write from below the watermark. */

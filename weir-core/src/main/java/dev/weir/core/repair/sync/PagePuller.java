@@ -113,7 +113,7 @@ final class PagePuller {
     void compareEntry(KeyEntry entry, KeyState local) {
       observer.accept(entry, local);
       if (fetcher.isMissing(target, entry, local)) {
-        (SyncProtocol.isLoaded(entry.state()) ? loaded : unloaded).add(entry);
+        (entry.state().isLoaded() ? loaded : unloaded).add(entry);
       } else {
         oldestPresentMs =
             Math.min(oldestPresentMs, SyncProtocol.getLatestTimestampMs(entry.state()));

@@ -12,6 +12,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.StatePart;
 import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -80,6 +81,9 @@ final class SyncProtocol {
   /** {@code costBytes} is the expected size of the states. */
   record KeysRequest(int partitionIndex, WorkClass workClass, long costBytes, List<Key> keys) {}
 
+  /** Asks for the next part of a key. {@code known} is the metadata of what the puller has. */
+  record PartRequest(int partitionIndex, WorkClass workClass, KeyEntry known) {}
+
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
 
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
@@ -112,7 +116,7 @@ final class SyncProtocol {
       Codec.listOf(
           Codec.of(
               (entry, output) -> {
-                boolean isLoaded = isLoaded(entry.state());
+                boolean isLoaded = entry.state().isLoaded();
                 getEntryCodec(isLoaded).encode(entry, output.writeBoolean(isLoaded));
               },
               input -> getEntryCodec(input.readBoolean()).decode(input)));
@@ -209,25 +213,35 @@ final class SyncProtocol {
               },
               input -> new LookupResponse(STATE.decode(input), METADATA.decode(input))));
 
-  /** Answers with the states of a prefix of the keys: at least one, and at most the cost. */
+  /**
+   * Answers with the states of a prefix of the keys: at most the cost, or else the first state. The
+   * prefix is empty if that state needs {@link #FETCH_PART}.
+   */
   static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
       createMethod(54, "repair.fetch", KEYS_REQUEST, VALUES);
+
+  static final RpcMethod<PartRequest, StatePart> FETCH_PART =
+      createMethod(
+          55,
+          "repair.fetch_part",
+          Codec.of(
+              (request, output) -> {
+                Wire.writeVarLong(output, request.partitionIndex());
+                KeyEntry.METADATA_CODEC.encode(
+                    request.known(), output.writeByte(request.workClass().ordinal()));
+              },
+              input ->
+                  new PartRequest(
+                      Wire.readVarInt(input),
+                      Wire.readEnum(input, WORK_CLASSES),
+                      KeyEntry.METADATA_CODEC.decode(input))),
+          StatePart.CODEC);
 
   private SyncProtocol() {}
 
   /** Returns the scheduler's and the window's cost of moving one key's state. */
   static long computeTransferCost(Key key, KeyState state) {
     return METADATA_COST_BYTES + key.getBytes().length + state.getCostBytes();
-  }
-
-  /** Returns whether {@code state} has all its values, and so can be stored. */
-  static boolean isLoaded(KeyState state) {
-    for (Version version : state.versions()) {
-      if (version.kind() == Version.Kind.VALUE && version.value() == null) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns 0 for a state without versions. */

@@ -9,6 +9,7 @@ import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
+import dev.weir.core.repair.sync.SyncProtocol.PartRequest;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
@@ -18,15 +19,18 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.StatePart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +85,13 @@ public final class SyncSource {
         (sender, request) ->
             orphanCheck
                 .checkPartition(request.partitionIndex(), sender)
-                .thenCompose(checked -> fetchKeys(request)));
+                .thenCompose(checked -> fetchKeys(sender, request)));
+    rpc.registerQuery(
+        SyncProtocol.FETCH_PART,
+        (sender, request) ->
+            orphanCheck
+                .checkPartition(request.partitionIndex(), sender)
+                .thenCompose(checked -> fetchPart(request)));
   }
 
   private CompletableFuture<Description> describeTree(NodeId sender, DescribeRequest request) {
@@ -160,20 +170,20 @@ public final class SyncSource {
     return submitStep(
             request.workClass(),
             costBytes,
-            () -> store.loadValues(request.partitionIndex(), selected))
+            () ->
+                store.loadValues(
+                    request.partitionIndex(),
+                    selected,
+                    states ->
+                        selectPrefix(
+                            EntryFetcher.listKeys(selected), states, request.valueCostBytes())))
         .thenApply(
             states -> {
               for (int i = 0; i < states.size(); i++) {
-                KeyEntry listed = selected.get(i);
-                KeyState state = states.get(i);
-                // A state that has grown since its listing could exceed the puller's window.
-                if (state.getCostBytes() > listed.state().getCostBytes()) {
-                  entries.add(listed);
-                } else {
-                  entries.add(new KeyEntry(listed.key(), state));
-                  context.counters().bytesSent += state.getValueBytes();
-                }
+                entries.add(new KeyEntry(selected.get(i).key(), states.get(i)));
+                context.counters().bytesSent += states.get(i).getValueBytes();
               }
+              entries.addAll(selected.subList(states.size(), selected.size()));
               return new ScanPage(entries, page.nextCursor());
             });
   }
@@ -208,25 +218,51 @@ public final class SyncSource {
   }
 
   /** Serves any partition, because a holder of hints is a source too. */
-  private CompletableFuture<List<KeyState>> fetchKeys(KeysRequest request) {
+  private CompletableFuture<List<KeyState>> fetchKeys(NodeId sender, KeysRequest request) {
+    boolean acceptsParts =
+        context.node().messenger().getProtocolVersion(sender) >= StatePart.MIN_PROTOCOL_VERSION;
+    UnaryOperator<List<KeyState>> selector =
+        states -> {
+          List<KeyState> prefix = selectPrefix(request.keys(), states, request.costBytes());
+          return prefix.isEmpty()
+                  && (!acceptsParts || states.get(0).getValueBytes() <= ValueBudget.MAX_PART_BYTES)
+              ? states.subList(0, 1)
+              : prefix;
+        };
     return submitStep(
             request.workClass(),
             request.costBytes(),
-            () -> store.readStates(request.partitionIndex(), request.keys()))
+            () -> store.readStates(request.partitionIndex(), request.keys(), selector))
         .thenApply(
             states -> {
-              // The states may have grown since the puller saw their metadata.
-              long costBytes = 0;
-              int count = 0;
-              for (KeyState state : states) {
-                costBytes += SyncProtocol.computeTransferCost(request.keys().get(count), state);
-                if (count > 0 && costBytes > request.costBytes()) {
-                  break;
-                }
-                context.counters().bytesSent += state.getValueBytes();
-                count++;
-              }
-              return states.subList(0, count);
+              states.forEach(state -> context.counters().bytesSent += state.getValueBytes());
+              return states;
+            });
+  }
+
+  /** Returns the states that fit {@code maxCostBytes}. They may have grown since their listing. */
+  private static List<KeyState> selectPrefix(
+      List<Key> keys, List<KeyState> states, long maxCostBytes) {
+    long remainingBytes = Math.min(maxCostBytes, ValueBudget.MAX_PART_BYTES);
+    for (int i = 0; i < states.size(); i++) {
+      remainingBytes -= SyncProtocol.computeTransferCost(keys.get(i), states.get(i));
+      if (remainingBytes < 0) {
+        return states.subList(0, i);
+      }
+    }
+    return states;
+  }
+
+  private CompletableFuture<StatePart> fetchPart(PartRequest request) {
+    KeyEntry known = request.known();
+    return submitStep(
+            request.workClass(),
+            ValueBudget.MAX_PART_BYTES,
+            () -> store.readPart(request.partitionIndex(), known.key(), known.state()))
+        .thenApply(
+            part -> {
+              context.counters().bytesSent += part.state().getValueBytes();
+              return part;
             });
   }
 

@@ -1,0 +1,163 @@
+package dev.weir.sim.repair;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.ReadResult;
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A simulated node returns 8 MiB of one key at most. */
+class LargeKeyTest {
+  private static final String KEY = "album";
+  private static final int VALUE_BYTES = 1 << 20;
+  private static final int FETCH_PART_ID = 55;
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost coordinator = cluster.getFallbacks(KEY).get(0);
+
+  private void writeValues(int first, int end, long ttlSeconds) {
+    for (int index = first; index < end; index++) {
+      byte[] value = new byte[VALUE_BYTES];
+      Arrays.fill(value, (byte) index);
+      var request =
+          new WriteRequest(Key.of(KEY), value, new byte[] {(byte) index}, 1, null, ttlSeconds);
+      cluster.waitForResponse(cluster.submitWrite(coordinator, request)).getResult();
+      cluster.runFor(Duration.ofMillis(2));
+    }
+  }
+
+  private Response<ReadResult> readKey() {
+    return cluster.waitForResponse(cluster.submitRead(coordinator, KEY, false));
+  }
+
+  private List<Integer> readValueIndexes() {
+    return readKey().getResult().siblings().stream()
+        .map(sibling -> (int) sibling.value()[VALUE_BYTES - 1])
+        .toList();
+  }
+
+  private KeyState getState(SimulatedHost host) {
+    return host.getStore().getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+  }
+
+  private void assertLoadsFitOnePart() {
+    assertThat(cluster.getHosts())
+        .allSatisfy(
+            host ->
+                assertThat(host.getStore().getPeakLoadBytes())
+                    .isLessThanOrEqualTo(ValueBudget.MAX_PART_BYTES));
+  }
+
+  @AfterEach
+  void assertNoReservationRemains() {
+    assertThat(coordinator.getStore().getValueBudget().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void handsOffAndRefillsKeyThatNoNodeCanLoad() {
+    writeValues(0, 7, 0);
+    replicas.forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+    writeValues(7, 14, 0);
+    replicas.forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+    replicas.get(2).replaceDisk(new DiskImage());
+    replicas.get(2).start();
+    cluster.waitUntilConverged();
+    assertThat(getState(replicas.get(2)).getValueBytes()).isEqualTo(14L * VALUE_BYTES);
+    assertLoadsFitOnePart();
+  }
+
+  @Test
+  void resumesInterruptedTransferWithoutRepeatingValues() {
+    SimulatedHost puller = replicas.get(2);
+    writeValues(0, 14, 0);
+    puller.replaceDisk(new DiskImage());
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) -> id != FETCH_PART_ID || getState(puller).versions().size() < 10);
+    puller.start();
+    cluster.runUntil(() -> getState(puller).versions().size() == 10, Duration.ofSeconds(60));
+    cluster.runFor(Duration.ofSeconds(1));
+    puller.crash();
+    cluster.getNetwork().heal();
+    puller.start();
+    cluster.waitUntilConverged();
+    assertThat(getState(puller).versions()).hasSize(14);
+    assertThat(RepairFixture.getStatus(puller).bytesReceived())
+        .isLessThanOrEqualTo(8L * VALUE_BYTES);
+  }
+
+  @Test
+  void refusesOversizedKeyWithContextThatMakesItReadable() {
+    writeValues(0, 14, 0);
+    Response<ReadResult> refusal = readKey();
+    assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.TOOLARGE);
+    String message = refusal.getErrorMessage();
+    assertThat(message).contains("14 values", "the oldest 6: ");
+    byte[] context = message.substring(message.lastIndexOf(' ') + 1).getBytes(US_ASCII);
+    var delete = new WriteRequest(Key.of(KEY), null, null, 0, context, 0);
+    cluster.waitForResponse(cluster.submitWrite(coordinator, delete)).getResult();
+    assertThat(readValueIndexes()).containsExactly(13, 12, 11, 10, 9, 8, 7, 6);
+  }
+
+  @Test
+  void readLoadsNoValueThatItHides() {
+    writeValues(0, 1, 0);
+    writeValues(1, 14, 1);
+    cluster.runFor(Duration.ofMillis(1200));
+    assertThat(getState(replicas.get(0)).getValueBytes()).isEqualTo(14L * VALUE_BYTES);
+    assertThat(readValueIndexes()).containsExactly(0);
+    assertLoadsFitOnePart();
+  }
+
+  @Test
+  void readsCopiesWhoseUnionExceedsTheFirstReservation() {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != FETCH_PART_ID
+                    && id != FETCH_PART_ID - 1
+                    && (id != 1 || !to.equals(replicas.get(0).getId())));
+    writeValues(0, 3, 0);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != FETCH_PART_ID
+                    && id != FETCH_PART_ID - 1
+                    && (id != 1 || !to.equals(replicas.get(1).getId())));
+    replicas.get(2).crash();
+    cluster.runFor(Duration.ofSeconds(20));
+    writeValues(3, 6, 0);
+    assertThat(getState(replicas.get(0)).versions()).hasSize(3);
+    assertThat(getState(replicas.get(1)).versions()).hasSize(3);
+    assertThat(readValueIndexes()).containsExactly(5, 4, 3, 2, 1, 0);
+  }
+
+  @Test
+  void refusesLargeReadWhileUnsentResultsFillTheBudget() {
+    writeValues(0, 2, 0);
+    var unsent = coordinator.getStore().getValueBudget().createReservation(ValueBudget.Use.RESULT);
+    assertThat(unsent.tryAddBytes(16L * VALUE_BYTES)).isTrue();
+    assertThat(readKey().getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    unsent.release();
+    assertThat(readValueIndexes()).containsExactly(1, 0);
+  }
+}
