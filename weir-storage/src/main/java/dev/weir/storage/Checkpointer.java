@@ -115,7 +115,7 @@ final class Checkpointer {
     } else if (backlog >= 1
         || isWorthReclaiming(
             log.getAppendedBytes() - snapshotLogBytes + index.cache.getDirtyRowBytes())) {
-      startCheckpoint();
+      startIfRoomIsReleased();
     }
   }
 
@@ -126,6 +126,12 @@ final class Checkpointer {
             listFreeSegments(clientWrites.getReplayStart()).stream()
                 .mapToLong(Segment::fileBytes)
                 .sum())) {
+      startIfRoomIsReleased();
+    }
+  }
+
+  private void startIfRoomIsReleased() {
+    if (!diskSpace.isCheckpointRoomUnreleased()) {
       startCheckpoint();
     }
   }
@@ -139,7 +145,7 @@ final class Checkpointer {
         System.nanoTime() - snapshotNanos >= intervalNanos
             || (diskSpace.isLow() && !listFreeSegments(clientWrites.getReplayStart()).isEmpty());
     if (running == null && isDue && hasChanges()) {
-      startCheckpoint();
+      startIfRoomIsReleased();
     }
     startIfLarge();
   }

@@ -179,6 +179,12 @@ final class DiskSpace {
     chargedSinceRefreshBytes += byteCount;
   }
 
+  /** A checkpoint would then take the trial release, and so look like a competing process. */
+  boolean isCheckpointRoomUnreleased() {
+    return measurement.reserveBytes() > 0
+        && measurement.freeBytes() < index.estimateCheckpointBytes();
+  }
+
   boolean isLow() {
     return !hasQuota(SpaceUse.BACKGROUND_VALUE);
   }

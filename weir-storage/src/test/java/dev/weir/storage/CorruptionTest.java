@@ -1,5 +1,7 @@
 package dev.weir.storage;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+
 import static dev.weir.storage.StoreFixture.getKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -385,5 +387,17 @@ class CorruptionTest extends StoreTestBase {
 
     emptyCaches();
     fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
+  }
+
+  @Test
+  @ExpectedToFail("ST-18: a replay drops the rest of a commit after a corrupt frame")
+  void replaysIntactWritesAfterCorruptValueOfTheSameCommit() throws IOException {
+    fixture.writeKeysInBursts(0, 10, 10, StoreTestBase::createFirstPut);
+    fixture.writeKeys(10, 11, StoreTestBase::createFirstPut);
+    corruptValue(4);
+
+    fixture.restart();
+
+    fixture.verifyKeys(0, 11, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
   }
 }
