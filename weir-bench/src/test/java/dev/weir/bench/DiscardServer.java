@@ -69,8 +69,8 @@ final class DiscardServer implements AutoCloseable {
     RequestDecoder decoder = new RequestDecoder();
     ByteBuf input = Unpooled.directBuffer(BUFFER_BYTES);
     ByteBuf output = Unpooled.directBuffer(BUFFER_BYTES);
-    // The first command is KV.UNORDERED, whose own reply has no header.
-    long commandIndex = -1;
+    // The replies of the handshake, to CLUSTER INFO and KV.UNORDERED, have no header.
+    long commandIndex = -2;
     try (connection) {
       connection.socket().setTcpNoDelay(true);
       while (input.clear().writeBytes(connection, BUFFER_BYTES) >= 0) {

@@ -13,4 +13,5 @@ record ClientConfig(
     int maxPendingRequestCount,
     long maxPendingBytes,
     boolean directRequests,
-    OverdueListener overdueListener) {}
+    OverdueListener overdueListener,
+    ClusterIdentity cluster) {}

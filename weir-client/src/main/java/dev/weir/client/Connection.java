@@ -59,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final WriteBatcher batcher;
   private final long openNanos;
   private long handshakeStartNanos;
-  private int handshakeReplyCount = 1;
+  private int handshakeReplyCount = 2;
   private boolean pingPending;
   private boolean closed;
 
@@ -255,6 +255,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       authCommand.encode(output);
       handshakeReplyCount++;
     }
+    ClusterIdentity.QUERY.encode(output);
     UNORDERED.encode(output);
     context.writeAndFlush(output, context.voidPromise());
   }
@@ -282,7 +283,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleHandshakeReply(Reply reply, long nowNanos) {
-    if (reply instanceof Reply.SimpleError error) {
+    String refusal =
+        reply instanceof Reply.BulkString
+            ? dispatcher.config.cluster().findRefusal(ClusterIdentity.QUERY.parseReply(reply))
+            : null;
+    if (refusal != null) {
+      close(refusal);
+    } else if (reply instanceof Reply.SimpleError error) {
       WeirException failure = WeirException.fromReply(error);
       close(
           failure.getCode() == ErrorCode.NOAUTH ? ErrorCode.NOAUTH : ErrorCode.UNAVAILABLE,

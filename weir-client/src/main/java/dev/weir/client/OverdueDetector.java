@@ -2,9 +2,12 @@ package dev.weir.client;
 
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reports one connection's overdue requests to the {@link OverdueListener}. Event loop only. */
 final class OverdueDetector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OverdueDetector.class);
   private static final long REPLY_LIMIT_NANOS = OverdueListener.REPLY_LIMIT.toNanos();
 
   /**
@@ -40,8 +43,17 @@ final class OverdueDetector {
     while (isOlderThan(nextReportedIndex, REPLY_LIMIT_NANOS, nowNanos)) {
       long index = nextReportedIndex++;
       if (inFlight.get(index) != null) {
-        listener.onOverdueRequest(address, index >= firstResponsiveIndex);
+        notifyListener(index >= firstResponsiveIndex);
       }
+    }
+  }
+
+  /** The application's exception must not cancel the timer that enforces every timeout. */
+  private void notifyListener(boolean isResponsive) {
+    try {
+      listener.onOverdueRequest(address, isResponsive);
+    } catch (Throwable failure) {
+      LOGGER.warn("overdueListener failed for node={}", address, failure);
     }
   }
 

@@ -152,7 +152,8 @@ public final class WeirClientBuilder {
             maxPendingRequestCount,
             maxPendingBytes,
             directRequests,
-            overdueListener));
+            overdueListener,
+            new ClusterIdentity()));
   }
 
   private static InetSocketAddress parseSeed(String seed) {

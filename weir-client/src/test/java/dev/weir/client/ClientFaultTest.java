@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
@@ -208,5 +210,33 @@ class ClientFaultTest extends ClientTestBase {
           client.put(key, VALUE, WriteOptions.NONE).join();
           return !cluster.nodes.get(2).commands.isEmpty();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cluster_state:ok\r\nweir_cluster_id:0b\r\n", "cluster_state:fail\r\n"})
+  void sendsNothingToAForeignNodeAtAReusedAddress(String clusterInfo) {
+    connectClient();
+    firstNode.kill();
+    firstNode.clusterInfo = clusterInfo;
+    firstNode.restart();
+
+    waitUntil(
+        () ->
+            client
+                .getLocal(firstNode.address, key)
+                .handle(
+                    (result, failure) ->
+                        failure == null || failure.getMessage().contains("cluster"))
+                .join());
+
+    assertAcknowledged(putMany(10, WRITER));
+    assertThat(firstNode.commands).isEmpty();
+  }
+
+  @Test
+  void usesNodesOfAReleaseWithoutClusterId() {
+    firstNode.clusterInfo = "cluster_state:ok\r\n";
+    connectClient();
+    assertThat(client.getLocal(firstNode.address, key).join().source()).isEqualTo(ReadSource.LOCAL);
   }
 }

@@ -42,6 +42,8 @@ final class MockNode {
 
   volatile boolean recording = true;
 
+  volatile String clusterInfo = "cluster_state:ok\r\nweir_cluster_id:0a\r\n";
+
   /** Data commands that match are never answered. PING still is. */
   volatile Predicate<byte[][]> dropFilter = arguments -> false;
 
@@ -149,6 +151,10 @@ final class MockNode {
         authenticated |=
             name.equals("AUTH") && new String(arguments[1], UTF_8).equals(cluster.password);
         unordered = authenticated && name.equals("KV.UNORDERED");
+        if (authenticated && name.equals("CLUSTER")) {
+          RespWriter.writeBulkString(output, clusterInfo);
+          return;
+        }
         output.writeCharSequence(
             authenticated ? OK : "-NOAUTH wrong or missing password\r\n", UTF_8);
         return;

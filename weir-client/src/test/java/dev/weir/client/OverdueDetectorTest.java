@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class OverdueDetectorTest {
@@ -62,5 +63,21 @@ class OverdueDetectorTest {
       }
       detector.runTick(nowNanos);
     }
+  }
+
+  @Test
+  void continuesAfterExceptionOfListener() {
+    var table = new InFlightTable();
+    var callCount = new AtomicInteger();
+    OverdueListener listener =
+        (node, isResponsive) -> {
+          throw new IllegalStateException("call " + callCount.incrementAndGet());
+        };
+    table.add(new ClockPoller(0), 0);
+    table.add(new ClockPoller(0), 0);
+
+    new OverdueDetector(null, table, listener).runTick(2 * OverdueListener.REPLY_LIMIT.toNanos());
+
+    assertThat(callCount).hasValue(2);
   }
 }

@@ -134,6 +134,23 @@ class DirectRequestTest {
   }
 
   @Test
+  void replacedFallbackThatHasNotLearnedOfItsSuccessorIsNoCopy() {
+    SimulatedHost replaced = cluster.getFallbacks(KEY).get(0);
+    cluster.isolateHost(replaced);
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.startClone(replaced, new DiskImage());
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.callNode(
+        first, node -> node.getOperations().replaceNode(replaced.getId(), replaced.getId(), false));
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(first.getView().hasAddressConflict(replaced.getDescriptor())).isTrue();
+    assertThat(replaced.getView().hasAddressConflict(replaced.getDescriptor())).isFalse();
+    pollClocks();
+
+    assertNoResult(writeSequence(List.of(first), replaced, 1));
+  }
+
+  @Test
   void bannedFallbackThatHasNotLearnedOfItsBanIsNoCopy() {
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
     cluster.isolateHost(fallback);

@@ -1,7 +1,5 @@
 package dev.weir.storage;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-
 import static dev.weir.storage.StoreFixture.getKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}

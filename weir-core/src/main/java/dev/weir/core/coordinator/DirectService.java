@@ -49,7 +49,7 @@ public final class DirectService {
     this.coordinator = coordinator;
     this.replica = replica;
     context = coordinator.dispatcher.context;
-    selfHash = VoteIssuer.hashNode(context.selfId());
+    selfHash = VoteIssuer.hashNode(context.self());
     votes = new VoteIssuer(context.selfId(), coordinator.dispatcher.topology, replica);
     int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);

@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import dev.weir.core.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.VoteIssuer;
+import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.Dot;
@@ -91,7 +92,11 @@ final class DirectWrite extends Operation<Long> {
   /** Returns whether {@code owner} gets the write, from the client or from this node. */
   private boolean tryReachOwner(
       NodeId owner, KeyState delta, long[] recipientHashes, long nowNanos) {
-    long ownerHash = VoteIssuer.hashNode(owner);
+    Member member = view.getMember(owner);
+    if (member == null) {
+      return false;
+    }
+    long ownerHash = VoteIssuer.hashNode(member.descriptor());
     for (long hash : recipientHashes) {
       if (hash == ownerHash) {
         return true;

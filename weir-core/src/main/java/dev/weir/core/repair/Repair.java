@@ -78,6 +78,10 @@ public final class Repair {
         .start();
     sync.start();
     catchUp.start();
+    context
+        .store()
+        .setCatchUpCheck(
+            index -> !catchUp.isCaughtUp(index) && context.getOwnedPartitions().contains(index));
     watermarks.start();
     exchange.start();
     catchUpMeter.start();

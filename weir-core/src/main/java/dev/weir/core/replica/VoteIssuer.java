@@ -1,6 +1,8 @@
 package dev.weir.core.replica;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class VoteIssuer {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
   private final NodeId selfId;
   private final Topology topology;
   private final Replica replica;
@@ -40,8 +44,12 @@ public final class VoteIssuer {
     this.replica = replica;
   }
 
-  public static long hashNode(NodeId node) {
-    return Hashing.xxh3_64().hashCharsToLong(node.name());
+  /** It covers the address, so that no view takes a replaced process for its successor. */
+  public static long hashNode(NodeDescriptor node) {
+    return HASHER.hashLongLongLongToLong(
+        HASHER.hashCharsToLong(node.id().name()),
+        HASHER.hashCharsToLong(node.host()),
+        node.clientPort());
   }
 
   /**
@@ -74,10 +82,12 @@ public final class VoteIssuer {
       }
       fallbackHashes.clear();
       view.getMemberList().getMembers(MemberState.ACTIVE).stream()
-          .map(Member::id)
+          .map(Member::descriptor)
           .filter(
               node ->
-                  !node.equals(selfId) && !view.isBanned(node) && !view.sharesHost(node, selfId))
+                  !node.id().equals(selfId)
+                      && !view.isBanned(node.id())
+                      && !view.sharesHost(node.id(), selfId))
           .forEach(node -> fallbackHashes.add(hashNode(node)));
     }
     int hostMask = hostMasks[partitionIndex];

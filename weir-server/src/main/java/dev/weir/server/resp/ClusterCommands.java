@@ -101,12 +101,14 @@ final class ClusterCommands {
         cluster_size:%3$s\r
         cluster_current_epoch:%4$s\r
         cluster_my_epoch:%4$s\r
+        weir_cluster_id:%5$016x\r
         """
         .formatted(
             view == null ? "fail" : "ok",
             view == null ? 0 : Slots.SLOT_COUNT,
             view == null ? 1 : view.getMembers().size(),
-            view == null ? 0 : view.getEpoch());
+            view == null ? 0 : view.getEpoch(),
+            view == null ? 0 : view.getClusterId());
   }
 
   private SlotMap getSlotMap() {

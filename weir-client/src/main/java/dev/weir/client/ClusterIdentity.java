@@ -1,0 +1,34 @@
+package dev.weir.client;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds a client to the first cluster that it reaches, because a node of another cluster can take
+ * over an address. Every connection is checked before it carries a request. Thread-safe.
+ */
+final class ClusterIdentity {
+  static final Command<String> QUERY = QueryCommand.create(Replies::getText, "CLUSTER", "INFO");
+
+  /** A node of release 0.2.0 or older lacks this field. */
+  private static final Pattern CLUSTER_ID = Pattern.compile("weir_cluster_id:(\\w+)");
+
+  private final AtomicReference<String> pinnedId = new AtomicReference<>();
+
+  /** Returns why the node that answered {@link #QUERY} with {@code info} is unusable, or null. */
+  @Nullable String findRefusal(String info) {
+    if (info.contains("cluster_state:fail")) { // It can still join any cluster.
+      return "this node is not in a cluster yet; see weir cluster init";
+    }
+    Matcher field = CLUSTER_ID.matcher(info);
+    if (!field.find()
+        || pinnedId.compareAndSet(null, field.group(1))
+        || field.group(1).equals(pinnedId.get())) {
+      return null;
+    }
+    return "this node has clusterId=%s, but the client is bound to clusterId=%s; a new cluster needs a new client"
+        .formatted(field.group(1), pinnedId.get());
+  }
+}
