@@ -3,10 +3,10 @@ package dev.weir.core.store;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
-import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +25,14 @@ public final class WriteRule {
 
   public static Decision decideWrite(
       KeyState current, KeyState delta, Origin origin, long watermarkMs) {
+    return decideWrite(current, delta, origin, watermarkMs, KeyLimits.DEFAULT);
+  }
+
+  public static Decision decideWrite(
+      KeyState current, KeyState delta, Origin origin, long watermarkMs, KeyLimits limits) {
     return origin == Origin.REPAIR
         ? acceptDelta(current, delta, mergeUnchecked(current, delta))
-        : decideClientWrite(current, delta, origin, watermarkMs);
+        : decideClientWrite(current, delta, origin, watermarkMs, limits);
   }
 
   /**
@@ -116,12 +121,15 @@ public final class WriteRule {
   }
 
   private static Decision decideClientWrite(
-      KeyState current, KeyState write, Origin origin, long watermarkMs) {
+      KeyState current, KeyState write, Origin origin, long watermarkMs, KeyLimits limits) {
     Version version = write.versions().get(0);
     if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
-    Decision decision = acceptDelta(current, write, current.merge(write));
+    // A floor would drop a passed marker together with those of the sequence that restarted below
+    // it.
+    KeyState base = write.vector().hasWriterFloor() ? current.collect(watermarkMs) : current;
+    Decision decision = acceptDelta(base, write, base.merge(write));
     KeyState merged = decision.state();
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
@@ -137,21 +145,16 @@ public final class WriteRule {
           current,
           null);
     }
-    long nowMs = version.writtenAtMs();
-    int siblingCount = merged.countLiveVersions(nowMs);
-    if (siblingCount > Limits.MAX_SIBLING_COUNT
-        && siblingCount > current.countLiveVersions(nowMs)) {
+    if (new LimitRule(current, merged, version, limits).hasTooManySiblings()) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
     }
-    if (merged.countMetadataEntries() <= Limits.MAX_METADATA_ENTRY_COUNT
-        || decision.loggedDelta() == null) {
+    if (merged.countMetadataEntries() <= limits.maxEntryCount() || decision.loggedDelta() == null) {
       return decision;
     }
     // The answer must not depend on whether the store has collected the key yet.
     KeyState collected = merged.collect(watermarkMs);
-    int entryCount = collected.countMetadataEntries();
-    return entryCount > Limits.MAX_METADATA_ENTRY_COUNT
-            && entryCount > current.collect(watermarkMs).countMetadataEntries()
+    return new LimitRule(current.collect(watermarkMs), collected, version, limits)
+            .hasTooMuchMetadata()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
         : new Decision(ApplyResult.DURABLE, collected, write);
   }

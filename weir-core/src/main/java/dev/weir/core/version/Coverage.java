@@ -1,5 +1,8 @@
 package dev.weir.core.version;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The set of one actor's writes that a {@link VersionVector} has seen. Immutable. */
 sealed interface Coverage permits WriterCoverage, RangeCoverage {
   Actor actor();
@@ -9,6 +12,14 @@ sealed interface Coverage permits WriterCoverage, RangeCoverage {
 
   /** Returns the union with {@code other}, which belongs to the same actor. */
   Coverage merge(Coverage other);
+
+  /**
+   * Returns what {@code floors} leave of this coverage: this object if that is all, null if
+   * nothing.
+   *
+   * @param isHeld whether the state has the version with a dot
+   */
+  @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld);
 
   /** Returns the latest {@link Floors#getTimeMs} among the writes. */
   long getLatestTimeMs();

@@ -48,6 +48,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * Returns the join of both states. It is commutative, associative and idempotent. Where both hold
    * an equal version, the result has this state's object.
    *
+   * <p>A write that meets a higher marker before the floor that drops that marker leaves no trace.
+   * It is then absent but not replaced, so the next merge of that write gives the order-independent
+   * result.
+   *
    * @return this object if {@code other} adds nothing
    */
   public KeyState merge(KeyState other) {
@@ -57,6 +61,40 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (vector.isReplacedBy(other.vector)) {
       return other;
     }
+    if (vector.floors.isEmpty() && other.vector.floors.isEmpty()) {
+      return mergeAboveFloors(other);
+    }
+    Floors floors = vector.floors.merge(other.vector.floors);
+    return applyFloors(floors).mergeAboveFloors(other.applyFloors(floors));
+  }
+
+  /**
+   * Returns this state with its floors raised to {@code floors}, and without the markers, ranges
+   * and versions below them. A retry can be later than its marker, and a floor that drops the
+   * marker replaces both.
+   *
+   * @return this object if that changes nothing
+   */
+  KeyState applyFloors(Floors floors) {
+    if (floors.isEmpty()) {
+      return this;
+    }
+    List<Coverage> coverages = new ArrayList<>(vector.coverages.size());
+    for (Coverage coverage : vector.coverages) {
+      Coverage remaining = coverage.applyFloors(floors, this::hasVersion);
+      if (remaining != null) {
+        coverages.add(remaining);
+      }
+    }
+    var floored = new VersionVector(coverages, floors);
+    KeyState result =
+        new KeyState(floored, versions)
+            .retainVersions(version -> !floors.covers(version) && floored.hasEntry(version));
+    return result.equals(this) ? this : result;
+  }
+
+  /** Both states have the same floors, and nothing below them. */
+  private KeyState mergeAboveFloors(KeyState other) {
     VersionVector mergedVector = vector.merge(other.vector);
     List<Version> merged = new ArrayList<>(versions.size() + other.versions.size());
     boolean gainsPayload = false;
@@ -82,10 +120,6 @@ public record KeyState(VersionVector vector, List<Version> versions) {
       if (findVersion(version.dot()) == null && !vector.covers(version)) {
         merged.add(version);
       }
-    }
-    if (!mergedVector.floors.isEmpty()) {
-      // A retry can be later than its marker, and a floor that drops the marker replaces both.
-      merged.removeIf(version -> mergedVector.findIndex(version.dot().actor()) < 0);
     }
     if (merged.size() > 1) {
       merged.sort((left, right) -> left.dot().compareTo(right.dot()));
@@ -116,7 +150,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    */
   public KeyState collect(long watermarkMs) {
     return getCollectionTimeMs() < watermarkMs
-        ? StateCollector.collectState(this, watermarkMs)
+        ? StateCollector.collectState(applyFloors(vector.floors), watermarkMs)
         : this;
   }
 
@@ -201,6 +235,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     int index =
         SortedLists.findIndex(versions, dot, (version, key) -> version.dot().compareTo(key));
     return index < 0 ? null : versions.get(index);
+  }
+
+  boolean hasVersion(Dot dot) {
+    return findVersion(dot) != null;
   }
 
   public int countLiveVersions(long nowMs) {

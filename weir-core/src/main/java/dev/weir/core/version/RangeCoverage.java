@@ -2,6 +2,7 @@ package dev.weir.core.version;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,11 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
         Arrays.copyOf(union, length),
         Math.max(latestTimeMs, other.latestTimeMs),
         Math.max(boundMs, other.boundMs));
+  }
+
+  @Override
+  public @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld) {
+    return floors.covers(this) ? null : this;
   }
 
   /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */

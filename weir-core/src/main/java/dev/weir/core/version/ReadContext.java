@@ -1,51 +1,60 @@
 package dev.weir.core.version;
 
+import dev.weir.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the state that a read saw what a write with its context replaces. */
 public final class ReadContext {
-  /**
-   * A key keeps the markers of this many writers, so that it recognizes their late retries. Older
-   * ones go under a floor.
-   */
-  public static final int RETAINED_WRITER_COUNT = 256;
-
-  /** A generated dot is never retried. Keeping a few lets most keys do without a floor. */
-  private static final int RETAINED_GENERATED_ACTOR_COUNT = 2;
+  /** A generated dot is never retried. Keeping a few ranges lets most keys do without a floor. */
+  private static final int RETAINED_RANGE_COUNT = 2;
 
   private ReadContext() {}
+
+  /** As {@link #createContext(KeyState, long, ReadTime, KeyLimits)}, with the default limits. */
+  public static VersionVector createContext(KeyState state, long watermarkMs, ReadTime time) {
+    return createContext(state, watermarkMs, time, KeyLimits.DEFAULT);
+  }
 
   /**
    * Leaves out the expired versions: a wrong wall clock may have hidden a live one from the reader.
    *
    * @param watermarkMs {@code state} reflects every acknowledged write below this horizon
    */
-  public static VersionVector createContext(KeyState state, long watermarkMs, ReadTime time) {
+  public static VersionVector createContext(
+      KeyState state, long watermarkMs, ReadTime time, KeyLimits limits) {
     KeyState collected = state.collect(watermarkMs);
-    List<Version> hidden =
-        collected.versions().stream()
-            .filter(version -> version.kind() != Version.Kind.TOMBSTONE)
-            .filter(version -> !time.isLive(version))
-            .toList();
-    long maxFloorMs = hidden.stream().mapToLong(Floors::getTimeMs).reduce(watermarkMs, Math::min);
-    return raiseFloors(removeVersions(collected.vector(), hidden), maxFloorMs);
+    Predicate<Version> isHidden =
+        version -> version.kind() != Version.Kind.TOMBSTONE && !time.isLive(version);
+    KeyState floored =
+        collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, limits));
+    VersionVector context = removeVersions(floored, isHidden);
+    return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
+        ? context
+        : createMinimalContext(floored.retainVersions(isHidden.negate()));
   }
 
-  private static VersionVector removeVersions(VersionVector vector, List<Version> versions) {
-    if (versions.isEmpty()) {
+  private static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {
+    VersionVector vector = state.vector();
+    if (state.versions().stream().noneMatch(filter)) {
       return vector;
     }
     Map<Actor, List<Dot>> dotsByActor =
-        versions.stream().map(Version::dot).collect(Collectors.groupingBy(Dot::actor));
+        state.versions().stream()
+            .filter(filter)
+            .map(Version::dot)
+            .collect(Collectors.groupingBy(Dot::actor));
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : vector.coverages) {
       List<Dot> dots = dotsByActor.get(coverage.actor());
-      Coverage remaining = dots == null ? coverage : removeDots(coverage, dots);
+      Coverage remaining = dots == null ? coverage : removeDots(state, coverage, dots);
       if (remaining != null) {
         coverages.add(remaining);
       }
@@ -53,50 +62,92 @@ public final class ReadContext {
     return new VersionVector(coverages, vector.floors);
   }
 
-  private static @Nullable Coverage removeDots(Coverage coverage, List<Dot> sortedDots) {
+  private static @Nullable Coverage removeDots(
+      KeyState state, Coverage coverage, List<Dot> sortedDots) {
     if (coverage instanceof RangeCoverage ranges) {
       return ranges.removeCounters(sortedDots.stream().mapToLong(Dot::sequence).toArray());
     }
     Set<Dot> dots = Set.copyOf(sortedDots);
-    List<Marker> markers = new ArrayList<>(((WriterCoverage) coverage).markers);
-    markers.removeIf(marker -> dots.contains(marker.dot()));
-    return markers.isEmpty() ? null : WriterCoverage.of(markers);
+    return ((WriterCoverage) coverage)
+        .removeMarkers(marker -> dots.contains(marker.dot()), state::hasVersion);
   }
 
-  private static VersionVector raiseFloors(VersionVector vector, long maxFloorMs) {
-    if (vector.getActorCount() <= RETAINED_GENERATED_ACTOR_COUNT) {
-      return vector;
+  /** Covers the versions, values first, but not the writes that are already replaced. */
+  private static VersionVector createMinimalContext(KeyState state) {
+    Map<Actor, Coverage> coverages = new TreeMap<>();
+    state.versions().stream()
+        .sorted(Comparator.comparing(version -> version.kind() == Version.Kind.TOMBSTONE))
+        .limit(Limits.MAX_CONTEXT_ENTRY_COUNT)
+        .map(version -> Coverage.of(version, StateCollector.getBoundMs(state.vector(), version)))
+        .forEach(coverage -> coverages.merge(coverage.actor(), coverage, Coverage::merge));
+    return new VersionVector(List.copyOf(coverages.values()), state.vector().floors);
+  }
+
+  private static Floors computeFloors(
+      KeyState state, long watermarkMs, Predicate<Version> isHidden, KeyLimits limits) {
+    VersionVector vector = state.vector();
+    if (vector.countEntries() <= RETAINED_RANGE_COUNT) {
+      return vector.floors;
     }
-    long generatedMs = computeFloorMs(vector, false, RETAINED_GENERATED_ACTOR_COUNT, maxFloorMs);
-    long writerMs = computeFloorMs(vector, true, RETAINED_WRITER_COUNT, maxFloorMs);
-    var floors = new Floors(generatedMs, writerMs, 0);
+    long maxFloorMs =
+        state.dropPassedVersions(watermarkMs).versions().stream()
+            .filter(isHidden)
+            .mapToLong(version -> getMaxFloorMs(vector, version))
+            .reduce(watermarkMs, Math::min);
+    var raised =
+        new Floors(
+            computeGeneratedFloorMs(vector, maxFloorMs),
+            computeWriterFloorMs(vector, limits.retainedWriterCount(), maxFloorMs),
+            0);
     long boundMs =
         vector.coverages.stream()
-            .filter(floors::covers)
+            .filter(coverage -> !coverage.equals(coverage.applyFloors(raised, state::hasVersion)))
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    return new VersionVector(
-        vector.coverages, vector.floors.merge(new Floors(generatedMs, writerMs, boundMs)));
+    return vector.floors.merge(new Floors(raised.generatedMs(), raised.writerMs(), boundMs));
   }
 
-  /** Returns the least floor that drops all droppable actors but the latest few, or 0. */
-  private static long computeFloorMs(
-      VersionVector vector, boolean isWriter, int retainedCount, long maxFloorMs) {
-    long[] timesMs =
-        vector.coverages.stream()
-            .filter(coverage -> coverage.actor().isWriter() == isWriter)
-            .mapToLong(Coverage::getLatestTimeMs)
-            .sorted()
-            .toArray();
-    if (timesMs.length <= retainedCount) {
+  /** Returns the highest floor that does not replace {@code heldVersion}. */
+  private static long getMaxFloorMs(VersionVector vector, Version heldVersion) {
+    long timeMs = Floors.getTimeMs(heldVersion);
+    return vector.findCoverage(heldVersion.dot().actor()) instanceof WriterCoverage writer
+        ? Math.min(timeMs, writer.markers.get(writer.findIndex(heldVersion.dot())).timestampMs())
+        : timeMs;
+  }
+
+  /** Counts ranges, not actors, because one actor can have any number of gaps. */
+  private static long computeGeneratedFloorMs(VersionVector vector, long maxFloorMs) {
+    int rangeCount = 0;
+    for (Coverage coverage : listLatestFirst(vector, false)) {
+      rangeCount += coverage.getEntryCount();
+      if (rangeCount > RETAINED_RANGE_COUNT && coverage.getLatestTimeMs() < maxFloorMs) {
+        return coverage.getLatestTimeMs() + 1;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the least floor that drops all droppable writers but the latest ones, or 0. */
+  private static long computeWriterFloorMs(
+      VersionVector vector, int retainedCount, long maxFloorMs) {
+    List<Coverage> writers = listLatestFirst(vector, true);
+    if (writers.size() <= retainedCount) {
       return 0;
     }
-    long limitMs = Math.min(maxFloorMs, timesMs[timesMs.length - retainedCount]);
-    long floorMs = 0;
-    for (int i = 0; timesMs[i] < limitMs; i++) {
-      floorMs = timesMs[i] + 1;
-    }
-    return floorMs;
+    long limitMs = Math.min(maxFloorMs, writers.get(retainedCount - 1).getLatestTimeMs());
+    return writers.stream()
+        .mapToLong(Coverage::getLatestTimeMs)
+        .filter(timeMs -> timeMs < limitMs)
+        .map(timeMs -> timeMs + 1)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private static List<Coverage> listLatestFirst(VersionVector vector, boolean isWriter) {
+    return vector.coverages.stream()
+        .filter(coverage -> coverage.actor().isWriter() == isWriter)
+        .sorted(Comparator.comparingLong(Coverage::getLatestTimeMs).reversed())
+        .toList();
   }
 }

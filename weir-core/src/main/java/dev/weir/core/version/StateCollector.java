@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class StateCollector {
   private StateCollector() {}
 
+  /** {@code state} has nothing below its floors, which a state that 0.2.0 stored can have. */
   static KeyState collectState(KeyState state, long watermarkMs) {
     KeyState collected = dropUnusedEntries(dropPassedVersions(state, watermarkMs), watermarkMs);
     Version last = findLastVersion(state);
@@ -51,9 +52,27 @@ final class StateCollector {
       }
     }
     Floors floors = state.vector().floors;
+    if (floors.boundMs() < watermarkMs && floors.writerMs() > 0) {
+      floors = extendFloors(state);
+    }
     return new KeyState(
         new VersionVector(coverages, floors.boundMs() >= watermarkMs ? floors : Floors.NONE),
         state.versions());
+  }
+
+  /**
+   * An old context or disk can bring back a dropped marker at any time. The floor therefore lasts
+   * as long as each version that such a marker could cover.
+   */
+  private static Floors extendFloors(KeyState state) {
+    Floors floors = state.vector().floors;
+    long boundMs =
+        state.versions().stream()
+            .filter(version -> version.dot().actor().isWriter())
+            .filter(version -> version.horizonMs() <= floors.boundMs())
+            .mapToLong(version -> getBoundMs(state.vector(), version))
+            .reduce(floors.boundMs(), Math::max);
+    return new Floors(floors.generatedMs(), floors.writerMs(), boundMs);
   }
 
   /** Returns the least bound apart from the last version's, or else that one. */

@@ -30,6 +30,20 @@ public final class VersionVector {
     return (coverage != null && coverage.covers(version)) || floors.covers(version);
   }
 
+  /** Returns whether this vector has the marker or the range of {@code version} itself. */
+  boolean hasEntry(Version version) {
+    Coverage coverage = findCoverage(version.dot().actor());
+    return coverage instanceof WriterCoverage writer
+        ? writer.findIndex(version.dot()) >= 0
+        : coverage != null && coverage.covers(version);
+  }
+
+  /** Returns whether the writer of {@code dot} has markers, all of which have lower positions. */
+  public boolean isSuccessor(Dot dot) {
+    return findCoverage(dot.actor()) instanceof WriterCoverage writer
+        && writer.markers.get(writer.markers.size() - 1).dot().comparePosition(dot) < 0;
+  }
+
   /** Returns the latest dot of the writer of {@code version} that covers it. */
   public @Nullable Dot findCoveringDot(Version version) {
     return findCoveringDot(version.dot(), version.horizonMs());
@@ -52,6 +66,10 @@ public final class VersionVector {
       count += coverages.get(i).getEntryCount();
     }
     return count;
+  }
+
+  public boolean hasWriterFloor() {
+    return floors.writerMs() > 0;
   }
 
   public boolean isEmpty() {

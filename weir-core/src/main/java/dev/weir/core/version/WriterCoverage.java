@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,33 @@ final class WriterCoverage implements Coverage {
             ((WriterCoverage) other).markers,
             (left, right) -> left.dot().compareWithinActor(right.dot()),
             Marker::merge));
+  }
+
+  /**
+   * A marker takes with it the lower markers without a version. Each may come from a write that it
+   * superseded here, and that the replicas with the floor have acknowledged.
+   */
+  @Override
+  public @Nullable Coverage applyFloors(Floors floors, Predicate<Dot> isHeld) {
+    return removeMarkers(marker -> marker.timestampMs() < floors.writerMs(), isHeld);
+  }
+
+  /**
+   * Removes the markers that match {@code filter}, and those of lower positions that are not held.
+   *
+   * @return this object if none matches, and null if none remains
+   */
+  @Nullable WriterCoverage removeMarkers(Predicate<Marker> filter, Predicate<Dot> isHeld) {
+    for (int i = markers.size() - 1; i >= 0; i--) {
+      if (filter.test(markers.get(i))) {
+        Dot highest = markers.get(i).dot();
+        List<Marker> remaining = new ArrayList<>(markers);
+        remaining.removeIf(
+            filter.or(it -> it.dot().comparePosition(highest) < 0 && !isHeld.test(it.dot())));
+        return remaining.isEmpty() ? null : of(remaining);
+      }
+    }
+    return this;
   }
 
   @Override

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WriteRuleTest {
   private static final long TIMESTAMP_MS = 1_000;
+  private static final KeyLimits TINY_LIMITS = new KeyLimits(3, 4, 12);
 
   @Test
   void earlierSequenceIsSupersededAndNamesTheCurrentOne() {
@@ -115,6 +118,52 @@ class WriteRuleTest {
   }
 
   @Test
+  void metadataLimitAdmitsAKnownWriterAndAContextUpToTheLimitForReplacingWrites() {
+    KeyState full = createWrite(1, 1).merge(createWrite(2, 1));
+    for (int writer = 0; writer < 4; writer++) {
+      full = full.merge(createDelete(writer, 1, TIMESTAMP_MS));
+    }
+    Dot dot = createWrite(1, 2).versions().get(0).dot();
+
+    assertThat(decideWithTinyLimits(full, createWrite(3, 1)).result())
+        .isEqualTo(ApplyResult.TOO_MUCH_METADATA);
+    for (Version version :
+        List.of(
+            Version.ofTombstone(dot, TIMESTAMP_MS),
+            Version.ofValue(dot, TIMESTAMP_MS, TIMESTAMP_MS + 1, new byte[1]))) {
+      assertThat(
+              decideWithTinyLimits(full, KeyState.ofWrite(version, VersionVector.EMPTY)).result())
+          .isEqualTo(ApplyResult.DURABLE);
+    }
+    for (int writer = 3; writer < 250; writer++) {
+      Version version = createWrite(writer, 1).versions().get(0);
+      full = decideWithTinyLimits(full, KeyState.ofWrite(version, full.vector())).state();
+    }
+    assertThat(full.countMetadataEntries()).isEqualTo(TINY_LIMITS.getMaxReplacingEntryCount());
+    Version delete = createDelete(-1, 1, TIMESTAMP_MS).versions().get(0);
+    assertThat(decideWithTinyLimits(full, KeyState.ofWrite(delete, full.vector())).result())
+        .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
+  void siblingLimitIgnoresValuesThatOnlyTheStampClockShowsAsExpired() {
+    KeyState state = KeyState.EMPTY;
+    for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {
+      Dot dot = createWrite(writer, 1).versions().get(0).dot();
+      Version fast = Version.ofValue(dot, 3_600_000, 3_601_000, new byte[1]).withStamp(0, 0);
+      state = state.merge(KeyState.ofWrite(fast, VersionVector.EMPTY));
+    }
+    KeyState early = createWrite(9, 1);
+    Version late =
+        Version.ofValue(early.versions().get(0).dot(), 10_000, Version.NEVER_EXPIRES, new byte[1]);
+
+    assertThat(decideWithTinyLimits(state, early).result())
+        .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
+    assertThat(decideWithTinyLimits(state, KeyState.ofWrite(late, VersionVector.EMPTY)).result())
+        .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
   void sequenceRestartsOnlyWhenTheWatermarkHasPassedTheBound() {
     KeyState current = createDelete(1, 9, TIMESTAMP_MS);
     long laterMs = current.getCollectionTimeMs() + 1;
@@ -130,6 +179,10 @@ class WriteRuleTest {
                     current.merge(restart), createDelete(1, 2, laterMs), Origin.CLIENT, 0)
                 .result())
         .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  private static WriteRule.Decision decideWithTinyLimits(KeyState current, KeyState write) {
+    return WriteRule.decideWrite(current, write, Origin.CLIENT, 0, TINY_LIMITS);
   }
 
   private static KeyState createDelete(int writer, long sequence, long timestampMs) {

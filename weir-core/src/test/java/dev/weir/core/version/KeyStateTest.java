@@ -3,7 +3,9 @@ package dev.weir.core.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -16,6 +18,7 @@ class KeyStateTest {
 
   private static final long WATERMARK_LAG_MS = 10;
   private static final long FAR_FUTURE_MS = Long.MAX_VALUE / 2;
+  private static final Floors WRITER_FLOOR = new Floors(0, 200, Bounds.PERMANENT);
 
   private final DotGenerator generator = new DotGenerator(new Random(1));
 
@@ -121,19 +124,101 @@ class KeyStateTest {
     }
 
     assertThat(getValues(state.merge(first))).containsExactly("v");
-    assertThat(state.vector().getActorCount()).isEqualTo(ReadContext.RETAINED_WRITER_COUNT + 1);
+    assertThat(state.vector().getActorCount())
+        .isEqualTo(KeyLimits.DEFAULT.retainedWriterCount() + 1);
   }
 
   @Test
   void floorThatDropsAMarkerReplacesItsLaterRetry() {
     KeyState state =
         createExpiringWrite(1, 100, 50_000).merge(createExpiringWrite(1, 2_000, 52_000));
-    for (int index = 0; index < ReadContext.RETAINED_WRITER_COUNT; index++) {
+    for (int index = 0; index < KeyLimits.DEFAULT.retainedWriterCount(); index++) {
       state = state.merge(createWriterWrite("writer" + index, 1, "v", 200));
     }
 
     assertThat(getValues(state.merge(createContextWrite(state, "new", 3_000))))
         .containsExactly("new");
+  }
+
+  @Test
+  void markerBelowTheFloorDoesNotReplaceARestartedSequenceInAnyOrder() {
+    KeyState floor = new KeyState(new VersionVector(List.of(), WRITER_FLOOR), List.of());
+    KeyState restart = createWriterWrite("truck", 1, "restart", 300);
+    KeyState replica = floor.merge(restart);
+
+    for (KeyState old :
+        List.of(createWriterWrite("truck", 9, "old", 100), createExpiringWrite(9, 100, 400))) {
+      KeyState superseded = old.merge(restart);
+      assertThat(replica.merge(old)).isSameAs(replica);
+      assertThat(superseded.merge(replica)).isEqualTo(replica);
+      assertThat(superseded.merge(floor).merge(replica)).isEqualTo(replica);
+      assertThat(getValues(replica.merge(createContextWrite(superseded, "other", 500))))
+          .containsExactlyInAnyOrder("restart", "other");
+    }
+  }
+
+  @Test
+  void storedVersionWhoseMarkerIsBelowTheFloorIsCollectedWithIt() {
+    KeyState retried =
+        createExpiringWrite(1, 100, 5_000_000).merge(createExpiringWrite(1, 300, 5_001_200));
+    var dot = new Dot(retried.versions().get(0).dot().actor(), 1, 7);
+    KeyState delete = KeyState.ofWrite(Version.ofTombstone(dot, 400), VersionVector.EMPTY);
+    KeyState merged = retried.merge(delete);
+    // 0.2.0 kept all markers of a writer that had one above the floor.
+    var stored =
+        new KeyState(new VersionVector(merged.vector().coverages, WRITER_FLOOR), merged.versions());
+
+    KeyState collected = stored.collect(delete.getCollectionTimeMs() + 1);
+
+    assertThat(collected.versions()).isEqualTo(delete.versions());
+    assertThat(collected.getCollectionTimeMs()).isEqualTo(Bounds.PERMANENT);
+  }
+
+  @Test
+  void floorOutlastsTheSequenceThatRestartedUnderIt() {
+    KeyState old = createExpiringWrite(9, 100, 400);
+    var floors = new Floors(0, 200, old.getCollectionTimeMs());
+    KeyState replica =
+        createExpiringWrite(1, 300, 5_000_000).applyFloors(floors).collect(floors.boundMs() + 1);
+
+    assertThat(replica.merge(old).countLiveVersions(floors.boundMs())).isOne();
+    assertThat(replica.collect(FAR_FUTURE_MS)).isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
+  void contextReducesAnActorWithGapsAndActorsWithOneHorizon() {
+    var random = new Random(2);
+    KeyState withGaps = KeyState.EMPTY;
+    KeyState withActors = KeyState.EMPTY;
+    for (int i = 0; i < 50; i++) {
+      generateDot(generator);
+      withGaps = withGaps.merge(createContextWrite(withGaps, "v", 100));
+      withActors =
+          withActors.merge(
+              createWrite(generateDot(new DotGenerator(random)), withActors, "v", 100));
+    }
+
+    for (KeyState state : List.of(withGaps, withActors)) {
+      KeyState reduced = state.merge(createContextWrite(state, "new", 200));
+      assertThat(state.countMetadataEntries()).isEqualTo(51);
+      assertThat(reduced.countMetadataEntries()).isEqualTo(2);
+      assertThat(reduced.merge(state)).isSameAs(reduced);
+    }
+  }
+
+  @Test
+  void contextOfAKeyBeyondTheContextLimitStillReplacesItsValues() {
+    long[] limits = new long[2 * Limits.MAX_CONTEXT_ENTRY_COUNT];
+    Arrays.setAll(limits, index -> index / 2 * 2L);
+    var ranges = new RangeCoverage(new Actor(false, new byte[1]), limits, 100, Bounds.PERMANENT);
+    KeyState state =
+        new KeyState(VersionVector.of(ranges), List.of())
+            .merge(createWriterWrite("truck", 1, "old", 100));
+
+    KeyState write = createContextWrite(state, "new", 100);
+
+    assertThat(write.vector().countEntries()).isEqualTo(2);
+    assertThat(getValues(state.merge(write))).containsExactly("new");
   }
 
   @Test
