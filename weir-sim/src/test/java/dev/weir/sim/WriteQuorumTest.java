@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteQuorumTest {
   private static final String KEY = "vehicle-17";
@@ -160,6 +162,23 @@ class WriteQuorumTest {
     assertThat(cluster.readValues(replicas.get(1), KEY)).containsExactly("x");
     cluster.runFor(Duration.ofSeconds(11));
     assertThat(cluster.readValues(coordinator, KEY)).isEmpty();
+  }
+
+  /** A forward step counts as a suspension, after which a node first refuses its own copy. */
+  @ParameterizedTest
+  @ValueSource(longs = {720, 730, 740, 750})
+  void coordinatorStoresItsOwnCopyAfterAStepOfItsWallClock(long stepDelayMs) {
+    cluster.getHosts().stream()
+        .filter(host -> !replicas.subList(0, 2).contains(host))
+        .forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+    coordinator.setClockSkewMs(60_000);
+
+    Response<WriteOutcome> write = cluster.submitWrite(coordinator, KEY, "speed=40");
+    cluster.runFor(Duration.ofMillis(stepDelayMs));
+    coordinator.setClockSkewMs(120_000);
+
+    assertThat(cluster.waitForResponse(write).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   private Response<WriteOutcome> submitPut(

@@ -71,6 +71,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The caught-up owners that hold a higher sequence, as a mask for {@code isQuorum}. */
   private int supersedingOwnerMask;
 
+  /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
+  private @Nullable Attempt deferredOwnAttempt;
+
   /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
@@ -137,6 +140,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     attempts.clear();
     refusal = null;
+    deferredOwnAttempt = null;
     supersedingOwnerMask = 0;
     isSpareCopyDue = false;
     try {
@@ -237,7 +241,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
           fallbackLimit = status;
         }
       }
-      case NOT_ADMITTED, FAILED -> checkEpoch(attempt, reply.epoch());
+      case NOT_ADMITTED, FAILED -> {
+        checkEpoch(attempt, reply.epoch());
+        if (status == ApplyResult.Status.NOT_ADMITTED
+            && attempt.peer.getId().equals(dispatcher.context.selfId())
+            && !dispatcher.context.stamps().hasHeardFromPeer()) {
+          deferredOwnAttempt = attempt;
+        }
+      }
     }
     advanceIfActive(nowNanos);
   }
@@ -285,6 +296,17 @@ final class WriteOperation extends Operation<WriteOutcome> {
       }
       return;
     }
+    if (deferredOwnAttempt != null && dispatcher.context.stamps().hasHeardFromPeer()) {
+      attempts.remove(deferredOwnAttempt);
+      deferredOwnAttempt = null;
+      sendIfPresent(findAvailablePeer(dispatcher.context.selfId()), false, nowNanos);
+    }
+    // A caught-up replica stores a restarted sequence only once a watermark has passed the marker.
+    if (refusal != null
+        && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
+        && attempts.stream().anyMatch(attempt -> attempt.result == Attempt.Result.COUNTED)) {
+      refusal = null;
+    }
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
@@ -320,7 +342,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
           dispatcher.fallbacks.findResponsivePeer(this, nowNanos), false, nowNanos)) {}
     }
     if (!hasPendingAttempt() && !sendToNextNode(nowNanos)) {
-      if (attempts.isEmpty() || !dispatcher.fallbacks.hasUntriedMember(this)) {
+      boolean awaitsOwnCopy = deferredOwnAttempt != null && countDurableCopies() > 0;
+      if (attempts.isEmpty() || !(awaitsOwnCopy || dispatcher.fallbacks.hasUntriedMember(this))) {
         expire();
       }
     } else if (nowNanos - sentNanos >= hedgeDelayNanos

@@ -104,6 +104,23 @@ class RefusedWriteTest extends SingleKeyScenario {
     assertThat(cluster.waitForResponse(write).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
+  @Test
+  void replicaWithLaggingWatermarkDoesNotBlockARestartThatAnotherHasAccepted() {
+    fixture.deleteKey(first, KEY, 100);
+    fixture.runSeconds(0.1);
+    long boundMs = getState(first).getCollectionTimeMs();
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
+    fixture.waitUntil(() -> getStamps(first).getState().horizonFloorMs() > boundMs, TIMEOUT);
+    cluster.callNode(
+        first,
+        node -> first.getStore().setWatermarkMs(fixture.getPartitionIndex(KEY), boundMs + 1));
+
+    assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+    waitUntilWatermarkPassesNow();
+    assertReplicasHold("writer:1");
+  }
+
   private void writeMaxSiblings() {
     for (int index = 0; index < Limits.MAX_SIBLING_COUNT; index++) {
       writeKey(first, null, 0, "sibling" + index, null, 0).getResult();
