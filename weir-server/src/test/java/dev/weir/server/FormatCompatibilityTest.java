@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
@@ -46,6 +48,7 @@ class FormatCompatibilityTest {
   /** Whether half of the keys have a hash tag, as in every archive but the first. */
   private boolean hasTags = true;
 
+  private boolean isFormat1;
   private ServerSocket portLock;
 
   /** Concurrent builds on one host would otherwise both find {@link #PORTS} free. */
@@ -121,15 +124,34 @@ class FormatCompatibilityTest {
         }
       }
     }
+    for (String phase : PHASES) {
+      assertThat(readMetadata(server, "deleted:" + phase + "0").versions())
+          .allMatch(version -> !isFormat1 || version.horizonMs() > 0, "has been converted");
+    }
     StoreStatus status = server.queryNode(node -> node.getContext().store().getStatus());
     assertThat(status.keyCount()).isEqualTo(expected.size());
     assertThat(status.corruptionCount()).isZero();
+  }
+
+  private static KeyState readMetadata(WeirServer server, String name) {
+    Key key = Key.of(name);
+    return server
+        .queryNode(
+            node ->
+                node.getContext()
+                    .store()
+                    .readMetadata(
+                        node.getTopology().getView().getPartitionIndex(key.getSlot()),
+                        List.of(key)))
+        .join()
+        .get(0);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"format-1.zip", "format-1-tagged.zip", "format-2.zip"})
   void readsArchivedDataDirectories(String archiveName, @TempDir Path directory) throws Exception {
     hasTags = !archiveName.equals("format-1.zip");
+    isFormat1 = archiveName.startsWith("format-1");
     extractArchive(archiveName, directory);
     TestSupport.waitUntil(
         "the archive's ports are free",

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedHost {
   private final SimulatedCluster cluster;
   private final NodeDescriptor descriptor;
-  private final Settings settings;
+  private Settings settings;
   private final SimulatedDisk disk;
   private long clockSkewMs;
   private @Nullable SimulatedProcess process;
@@ -84,6 +84,11 @@ public final class SimulatedHost {
     if (process != null) {
       process.loop().setClockSkewMs(skewMs);
     }
+  }
+
+  /** Replaces all settings from the next start on. */
+  public void setSettings(Settings newSettings) {
+    settings = newSettings;
   }
 
   public NodeId getId() {

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
@@ -84,7 +85,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   private LogStore(StoreResources resources) throws IOException {
     this.resources = resources;
-    IndexMigration.migrateIndex(resources.database);
+    IndexMigration.migrateIndex(resources.database, resources.settings.get(StampClock.GRACE));
     var recovery = new Recovery(resources);
     recovery.recoverState();
     recoveredPosition = recovery.getRecoveredPosition();

@@ -1,9 +1,12 @@
 package dev.weir.storage;
 
+import dev.weir.core.codec.Wire;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Format1;
+import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.storage.RecordFormat.Frame;
@@ -261,16 +264,22 @@ final class Recovery {
       case RecordFormat.VALUE, RecordFormat.SYNC -> {}
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
-        KeyState delta = Rows.decodeState(frame.copyBody());
+        byte[] body = frame.copyBody();
+        KeyState delta = Rows.decodeState(body);
         if (!retainValueSegments(delta)) {
           dataLoss.recordLoss();
           return;
         }
         PartitionKey key = frame.owner();
         boolean isNewKey = frame.type() == RecordFormat.FIRST_DELTA;
+        KeyState current = isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key);
         replayDelta(
-            new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address),
-            isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key));
+            new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address), current);
+        if (Format1.isFormatOf(Wire.wrapBytes(body))) {
+          KeyState merged = index.getCurrentState(key, current);
+          index.pruneState(
+              key, merged, createConversion(key).convertMerge(merged, List.of(current, delta)));
+        }
       }
       case RecordFormat.FORMAT_1_COLLECTION -> {
         long watermarkMs = frame.body().getLong();
@@ -295,14 +304,16 @@ final class Recovery {
     }
   }
 
+  private Format1Conversion createConversion(PartitionKey key) {
+    return new Format1Conversion(
+        index.getWatermarkMs(key.partitionIndex()), resources.settings.get(StampClock.GRACE));
+  }
+
   private void replayPruning(Frame frame, UnaryOperator<KeyState> pruning) throws IOException {
     PartitionKey key = frame.owner();
     // The key's writes were merged first, so their REFUSAL records precede this one.
     mergeDeferredDeltas(key);
-    KeyState current =
-        frame.body().hasRemaining()
-            ? index.getCurrentState(key, Rows.decodeState(frame.copyBody()))
-            : loadState(key);
+    KeyState current = loadState(key);
     index.pruneState(key, current, pruning.apply(current));
   }
 
@@ -343,8 +354,14 @@ final class Recovery {
   private void mergeDeferredDeltas(PartitionKey key) throws IOException {
     for (long address : deferredAddresses.getOrDefault(key, LongList.of())) {
       if (!refusedAddresses.contains(address)) {
-        Frame frame = RecordFormat.decodeFrame(deferredReader.rereadFrame(address));
-        index.mergeDelta(key, loadState(key), Rows.decodeState(frame.copyBody()));
+        byte[] body = RecordFormat.decodeFrame(deferredReader.rereadFrame(address)).copyBody();
+        KeyState delta = Rows.decodeState(body);
+        index.mergeDelta(
+            key,
+            loadState(key),
+            Format1.isFormatOf(Wire.wrapBytes(body))
+                ? createConversion(key).convertState(delta)
+                : delta);
       }
     }
     deferredAddresses.remove(key);

@@ -17,6 +17,7 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds {@link ClusterClock} with other nodes' wall clocks. It asks for them, because only a round
@@ -38,9 +41,14 @@ import java.util.concurrent.CompletableFuture;
  * <p>Thread ownership: the event loop.
  */
 public final class ClockSampler {
-  record Sample(long wallClockMs, StampState stamps, long format1WatermarkMs, long format1TimeMs) {}
+  record Sample(
+      long wallClockMs,
+      StampState stamps,
+      long format1WatermarkMs,
+      long format1TimeMs,
+      Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
 
-  /** The request's value is unused. */
+  /** The request says whether it needs {@link Sample#format1Partitions}. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
       new RpcMethod<>(
           19, "get time", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.json(Sample.class));
@@ -89,7 +97,9 @@ public final class ClockSampler {
     context
         .rpc()
         .register(
-            GET_TIME, (sender, unused) -> CompletableFuture.completedFuture(createSample(sender)));
+            GET_TIME,
+            (sender, needsPartitions) ->
+                CompletableFuture.completedFuture(createSample(sender, needsPartitions)));
     topology.addListener(this::handleViewChange);
     context.messenger().addPeerIdentifiedListener(peer -> handlePeerIdentified(peer.id()));
     loop.scheduleRepeating(
@@ -117,14 +127,15 @@ public final class ClockSampler {
   }
 
   /** A horizon from a view without {@code requester} could pass the state that it is given. */
-  private Sample createSample(NodeId requester) {
+  private Sample createSample(NodeId requester, boolean needsPartitions) {
     ClusterView view = topology.getView();
     boolean isMember = view != null && view.getMember(requester) != null;
     return new Sample(
         loop.getWallClockMillis(),
         isMember ? context.stamps().getState() : StampState.NOT_STARTED,
         format1Guard.getClusterWatermarkMs(),
-        format1TimeMs);
+        format1TimeMs,
+        needsPartitions ? format1Guard.getOwnWatermarks() : null);
   }
 
   private void handlePeerIdentified(NodeId peer) {
@@ -197,12 +208,17 @@ public final class ClockSampler {
     boolean hadView = topology.getView() != null;
     Futures.detachFuture(
         loop,
-        Futures.toOptional(loop, context.rpc().call(source, GET_TIME, false, MAX_ROUND_TRIP_MS))
+        Futures.toOptional(
+                loop,
+                context
+                    .rpc()
+                    .call(source, GET_TIME, !format1Guard.passed.isDone(), MAX_ROUND_TRIP_MS))
             .thenAccept(
                 sample -> {
                   pendingSources.remove(source);
                   if (sample.isPresent()
-                      && !format1Guard.checkPeerWatermark(sample.get().format1WatermarkMs())) {
+                      && !format1Guard.checkPeerWatermark(
+                          source, sample.get(), topology.getView())) {
                     return;
                   }
                   sample.ifPresentOrElse(
@@ -248,19 +264,20 @@ public final class ClockSampler {
     }
     long wallMs = context.clock().getMillis();
     long watermarkMs = format1Guard.getClusterWatermarkMs();
-    // In format 1, every watermark was at least the grace period behind the timestamps.
     long graceMs = context.settings().get(StampClock.GRACE);
-    long dataTimeMs = Math.max(format1TimeMs, watermarkMs == 0 ? 0 : watermarkMs + graceMs);
-    // Starting from a fast wall clock would end the TTLs of format 1 early.
-    long stampMs =
-        dataTimeMs == 0 ? wallMs : Math.max(Math.min(wallMs, dataTimeMs), watermarkMs + graceMs);
+    // Format 1 kept its watermarks a grace period behind, but the upgrade may raise that setting.
+    long estimateMs =
+        watermarkMs == 0 ? 0 : watermarkMs + Math.min(graceMs, Bounds.DEFAULT_GRACE_MS);
+    long dataTimeMs = Math.max(format1TimeMs, watermarkMs);
+    // A start ahead of real time would end TTLs early. The median tolerates one wrong input.
+    long medianMs = LongStream.of(wallMs, dataTimeMs, estimateMs).sorted().toArray()[1];
+    long stampMs = dataTimeMs == 0 ? wallMs : Math.max(medianMs, watermarkMs);
+    // The horizon passes the markers that any replica had forgotten; see Format1Conversion.
+    long horizonMs = watermarkMs == 0 ? 0 : Math.min(stampMs, watermarkMs + graceMs);
     long importEndMs = stampMs + MAX_FORMAT_1_LEAD_MS;
     Downtime downtime =
         dataTimeMs == 0 ? Downtime.NONE : new Downtime(importEndMs, stampMs - wallMs, importEndMs);
-    context
-        .stamps()
-        .adoptState(
-            StampState.createInitial(stampMs, watermarkMs == 0 ? 0 : stampMs - graceMs, downtime));
+    context.stamps().adoptState(StampState.createInitial(stampMs, horizonMs, downtime));
   }
 
   private boolean isReplica(NodeId node) {

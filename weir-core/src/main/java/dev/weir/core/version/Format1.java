@@ -29,9 +29,14 @@ import java.util.stream.Stream;
  */
 public final class Format1 {
   private static final int WRITE_TIME_FLAG = 0x40;
-  private static final long COLLECTION_DELAY_MS = 4_000;
+  static final long COLLECTION_DELAY_MS = 4_000;
 
   private Format1() {}
+
+  /** Returns whether the encoded state that {@code input} is about to read has format 1. */
+  public static boolean isFormatOf(ByteBuf input) {
+    return input.getShort(input.readerIndex()) != KeyStateCodec.HEADER;
+  }
 
   static KeyState decodeState(KeyStateCodec codec, ByteBuf input) {
     VersionVector vector = decodeVector(input, 0);
@@ -82,9 +87,7 @@ public final class Format1 {
     return WriterCoverage.of(markers);
   }
 
-  /**
-   * A writer's version gets the horizon 0, so that every higher sequence replaces it, as before.
-   */
+  /** A writer's version has the horizon 0 until its {@link Format1Conversion}. */
   private static Version decodeVersion(VersionVector vector, ByteBuf input) {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
     Dot dot =
@@ -127,10 +130,7 @@ public final class Format1 {
     return dotCount;
   }
 
-  /**
-   * Collects as format 1 did, which also forgot deleted values that had no TTL. A migration calls
-   * it too, so that a delete that the other replicas have forgotten does not become permanent.
-   */
+  /** Collects as format 1 did, which also forgot deleted values that had no TTL. */
   public static KeyState collectState(KeyState state, long watermarkMs) {
     long cutoffMs = watermarkMs - COLLECTION_DELAY_MS;
     List<Version> versions =
@@ -159,7 +159,7 @@ public final class Format1 {
         .reduce(KeyState.EMPTY, KeyState::merge);
   }
 
-  private static long getEndTimeMs(Version version) {
+  static long getEndTimeMs(Version version) {
     return version.kind() == Version.Kind.TOMBSTONE
         ? version.timestampMs()
         : Math.max(version.timestampMs(), version.expiresAtMs());

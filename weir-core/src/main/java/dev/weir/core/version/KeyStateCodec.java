@@ -37,7 +37,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   METADATA;
 
   /** In format 1 these bytes would announce two versions without an actor. */
-  private static final short HEADER = 0x0002;
+  static final short HEADER = 0x0002;
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
 
@@ -91,10 +91,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   @Override
   public KeyState decode(ByteBuf input) {
-    if (input.readShort() != HEADER) {
-      return Format1.decodeState(this, input.readerIndex(input.readerIndex() - Short.BYTES));
+    if (Format1.isFormatOf(input)) {
+      return Format1.decodeState(this, input);
     }
-    VersionVector vector = decodeVector(input);
+    VersionVector vector = decodeVector(input.skipBytes(Short.BYTES));
     int versionCount = Wire.readCount(input);
     if (versionCount == 1) {
       return new KeyState(vector, List.of(decodeVersion(vector, input)));

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.context.StampState;
+import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +89,44 @@ class UpgradeTest extends SingleKeyScenario {
 
     assertThatThrownBy(() -> fixture.runSeconds(2))
         .hasStackTraceContaining("start the node with an empty directory");
+  }
+
+  @Test
+  void raisedGracePeriodEndsNoValueEarly() {
+    putSequence(first, 2, 100).getResult();
+    cluster.getHosts().forEach(this::stopInFormat1);
+    cluster
+        .getHosts()
+        .forEach(host -> host.setSettings(new Settings(Map.of("tombstone.grace_ms", "86400000"))));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(90);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:2");
+  }
+
+  /** A refill of {@code first} stops the watermarks of its partitions on all their replicas. */
+  @Test
+  void nodeWhosePartitionsAllHadStoppedWatermarksStarts() {
+    long stoppedMs = first.getStore().getWatermarkMs(fixture.getPartitionIndex(KEY));
+    fixture.runSeconds(40);
+    List<Integer> partitions = cluster.getView().getOwnedPartitions(first.getId());
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> false);
+    for (SimulatedHost host : cluster.getHosts()) {
+      host.crash(); // It forgets its peers' complete times, so no watermark rises again.
+      host.start();
+      for (int index : partitions) {
+        cluster.callNode(host, node -> host.getStore().setWatermarkMs(index, stoppedMs));
+      }
+      stopInFormat1(host);
+    }
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    cluster.getHosts().stream().filter(host -> !host.equals(first)).forEach(SimulatedHost::start);
+    fixture.runSeconds(5);
+    first.start();
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
+    assertReplicasHold("writer:2");
   }
 
   private void stopInFormat1(SimulatedHost host) {

@@ -1,8 +1,10 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -11,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Converts an index of format 1 in place, before the log is replayed. Format 1 ordered every state
- * row by its key's own hash, so the rows of tagged keys move. All summaries are computed again.
+ * row by its key's own hash, so the rows of tagged keys move. Each state gets its {@link
+ * Format1Conversion}, and all summaries are computed again.
  *
  * <p>Invariant: each key has exactly one row at all times, because one atomic batch deletes its old
  * row and writes the new one. The format row comes last, so an interrupted migration is repeated.
@@ -21,19 +24,21 @@ public final class IndexMigration {
   private static final int MAX_BATCH_BYTES = 8 << 20;
 
   private final IndexDatabase database;
+  private final long graceMs;
   private final int maxBatchBytes;
   private final Runnable beforeSync;
   private RowBatch batch = new RowBatch();
 
-  IndexMigration(IndexDatabase database, int maxBatchBytes, Runnable beforeSync) {
+  IndexMigration(IndexDatabase database, long graceMs, int maxBatchBytes, Runnable beforeSync) {
     this.database = database;
+    this.graceMs = graceMs;
     this.maxBatchBytes = maxBatchBytes;
     this.beforeSync = beforeSync;
   }
 
   /** Does nothing to an index that is empty or has the current format. */
-  public static void migrateIndex(IndexDatabase database) throws IOException {
-    new IndexMigration(database, MAX_BATCH_BYTES, () -> {}).migrateIfDue();
+  public static void migrateIndex(IndexDatabase database, long graceMs) throws IOException {
+    new IndexMigration(database, graceMs, MAX_BATCH_BYTES, () -> {}).migrateIfDue();
   }
 
   void migrateIfDue() throws IOException {
@@ -62,19 +67,22 @@ public final class IndexMigration {
 
   /** One scan reads one snapshot, so it does not meet the rows that it has moved. */
   private void migratePartition(int partitionIndex, PartitionSummary summary) throws IOException {
+    var conversion = new Format1Conversion(summary.getWatermarkMs(), graceMs);
     summary.clearKeys();
     database.scanStates(
         partitionIndex,
         KeyRange.ALL,
         row -> {
           byte[] rowKey = row.key();
-          byte[] state = row.value();
+          KeyState state = conversion.convertState(Rows.decodeState(row.value()));
           Key key = Rows.decodeStateKey(rowKey);
-          summary.updateKey(key, KeyState.EMPTY, Rows.decodeState(state));
+          summary.updateKey(key, KeyState.EMPTY, state);
           if (Rows.decodePosition(rowKey) != key.getOrderHash()) {
             batch.delete(rowKey);
-            batch.put(Rows.encodeStateKey(partitionIndex, key), state);
           }
+          batch.put(
+              Rows.encodeStateKey(partitionIndex, key),
+              KeyStateCodec.WITH_LOCATIONS.toBytes(state));
           if (batch.getByteCount() >= maxBatchBytes) {
             ingestBatch();
           }

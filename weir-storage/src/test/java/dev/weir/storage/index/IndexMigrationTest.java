@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.tree.HashTree;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class IndexMigrationTest {
   private static final int PARTITION_COUNT = 2;
   private static final int KEY_COUNT = 120;
-  private static final long WATERMARK_MS = 77;
+  private static final long WATERMARK_MS = 1_800_000_000_077L;
 
   private static Map<Key, KeyState> createStates() {
     var states = new TreeMap<Key, KeyState>();
@@ -65,6 +66,7 @@ class IndexMigrationTest {
     try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
       new IndexMigration(
               database,
+              Bounds.DEFAULT_GRACE_MS,
               1500,
               () -> {
                 if (remainingCount.getAndDecrement() == 0) {
@@ -123,7 +125,7 @@ class IndexMigrationTest {
     writeFormat1Index(lockOwner);
     try (var database = new IndexDatabase(directory, 1 << 20, new ReadErrors(() -> true))) {
       lockOwner.close();
-      new IndexMigration(database, 1500, () -> {}).migrateIfDue();
+      new IndexMigration(database, Bounds.DEFAULT_GRACE_MS, 1500, () -> {}).migrateIfDue();
     }
     verifyIndex(directory);
   }

@@ -1,0 +1,70 @@
+package dev.weir.core.version;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class Format1ConversionTest {
+  private static final Actor WRITER = new Actor(true, new byte[] {'w'});
+  private static final long DELETE_MS = 1_800_000_000_000L;
+  private static final long GRACE_MS = Bounds.DEFAULT_GRACE_MS;
+  private static final KeyState DELETE =
+      createDecoded(Version.ofTombstone(new Dot(WRITER, 101, 0), DELETE_MS));
+
+  @ParameterizedTest
+  @CsvSource({
+    "600000, 600000, 0",
+    "600000, 600000, 150000",
+    "5000, 5000, 1250",
+    "86400000, 86400000, 21600000",
+    "600000, 5000, 150000",
+    "600000, 86400000, 0"
+  })
+  void forgottenDeleteDoesNotReplaceRestartedSequence(
+      long oldGraceMs, long graceMs, long watermarkLagMs) {
+    long watermarkMs = DELETE_MS + Format1.COLLECTION_DELAY_MS + 1;
+    KeyState restarted =
+        new Format1Conversion(watermarkMs, graceMs)
+            .convertState(createValue(1, watermarkMs + oldGraceMs));
+    KeyState uncollected =
+        new Format1Conversion(watermarkMs - watermarkLagMs, graceMs).convertState(DELETE);
+
+    assertThat(uncollected.merge(restarted).versions()).containsAll(restarted.versions());
+  }
+
+  @Test
+  void rememberedDeleteReplacesLateRetryWhileTheWatermarkIsStopped() {
+    var conversion = new Format1Conversion(DELETE_MS, GRACE_MS);
+    KeyState retry = conversion.convertState(createValue(100, DELETE_MS + 10 * GRACE_MS));
+    KeyState delete = conversion.convertState(DELETE);
+
+    assertThat(retry.merge(delete).versions()).isEqualTo(delete.versions());
+    assertThat(conversion.convertState(delete)).isEqualTo(delete);
+    assertThat(conversion.convertState(retry)).isEqualTo(retry);
+  }
+
+  @Test
+  void replayedContextIsRememberedFromItsOwnTime() {
+    var conversion = new Format1Conversion(DELETE_MS - GRACE_MS, GRACE_MS);
+    KeyState value = conversion.convertState(createValue(100, DELETE_MS - 10 * GRACE_MS));
+    var marker = new Marker(value.versions().get(0).dot(), DELETE_MS, DELETE_MS + GRACE_MS);
+    var context = new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of());
+
+    for (KeyState delta : List.of(DELETE, context)) {
+      assertThat(conversion.convertMerge(value.merge(delta), List.of(value, delta)))
+          .isEqualTo(conversion.convertState(delta));
+    }
+  }
+
+  private static KeyState createValue(long sequence, long timeMs) {
+    return createDecoded(
+        Version.ofValue(new Dot(WRITER, sequence, 0), timeMs, Version.NEVER_EXPIRES, new byte[1]));
+  }
+
+  private static KeyState createDecoded(Version version) {
+    return KeyState.ofWrite(version.withStamp(version.timestampMs(), 0), VersionVector.EMPTY);
+  }
+}
