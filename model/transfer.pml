@@ -80,7 +80,7 @@ byte finalSyncView = NO_VIEW;
 byte finalSyncSources;
 byte syncedSources;
 
-/* Whether the target process that requested the newest fence still has its disk. */
+/* Whether the target process that requested or confirmed the newest fence still has its disk. */
 bool isFenceRequesterIntact;
 
 #ifdef MUTANT_SYNC_FROM_ONE_REPLICA
@@ -246,9 +246,14 @@ inline startFinalSync() {
 
 #define isTargetFenced ((getTarget(finalSyncView) & getFencedNodes(finalSyncView)) != 0)
 
+/* After a loss, the target waits for its writes in flight, and then reads the log's newest view. */
+#define canConfirmFence \
+  (views[newestView].state == FENCED && contains(getTarget(newestView) & ~lostReplies, node) && \
+   !isFenceRequesterIntact && finalSyncView == NO_VIEW)
+
 /*
- * Only the process whose own fence request took effect knows that no earlier process of the target
- * acknowledged writes after the fence. Any other catches up as a replica, after the commit.
+ * Only a process that preceded the fence, or has confirmed it, knows that no earlier process of the
+ * target has committed and acknowledged writes as a replica.
  * The target's own fence must be durable, or a crash would leave the flag with an older view.
  */
 #ifdef MUTANT_ANY_TARGET_PROCESS_CATCHES_UP
@@ -504,6 +509,7 @@ active proctype runCluster() {
     :: selectNode(node);
       if
       step("fenceTransfer", canFenceTransfer, fenceTransfer(); checkSingleOwner())
+      step("confirmFence", canConfirmFence, isFenceRequesterIntact = true)
       step("syncTarget", canSyncTarget, syncTarget())
       step("deleteHint", canDeleteHint, deleteHint())
       step("startHintedWrite", canStartWrite, storeWrite(NO_VIEW))

@@ -45,7 +45,7 @@ public final class NodeCommand {
       @Option(
               names = "--with",
               paramLabel = "NEW_NAME",
-              description = "Default: the only node that is started but not joined.")
+              description = "Default: the process named NAME that runs at another address.")
           @Nullable String replacement,
       @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
           boolean acceptDataLoss,

@@ -267,10 +267,10 @@ final class HealthRules {
       state = NodeState.FAILING;
       addCheck(
           HealthCode.DISK_ERROR,
-          "%1$s cannot write: %2$s. Next: repair the disk and restart the node, or `weir node"
-              + " replace %1$s`",
+          "%s cannot write: %s. Next: repair the disk and restart the node, or %s",
           report.name(),
-          report.store().error());
+          report.store().error(),
+          describeRemoval(member));
     }
     if (report.epoch() == 0) {
       state = NodeState.UNJOINED;
@@ -286,6 +286,16 @@ final class HealthRules {
     return state;
   }
 
+  /** A member leaves only when it has deleted its data, which a failed disk prevents. */
+  private String describeRemoval(Member member) {
+    boolean hasHandedOver =
+        member.state() == MemberState.LEAVING && !partitionCounts.containsKey(member.id());
+    return (hasHandedOver
+            ? "finish its removal with `weir node remove %s --force`"
+            : "start a new node and run `weir node replace %s --with NEW_NAME`")
+        .formatted(member.id());
+  }
+
   /** Returns whether the node is slow. */
   private boolean checkSpeed(Member member, NodeReport report) {
     int coolingCount = coolingPeerCounts.getOrDefault(report.name(), 0);
@@ -293,11 +303,12 @@ final class HealthRules {
       addCheck(
           HealthCode.DISK_SLOW,
           "the disk of %1$s is slow (oldest pending sync: %2$d ms); %3$d nodes write around it."
-              + " Next: check the disk on %4$s; if it stays slow, `weir node replace %1$s`",
+              + " Next: check the disk on %4$s; if it stays slow, %5$s",
           report.name(),
           report.store().oldestPendingSyncMs(),
           coolingCount,
-          member.descriptor().host());
+          member.descriptor().host(),
+          describeRemoval(member));
       return true;
     }
     // One peer's opinion may be that peer's own problem.

@@ -8,8 +8,11 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.metadata.DataLossCheck;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.catchup.CatchUp;
+import dev.weir.core.repair.catchup.RecoveredPositions;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.DiskLosses;
 import dev.weir.core.ring.ClusterView;
@@ -18,6 +21,7 @@ import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,12 +78,20 @@ public final class LastCopyTracker implements DataLossCheck {
       boolean diskUnchecked,
       @Nullable Long diskLossMs) {}
 
+  /** {@code peerPosition} is the last one that the node in the request reported to {@code self}. */
+  private record Positions(
+      NodeDescriptor self, RecoveredPositions recovered, @Nullable LogPosition peerPosition) {}
+
   /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
   private static final Command<Long, Holders> LIST_HOLDERS =
       Command.ofJson("list-holders", Long.class, Holders.class);
 
   private static final Command<NodeId, Risks> GET_RISKS =
       Command.ofJson("get-risks", NodeId.class, Risks.class);
+
+  /** A process at an unrecorded address answers too. */
+  private static final Command<NodeId, Positions> GET_POSITIONS =
+      Command.ofJson("get-positions", NodeId.class, Positions.class);
 
   private static final class Loss {
     final long id;
@@ -132,6 +144,7 @@ public final class LastCopyTracker implements DataLossCheck {
     diskLossTime.start();
     fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
     fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
+    fanOut.registerCommand(GET_POSITIONS, node -> completedFuture(getPositions(node)));
     repair.getCatchUp().addRollbackListener(this::recordLoss);
     context.store().addDataLossListener(partitionIndex -> recordLoss());
     membership.addListener(this::followView);
@@ -174,6 +187,36 @@ public final class LastCopyTracker implements DataLossCheck {
     return fanOut
         .callMembers(view, GET_RISKS, node, QUERY_TIMEOUT_MS)
         .thenApply(result -> describeRisks(node, result));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor) {
+    return fanOut
+        .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
+        .thenCombine(
+            listRisks(view, successor.id()),
+            (positions, risks) -> hasCurrentDirectory(successor, positions) ? List.of() : risks);
+  }
+
+  private static boolean hasCurrentDirectory(
+      NodeDescriptor successor, FanOut.Result<Positions> result) {
+    Positions own = result.responses().get(successor.id());
+    List<LogPosition> reported =
+        result.responses().values().stream()
+            .map(Positions::peerPosition)
+            .filter(Objects::nonNull)
+            .toList();
+    return result.unreachableNodes().isEmpty()
+        && own != null
+        && own.self().equals(successor)
+        && !reported.isEmpty()
+        && reported.stream().noneMatch(own.recovered()::lacksPosition);
+  }
+
+  private Positions getPositions(NodeId node) {
+    CatchUp catchUp = repair.getCatchUp();
+    return new Positions(
+        context.self(), catchUp.getRecoveredPositions(), catchUp.findPeerPosition(node));
   }
 
   /** Asks the other members, any of which may have acknowledged a write together with this node. */
@@ -310,9 +353,7 @@ public final class LastCopyTracker implements DataLossCheck {
       }
       boolean hasMoved =
           previous.hasAddressConflict(context.self()) && !view.hasAddressConflict(context.self());
-      boolean isVoter =
-          view.getControl().voters().stream()
-              .anyMatch(voter -> voter.node().equals(context.selfId()));
+      boolean isVoter = view.getControl().isVoter(context.selfId());
       boolean hasNewBan =
           view.getMemberList().getMembers(MemberState.LOST).stream()
               .anyMatch(member -> !previous.isBanned(member.id()));

@@ -8,6 +8,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.TransferState;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.transfer.TransferLog;
 import dev.weir.core.transfer.TransferMonitor;
@@ -38,6 +39,7 @@ public final class ClusterOperations implements TransferLog {
   private static final long QUERY_TIMEOUT_MS = 1_500;
   private static final long DISCOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long DISCOVERY_POLL_INTERVAL_MS = 100;
+  private static final long UNUSED_TRANSFER_ID = 0;
 
   private final NodeContext context;
   private final Membership membership;
@@ -45,6 +47,7 @@ public final class ClusterOperations implements TransferLog {
   private final TransferMonitor monitor;
   private final CommandServer server;
   private final CommandClient client;
+  private final SuccessorAdmission admission;
 
   public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck) {
     this.context = context;
@@ -53,6 +56,7 @@ public final class ClusterOperations implements TransferLog {
     this.monitor = new TransferMonitor(context, membership);
     this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck);
     this.client = new CommandClient(context, membership);
+    this.admission = new SuccessorAdmission(context, membership, client, lossCheck);
   }
 
   public void start() {
@@ -92,7 +96,7 @@ public final class ClusterOperations implements TransferLog {
   /**
    * Moves the partitions of {@code node} to an unjoined node.
    *
-   * @param replacement null for the unjoined node of the same name, or else the only unjoined node
+   * @param replacement null for the unjoined node of the same name
    */
   public CompletableFuture<OperationResult> replaceNode(
       NodeId node, @Nullable NodeId replacement, boolean dryRun) {
@@ -102,33 +106,53 @@ public final class ClusterOperations implements TransferLog {
   /** With {@code acceptDataLoss}, the replacement skips the {@link DataLossCheck}. */
   public CompletableFuture<OperationResult> replaceNode(
       NodeId node, @Nullable NodeId replacement, boolean acceptDataLoss, boolean dryRun) {
-    Function<NodeDescriptor, CompletableFuture<OperationResult>> replaceWith =
-        successor ->
-            client.sendCommand(new Command.ReplaceNode(node, successor, acceptDataLoss, dryRun));
+    Function<NodeDescriptor, Command.ReplaceNode> createCommand =
+        successor -> new Command.ReplaceNode(node, successor, acceptDataLoss, dryRun);
     if (replacement != null && !replacement.equals(node)) {
       return resolveNodes(List.of(replacement), context.loop().getNanos())
-          .thenCompose(found -> replaceWith.apply(found.get(0)));
+          .thenCompose(found -> client.sendCommand(createCommand.apply(found.get(0))));
     }
-    return listDiscoveredNodes()
+    return collectDiscoveredNodes(membership.listVoters())
         .thenCompose(
             discovered -> {
-              for (NodeDescriptor candidate : discovered) {
-                if (candidate.id().equals(node)) {
-                  // A rebooted voter may need the successor's report before any command can commit.
-                  var recipients = acceptDataLoss && !dryRun ? List.of(node) : List.<NodeId>of();
-                  return context
-                      .rpc()
-                      .callAll(recipients, VoterRecovery.APPOINT, candidate, QUERY_TIMEOUT_MS)
-                      .thenCompose(unused -> replaceWith.apply(candidate));
-                }
+              NodeDescriptor successor = discovered.get(node);
+              return successor == null
+                  ? confirmNoSuccessorNeeded(node)
+                  : getQuorumStatus()
+                      .thenCompose(
+                          quorum ->
+                              admission.admitSuccessor(
+                                  createCommand.apply(successor), quorum, discovered.keySet()));
+            });
+  }
+
+  /** Answers the repetition of a replacement that has taken effect, and fails otherwise. */
+  private CompletableFuture<OperationResult> confirmNoSuccessorNeeded(NodeId node) {
+    return Futures.toOptional(
+            context.loop(),
+            context.rpc().call(node, Discovery.LIST_KNOWN_NODES, true, QUERY_TIMEOUT_MS))
+        .thenApply(
+            reply -> {
+              ClusterView view = membership.getView();
+              if (view != null && view.isBanned(node)) {
+                return OperationResult.of(false, "node " + node + " is removed already")
+                    .withEpoch(view.getEpoch());
               }
-              if (replacement != null || discovered.size() != 1) {
-                throw new ClusterOperationException(
-                    INVALID,
-                    "cannot choose a replacement for node %s among the unjoined nodes %s; start one, and name it if there are several"
-                        .formatted(node, discovered.stream().map(NodeDescriptor::id).toList()));
+              if (view != null
+                  && reply.isPresent()
+                  && JoinStatus.of(view, reply.get().self()) == JoinStatus.MEMBER) {
+                return OperationResult.of(
+                        false,
+                        "node "
+                            + node
+                            + " runs at its recorded address already; to replace it by another node, add --with NEW_NAME")
+                    .withEpoch(view.getEpoch());
               }
-              return replaceWith.apply(discovered.get(0));
+              throw new ClusterOperationException(
+                  INVALID,
+                  "no unjoined process is named "
+                      + node
+                      + "; start one with --seeds, or name another node with --with NEW_NAME");
             });
   }
 
@@ -144,10 +168,15 @@ public final class ClusterOperations implements TransferLog {
   }
 
   @Override
-  public CompletableFuture<Boolean> advanceTransfer(long transferId, TransferState finished) {
-    return client
-        .sendCommand(new Command.AdvanceTransfer(transferId, finished))
-        .thenApply(OperationResult::changed);
+  public CompletableFuture<OperationResult> advanceTransfer(
+      long transferId, TransferState finished) {
+    return client.sendCommand(new Command.AdvanceTransfer(transferId, finished));
+  }
+
+  @Override
+  public CompletableFuture<Long> readCommittedEpoch() {
+    return advanceTransfer(UNUSED_TRANSFER_ID, TransferState.COPYING)
+        .thenApply(OperationResult::epoch);
   }
 
   /**

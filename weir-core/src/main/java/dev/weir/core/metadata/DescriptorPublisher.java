@@ -7,8 +7,7 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * an unrecorded address while it is connected to the recorded one, so the process requests the move
  * only when all its replication peers answer it. Quorums do not depend on that check, because a
  * move raises the placement epochs. It keeps a copy from displacing a working original.
+ *
+ * <p>Raised epochs cannot fence two originals that still reach each other. So a peer counts only at
+ * the address at which this directory knew it as a member, and all other moves need an operator.
  */
 final class DescriptorPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(DescriptorPublisher.class);
@@ -32,10 +34,21 @@ final class DescriptorPublisher {
   private final CommandClient client;
   private @Nullable String lastFailure;
 
+  /** The view at the start, or the latest one that recorded this process's address. */
+  private @Nullable ClusterView viewBeforeMove;
+
   DescriptorPublisher(NodeContext context, Membership membership, CommandClient client) {
     this.context = context;
     this.membership = membership;
     this.client = client;
+    this.viewBeforeMove = membership.getView();
+    membership.addListener(
+        () -> {
+          ClusterView view = membership.getView();
+          if (view != null && !view.hasAddressConflict(context.self())) {
+            viewBeforeMove = view;
+          }
+        });
   }
 
   void start() {
@@ -64,27 +77,37 @@ final class DescriptorPublisher {
       return CompletableFuture.completedFuture(null);
     }
     var command = new Command.UpdateNode(context.self(), false);
-    return view.hasAddressConflict(context.self())
+    return view.hasAddressConflict(context.self()) && !membership.getViewStore().isAppointed
         ? announceToPeers(view).thenCompose(unused -> client.sendCommand(command))
         : client.sendCommand(command);
   }
 
-  /** Fails unless all peers answer. The voters hear it too, so that `node replace` finds it. */
+  /** Fails unless all peers answer, and none of them has moved too. */
   private CompletableFuture<Void> announceToPeers(ClusterView view) {
     List<NodeId> peers = view.getPeers(context.selfId());
-    Set<NodeId> recipients = new TreeSet<>(peers);
-    recipients.addAll(membership.listVoters());
+
     return context
         .rpc()
-        .callAll(recipients, Discovery.ANNOUNCE, context.self(), CALL_TIMEOUT_MS)
+        .callAll(peers, Discovery.ANNOUNCE, context.self(), CALL_TIMEOUT_MS)
         .thenAccept(
             replies -> {
-              var silentPeers = peers.stream().filter(peer -> !replies.containsKey(peer)).toList();
-              if (!silentPeers.isEmpty()) {
+              var missingPeers =
+                  peers.stream()
+                      .filter(peer -> !replies.containsKey(peer) || hasMoved(view, peer))
+                      .toList();
+              if (!missingPeers.isEmpty()) {
                 throw new OperationException(
-                    "nodes %s are down, or connected to another process named %s"
-                        .formatted(silentPeers, context.selfId()));
+                    ("nodes %1$s are down, have moved too, or are connected to another process named %2$s;"
+                            + " if no other such process runs, run `weir node replace %2$s`")
+                        .formatted(missingPeers, context.selfId()));
               }
             });
+  }
+
+  private boolean hasMoved(ClusterView view, NodeId peer) {
+    return membership.isUnrecorded(peer)
+        || viewBeforeMove == null
+        || viewBeforeMove.hasAddressConflict(
+            Objects.requireNonNull(view.getMember(peer)).descriptor());
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes unjoined nodes known. An unjoined node announces itself to its seeds, and the voters that
- * they name, once a second; every node remembers the recent announcements.
+ * they name, once a second; every node remembers the recent announcements. A process at an
+ * unrecorded address counts as unjoined.
  */
 final class Discovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
@@ -35,8 +37,16 @@ final class Discovery {
   /** Bounds the announcements of a seed, which every node of a new cluster has contacted. */
   private static final int MAX_CONTACT_COUNT = 16;
 
-  /** {@code epoch} is 0 if the responder is unjoined too. */
-  record AnnounceReply(long epoch, JoinStatus joinStatus, List<NodeDescriptor> voters) {}
+  /**
+   * @param epoch 0 if the responder is unjoined too
+   * @param movedVoters announced under a voter's name at an unrecorded address; null from protocol
+   *     version 4
+   */
+  record AnnounceReply(
+      long epoch,
+      JoinStatus joinStatus,
+      List<NodeDescriptor> voters,
+      @Nullable List<NodeDescriptor> movedVoters) {}
 
   /**
    * The responder announces itself to its {@code contacts}, and hears from the {@code unjoined}
@@ -66,6 +76,12 @@ final class Discovery {
   private final Map<NodeId, Announcement> unjoined = new TreeMap<>();
   private final Map<NodeId, NodeDescriptor> contacts = new LinkedHashMap<>();
   private final Set<NodeId> unawareResponders = new HashSet<>();
+
+  /**
+   * The voters that this process dials at their announced addresses instead of the recorded ones.
+   */
+  private final Map<NodeId, Announcement> redirectedVoters = new TreeMap<>();
+
   private List<NodeId> clusterVoters = List.of();
   private @Nullable String problem;
 
@@ -87,10 +103,27 @@ final class Discovery {
   }
 
   void start() {
-    context
-        .loop()
-        .scheduleRepeating(
-            ANNOUNCE_INTERVAL_MS, () -> List.copyOf(contacts.keySet()).forEach(this::announceTo));
+    context.loop().scheduleRepeating(ANNOUNCE_INTERVAL_MS, this::runRound);
+  }
+
+  private void runRound() {
+    ClusterView view = views.getView();
+    Set<NodeId> recipients = new LinkedHashSet<>(contacts.keySet());
+    if (view != null) {
+      expireRedirects(view);
+      view.getControl().voters().forEach(voter -> recipients.add(voter.node()));
+    }
+    recipients.forEach(this::announceTo);
+  }
+
+  private boolean isUnjoined() {
+    ClusterView view = views.getView();
+    return view == null || JoinStatus.of(view, context.self()) == JoinStatus.ADDRESS_CONFLICT;
+  }
+
+  boolean hasAnnounced(NodeDescriptor node) {
+    Announcement announcement = unjoined.get(node.id());
+    return announcement != null && announcement.node().equals(node) && !isExpired(announcement);
   }
 
   /**
@@ -101,12 +134,17 @@ final class Discovery {
     ClusterView view = views.getView();
     return unjoined.values().stream()
         .map(Announcement::node)
-        .filter(node -> view == null || isJoinable(JoinStatus.of(view, node)))
+        .filter(node -> view == null || isJoinable(view, node))
         .toList();
   }
 
-  private static boolean isJoinable(JoinStatus joinStatus) {
-    return joinStatus == JoinStatus.UNKNOWN || joinStatus == JoinStatus.ADDRESS_CONFLICT;
+  /** A banned voter can have a successor, whose report lets a rebooted voter recover. */
+  private static boolean isJoinable(ClusterView view, NodeDescriptor node) {
+    return switch (JoinStatus.of(view, node)) {
+      case UNKNOWN, ADDRESS_CONFLICT -> true;
+      case BANNED -> view.getControl().isVoter(node.id());
+      case MEMBER -> false;
+    };
   }
 
   /** Returns the voters of the cluster that this unjoined node's seeds belong to, if any. */
@@ -125,12 +163,36 @@ final class Discovery {
   }
 
   private void expireAnnouncements() {
-    long now = context.loop().getNanos();
-    unjoined.values().removeIf(announcement -> now - announcement.nanos() > EXPIRY_NANOS);
+    unjoined.values().removeIf(this::isExpired);
+  }
+
+  private boolean isExpired(Announcement announcement) {
+    return context.loop().getNanos() - announcement.nanos() > EXPIRY_NANOS;
+  }
+
+  /** Voters that have moved together must reach each other before any address can be recorded. */
+  private void redirectVoters(ClusterView view, List<NodeDescriptor> movedVoters) {
+    for (NodeDescriptor voter : movedVoters) {
+      if (!voter.id().equals(context.selfId()) && view.hasAddressConflict(voter)) {
+        redirectedVoters.put(voter.id(), new Announcement(voter, context.loop().getNanos()));
+        context.network().registerAddress(voter);
+      }
+    }
+  }
+
+  private void expireRedirects(ClusterView view) {
+    for (Announcement redirect :
+        redirectedVoters.values().stream().filter(this::isExpired).toList()) {
+      redirectedVoters.remove(redirect.node().id());
+      Member member = view.getMember(redirect.node().id());
+      if (member != null) {
+        context.network().registerAddress(member.descriptor());
+      }
+    }
   }
 
   private void onPeerIdentified(NodeDescriptor peer) {
-    if (views.getView() == null && !peer.id().equals(context.selfId())) {
+    if (isUnjoined() && !peer.id().equals(context.selfId())) {
       if (contacts.size() < MAX_CONTACT_COUNT) {
         contacts.put(peer.id(), peer);
       }
@@ -146,7 +208,7 @@ final class Discovery {
     }
     ClusterView view = views.getView();
     if (view == null) {
-      return new AnnounceReply(0, JoinStatus.UNKNOWN, List.of());
+      return new AnnounceReply(0, JoinStatus.UNKNOWN, List.of(), List.of());
     }
     List<NodeDescriptor> voters =
         view.getControl().voters().stream()
@@ -154,11 +216,18 @@ final class Discovery {
             .filter(Objects::nonNull)
             .map(Member::descriptor)
             .toList();
-    return new AnnounceReply(view.getEpoch(), JoinStatus.of(view, node), voters);
+    List<NodeDescriptor> movedVoters =
+        voters.stream()
+            .map(voter -> unjoined.get(voter.id()))
+            .filter(Objects::nonNull)
+            .map(Announcement::node)
+            .filter(voter -> hasAnnounced(voter) && view.hasAddressConflict(voter))
+            .toList();
+    return new AnnounceReply(view.getEpoch(), JoinStatus.of(view, node), voters, movedVoters);
   }
 
   private void announceTo(NodeId node) {
-    if (views.getView() != null) {
+    if (!isUnjoined()) {
       contacts.clear();
       return;
     }
@@ -170,7 +239,11 @@ final class Discovery {
   }
 
   private void onAnnounceReply(NodeId responder, AnnounceReply reply) {
-    if (reply.epoch() == 0 || views.getView() != null) {
+    ClusterView view = views.getView();
+    if (view != null && reply.movedVoters() != null) {
+      redirectVoters(view, reply.movedVoters());
+    }
+    if (reply.epoch() == 0 || view != null) {
       return;
     }
     clusterVoters = reply.voters().stream().map(NodeDescriptor::id).toList();
@@ -180,7 +253,9 @@ final class Discovery {
         announceTo(voter.id());
       }
     }
-    switch (reply.joinStatus()) {
+    switch (reply.joinStatus().allowsJoining(views.isAppointed)
+        ? JoinStatus.MEMBER
+        : reply.joinStatus()) {
       case MEMBER -> gossip.onEpochAnnounced(responder, reply.epoch());
       case BANNED ->
           reportProblem("was removed from the cluster for good; start it under a new name");

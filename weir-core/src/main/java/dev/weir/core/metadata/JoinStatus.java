@@ -13,6 +13,10 @@ enum JoinStatus {
   ADDRESS_CONFLICT,
   BANNED;
 
+  boolean allowsJoining(boolean isAppointed) {
+    return this == MEMBER || (this == ADDRESS_CONFLICT && isAppointed);
+  }
+
   static JoinStatus of(ClusterView view, NodeDescriptor node) {
     Member member = view.getMember(node.id());
     if (view.isBanned(node.id())) {

@@ -20,8 +20,10 @@ final class LocalVoter {
   /**
    * @param role null while the node does not take part in the log
    * @param hasRecentLeader see {@link LeaderTracker#hasRecentLeader}
+   * @param appointed see {@link SuccessorAdmission}
    */
-  record Status(@Nullable RaftRole role, long durableEpoch, boolean hasRecentLeader) {}
+  record Status(
+      @Nullable RaftRole role, long durableEpoch, boolean hasRecentLeader, boolean appointed) {}
 
   static final RpcMethod<Boolean, Status> GET_STATUS =
       RpcMethod.ofJson(27, "get voter status", TrafficClass.CONTROL, Boolean.class, Status.class);
@@ -62,7 +64,8 @@ final class LocalVoter {
                     new Status(
                         log == null ? null : log.getRole(),
                         views.getDurableEpoch(),
-                        log != null && leaders.hasRecentLeader())));
+                        log != null && leaders.hasRecentLeader(),
+                        views.isAppointed)));
   }
 
   /** Returns null unless this node takes part in the log. */

@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class Membership implements Topology {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
 
-  /** Long enough to have heard from this node's own cluster, if that is the one around it. */
-  private static final long FOREIGN_CLUSTER_GRACE_MS = 5_000;
-
   /** Whether this node belongs to a cluster. */
   public enum State {
     UNJOINED,
@@ -48,9 +45,10 @@ public final class Membership implements Topology {
   public Membership(NodeContext context) {
     this.context = context;
     this.views = new ViewStore(context);
-    this.gossip = new ViewGossip(context, views);
-    this.discovery = new Discovery(context, views, gossip);
     this.addressGuard = new AddressGuard(context);
+    this.gossip = new ViewGossip(context, views, addressGuard);
+    this.discovery = new Discovery(context, views, gossip);
+    addressGuard.installFilters(discovery::hasAnnounced);
     views.addListener(this::configureNetwork);
     context.messenger().addForeignFrameListener(this::onForeignFrame);
     configureNetwork();
@@ -104,6 +102,11 @@ public final class Membership implements Topology {
     return views.isNewMember;
   }
 
+  /** See {@link AddressGuard#isUnrecorded}. */
+  boolean isUnrecorded(NodeId peer) {
+    return addressGuard.isUnrecorded(peer);
+  }
+
   ViewStore getViewStore() {
     return views;
   }
@@ -147,24 +150,17 @@ public final class Membership implements Topology {
           Long.toHexString(context.messenger().getClusterId()));
       // Tells the sender, which would otherwise see only silence.
       gossip.onEpochMismatch(sender);
-      context.loop().scheduleMillis(FOREIGN_CLUSTER_GRACE_MS, this::stopIfForeign);
     }
   }
 
-  /** One foreign node proves nothing: it may be the one with the wrong directory. */
-  private void stopIfForeign() {
-    if (isSurroundedByForeignNodes() && foreignNodes.size() >= 2) {
-      context.loop().fail(new IllegalStateException(describeForeignCluster()));
-    }
-  }
-
+  /** It proves no wrong directory: the seeds may be outdated, and the own cluster still down. */
   private boolean isSurroundedByForeignNodes() {
     return !foreignNodes.isEmpty() && !gossip.hasHeardFromCluster();
   }
 
   private String describeForeignCluster() {
     return ("the data directory of node %s belongs to another cluster than nodes %s;"
-            + " use the right directory or an empty one")
+            + " check --seeds and --data-dir, and start the other members")
         .formatted(context.selfId(), foreignNodes);
   }
 }

@@ -99,14 +99,23 @@ final class MembershipCommands {
     ClusterView view = leader.getView();
     NodeId node = command.node();
     NodeId replacement = command.replacement().id();
+    if (replacement.equals(node) && view.isBanned(node)) {
+      return confirmUnchanged(
+          "node "
+              + node
+              + " is removed already; stop its process once `weir status` no longer lists it");
+    }
     checkNotBanned(view, replacement);
     if (replacement.equals(node)) {
-      // The successor has an empty directory, so the member's disk is given up.
+
       var update = new Command.UpdateNode(command.replacement(), command.dryRun());
       return getMember(view, node).descriptor().equals(command.replacement())
+              || command.acceptDataLoss()
           ? updateNode(update)
-          : checkDataLoss(view, node, command.acceptDataLoss())
-              .thenCompose(note -> updateNode(update));
+          : lossCheck
+              .listMoveRisks(view, command.replacement())
+              .thenAccept(risks -> refuseRisks(node, risks))
+              .thenCompose(unused -> updateNode(update));
     }
     if (view.getMember(replacement) != null) {
       if (view.isBanned(node) || view.getMemberList().hasState(node, MemberState.LEAVING)) {
@@ -153,7 +162,7 @@ final class MembershipCommands {
         view, memberList, "move node " + node.id() + " to " + address, command.dryRun());
   }
 
-  /** Every command that gives up a member's disk passes here. Returns a note for its message. */
+  /** Every command that bans a member by force passes here. Returns a note for its message. */
   private CompletableFuture<String> checkDataLoss(
       ClusterView view, NodeId node, boolean acceptDataLoss) {
     if (acceptDataLoss) {
@@ -163,16 +172,20 @@ final class MembershipCommands {
         .listRisks(view, node)
         .thenApply(
             risks -> {
-              if (!risks.isEmpty()) {
-                throw new ClusterOperationException(
-                    REFUSED,
-                    ("acknowledged writes could be lost, because node %1$s may hold their last copy: %2$s."
-                            + " Bring back every node that still has its disk, and retry. If the disk of %1$s is"
-                            + " destroyed, add --accept-data-loss")
-                        .formatted(node, String.join("; ", risks)));
-              }
+              refuseRisks(node, risks);
               return "";
             });
+  }
+
+  static void refuseRisks(NodeId node, List<String> risks) {
+    if (!risks.isEmpty()) {
+      throw new ClusterOperationException(
+          REFUSED,
+          ("acknowledged writes could be lost, because node %1$s may hold their last copy: %2$s."
+                  + " Bring back every node that still has its disk, and retry. If the disk of %1$s is"
+                  + " destroyed, add --accept-data-loss")
+              .formatted(node, String.join("; ", risks)));
+    }
   }
 
   private static MemberList markDeparting(

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ final class ViewGossip {
 
   private final NodeContext context;
   private final ViewStore views;
+  private final AddressGuard addressGuard;
 
   /** The epochs of nodes that are ahead and have not been pulled from yet. */
   private final Map<NodeId, Long> announcedEpochs = new LinkedHashMap<>();
@@ -58,7 +60,8 @@ final class ViewGossip {
   private boolean heardFromCluster;
   private long firstNewerEpoch;
 
-  ViewGossip(NodeContext context, ViewStore views) {
+  ViewGossip(NodeContext context, ViewStore views, AddressGuard addressGuard) {
+    this.addressGuard = addressGuard;
     this.context = context;
     this.views = views;
     context.messenger().register(ANNOUNCE, this::onEpochAnnounced);
@@ -94,7 +97,7 @@ final class ViewGossip {
   }
 
   void onEpochAnnounced(NodeId sender, long epoch) {
-    heardFromCluster |= epoch > 0;
+    heardFromCluster |= epoch > 0 && !sender.equals(context.selfId());
     if (epoch > views.getEpoch()) {
       firstNewerEpoch = firstNewerEpoch == 0 ? epoch : firstNewerEpoch;
       announcedEpochs.put(sender, epoch);
@@ -171,11 +174,25 @@ final class ViewGossip {
   private void applyUpdates(NodeId source, List<byte[]> updates) {
     if (views.getView() == null && !updates.isEmpty()) {
       ClusterView first = ViewCodec.applyUpdate(null, updates.get(0));
-      if (first == null || JoinStatus.of(first, context.self()) != JoinStatus.MEMBER) {
+      if (first == null || !JoinStatus.of(first, context.self()).allowsJoining(views.isAppointed)) {
         return;
       }
       LOGGER.info("joined the cluster of node {} at epoch={}", source, first.getEpoch());
     }
-    views.applyUpdates(updates);
+    if (!addressGuard.isUnrecorded(source) || !displacesThisProcess(updates)) {
+      views.applyUpdates(updates);
+    }
+  }
+
+  /** Such a view from an unrecorded process may be that of a cluster on copied directories. */
+  private boolean displacesThisProcess(List<byte[]> updates) {
+    ClusterView view = views.getView();
+    if (view == null || JoinStatus.of(view, context.self()) != JoinStatus.MEMBER) {
+      return false;
+    }
+    for (byte[] update : updates) {
+      view = Objects.requireNonNullElse(ViewCodec.applyUpdate(view, update), view);
+    }
+    return JoinStatus.of(view, context.self()) != JoinStatus.MEMBER;
   }
 }

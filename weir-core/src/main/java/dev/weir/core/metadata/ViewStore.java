@@ -56,6 +56,9 @@ final class ViewStore {
    */
   boolean isNewMember;
 
+  /** Whether an operator has made this process the member, and the ring has yet to record that. */
+  boolean isAppointed;
+
   /** Loads the stored view. Throws {@link IllegalArgumentException} if it is another node's. */
   ViewStore(NodeContext context) {
     this.context = context;
@@ -118,6 +121,7 @@ final class ViewStore {
       return;
     }
     view = next;
+    isAppointed &= next.hasAddressConflict(context.self());
     if (ViewCodec.isSnapshot(update)) {
       cachedSnapshot = update;
       history.clear();

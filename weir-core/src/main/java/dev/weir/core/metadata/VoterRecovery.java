@@ -45,18 +45,13 @@ final class VoterRecovery {
   record Request(
       RaftState.Position position, List<NodeId> absentVoters, long fenceId, long recoveryNumber) {}
 
-  private static final RpcMethod<Request, Report> GET_REPORT =
+  static final RpcMethod<Request, Report> GET_REPORT =
       new RpcMethod<>(
           26,
           "get metadata log",
           TrafficClass.CONTROL,
           Codec.json(Request.class),
           RaftJson.createCodec(Report.class));
-
-  /** Tells a process that an operator has given up the disk of the member with its name. */
-  static final RpcMethod<NodeDescriptor, Boolean> APPOINT =
-      RpcMethod.ofJson(
-          38, "appoint successor", TrafficClass.CONTROL, NodeDescriptor.class, Boolean.class);
 
   private final NodeContext context;
   private final RaftStorage storage;
@@ -80,14 +75,7 @@ final class VoterRecovery {
     this.fences = fences;
     this.numbers = numbers;
     this.views = views;
-    context
-        .rpc()
-        .register(
-            APPOINT,
-            (sender, node) -> {
-              isProven |= node.equals(context.self());
-              return CompletableFuture.completedFuture(true);
-            });
+
     context.rpc().register(GET_REPORT, this::handleRequest);
   }
 
@@ -107,7 +95,7 @@ final class VoterRecovery {
         state == null ? -1 : state.term(),
         getPosition(state).compareTo(requesterPosition) > 0 ? state : null,
         numbers.copyNumbers(),
-        isProven ? null : context.self());
+        isProven || views.isAppointed ? null : context.self());
   }
 
   private static RaftState.Position getPosition(@Nullable RaftState state) {
@@ -160,15 +148,13 @@ final class VoterRecovery {
   }
 
   /**
-   * A process at an unrecorded address may lack entries that the member holds. Voters that have
-   * moved together must still accept each other's logs, or none could record its address.
+   * A process at an unrecorded address may lack entries that the member holds. Copies of several
+   * voters must not recover from each other either, or they would form a second log.
    */
   private boolean isFromPossibleCopy(Report report) {
     ClusterView view = Objects.requireNonNull(views.getView());
     NodeDescriptor sender = report.unprovenSender();
-    return sender != null
-        && view.hasAddressConflict(sender)
-        && (report.term() < 0 || !view.hasAddressConflict(context.self()));
+    return sender != null && view.hasAddressConflict(sender);
   }
 
   private boolean isConfigured(Voter self) {

@@ -25,6 +25,12 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: the event loop.
  */
 public final class Messenger {
+  /** Decides which frames from other nodes reach their handlers. */
+  @FunctionalInterface
+  public interface ReceiveFilter {
+    boolean acceptsFrame(NodeId sender, int messageId);
+  }
+
   private record Route<M>(MessageType<M> type, BiConsumer<NodeId, M> handler) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
@@ -39,7 +45,7 @@ public final class Messenger {
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private IntPredicate sendFilter = id -> true;
-  private IntPredicate receiveFilter = id -> true;
+  private ReceiveFilter receiveFilter = (sender, id) -> true;
   private @Nullable FrameTrailer trailer;
   private long clusterId;
   private long foreignFrameCount;
@@ -62,7 +68,7 @@ public final class Messenger {
   }
 
   /** From now on, drops the frames to and from other nodes whose message id a filter rejects. */
-  public void setFilters(IntPredicate sendFilter, IntPredicate receiveFilter) {
+  public void setFilters(IntPredicate sendFilter, ReceiveFilter receiveFilter) {
     this.sendFilter = sendFilter;
     this.receiveFilter = receiveFilter;
   }
@@ -154,7 +160,7 @@ public final class Messenger {
       LOG.debug("ignored unknown message id={} from node {}", typeId, sender);
       return;
     }
-    if (!reportIfForeign(sender, frame.readLong()) && receiveFilter.test(route.type().id())) {
+    if (!reportIfForeign(sender, frame.readLong()) && receiveFilter.acceptsFrame(sender, typeId)) {
       dispatchFrame(route, sender, frame);
     }
   }

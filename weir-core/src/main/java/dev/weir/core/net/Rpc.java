@@ -39,7 +39,7 @@ public final class Rpc {
 
   private record Call<R>(NodeId destination, CompletableFuture<R> response, Cancellable timeout) {}
 
-  private static final int RESPONSE_ID_OFFSET = 128;
+  public static final int RESPONSE_ID_OFFSET = 128;
 
   private final EventLoop loop;
   private final Messenger messenger;

@@ -1,5 +1,6 @@
 package dev.weir.core.ring;
 
+import dev.weir.core.net.NodeId;
 import java.util.List;
 
 /** The part of a view that only ring changes use. */
@@ -8,5 +9,9 @@ public record ControlState(List<Voter> voters, long nextTransferId, HangFault ha
 
   public ControlState {
     voters = List.copyOf(voters);
+  }
+
+  public boolean isVoter(NodeId node) {
+    return voters.stream().anyMatch(voter -> voter.node().equals(node));
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.core.transfer;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.repair.sync.SyncProgress;
 import dev.weir.core.repair.sync.SyncResult;
@@ -37,6 +38,8 @@ import org.slf4j.LoggerFactory;
  * <p>COPYING: a sync from any old replica that is caught up, or else from all, then the request to
  * fence. FENCED: syncs from the old replicas until a {@link FinalSyncQuorum} is reached, then the
  * request to commit.
+ *
+ * <p>Invariant: the target is caught up before it requests the commit, since that retires a source.
  */
 final class TransferAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransferAttempt.class);
@@ -88,8 +91,10 @@ final class TransferAttempt {
   static final class History {
     private long copiedKeyCount;
 
-    /** Whether a request of this process fenced the transfer; pending while one is unanswered. */
-    private CompletableFuture<Boolean> ownsFence = CompletableFuture.completedFuture(false);
+    /**
+     * Whether the metadata leader has shown that the transfer was still copying in this history.
+     */
+    private boolean precedesFence;
   }
 
   private final NodeContext context;
@@ -119,6 +124,9 @@ final class TransferAttempt {
   private boolean syncing = true;
   private boolean cancelled;
 
+  /** In COPYING: completes when {@link History#precedesFence} is set. */
+  private final CompletableFuture<Void> copyingConfirmation = new CompletableFuture<>();
+
   TransferAttempt(
       NodeContext context,
       Topology topology,
@@ -140,10 +148,44 @@ final class TransferAttempt {
   void start() {
     if (task.transfer().state() == TransferState.COPYING) {
       task.sources().forEach(source -> copyPartition(source, 0));
+      confirmState(
+          () -> {
+            history.precedesFence = true;
+            copyingConfirmation.complete(null);
+          },
+          0);
+    } else if (history.precedesFence) {
+      startFinalSyncs();
     } else {
-      long viewEpoch = Objects.requireNonNull(topology.getView()).getEpoch();
-      task.sources().forEach(source -> awaitFence(source, viewEpoch, 0));
+      // An earlier process may have acknowledged writes under this fence, or have committed and
+      // acknowledged more as a replica, and then lost them.
+      loop.schedule(CatchUp.IN_FLIGHT_NANOS, () -> confirmState(this::startFinalSyncs, 0));
     }
+  }
+
+  /** Runs {@code continuation} if the metadata log still has the transfer in this state. */
+  private void confirmState(Runnable continuation, int failureCount) {
+    Futures.handleOutcome(
+        loop,
+        log.readCommittedEpoch(),
+        epoch -> awaitEpoch(epoch, continuation),
+        failure -> retryLater(failureCount, count -> confirmState(continuation, count)));
+  }
+
+  private void awaitEpoch(long epoch, Runnable continuation) {
+    if (getViewEpoch() < epoch) {
+      retryLater(0, unused -> awaitEpoch(epoch, continuation));
+    } else if (!cancelled) {
+      continuation.run();
+    }
+  }
+
+  private long getViewEpoch() {
+    return Objects.requireNonNull(topology.getView()).getEpoch();
+  }
+
+  private void startFinalSyncs() {
+    task.sources().forEach(source -> awaitFence(source, getViewEpoch(), 0));
   }
 
   History getHistory() {
@@ -193,7 +235,7 @@ final class TransferAttempt {
           if (result.wasSourceCaughtUp() || copiedSources.containsAll(task.sources())) {
             syncing = false;
             if (!task.hung()) {
-              requestNextState(0);
+              Futures.detachFuture(loop, copyingConfirmation.thenRun(() -> requestNextState(0)));
             }
           } else {
             retryLater(failureCount, count -> copyPartition(source, count));
@@ -250,7 +292,7 @@ final class TransferAttempt {
           quorum.recordSync(source, fencedAtStart, result.wasSourceCaughtUp());
           if (quorum.isReached()) {
             syncing = false;
-            Futures.handleOutcome(loop, history.ownsFence, this::requestCommit, loop::fail);
+            requestCommit();
           } else {
             retry.run();
           }
@@ -258,20 +300,14 @@ final class TransferAttempt {
         retry);
   }
 
-  /**
-   * A fence that this process did not request may be old: an earlier process may have committed,
-   * acknowledged writes as a replica and lost them. Such a target catches up as a replica instead.
-   */
-  private void requestCommit(boolean ownsFence) {
+  private void requestCommit() {
     ClusterView durableView = topology.getDurableView();
     if (durableView == null
         || durableView.getPlacement(task.partitionIndex()).epoch() < task.placementEpoch()) {
       // After a crash, the caught-up flag must not be found beside a view from before the fence.
-      retryLater(0, unused -> requestCommit(ownsFence));
+      retryLater(0, unused -> requestCommit());
     } else if (!cancelled) {
-      if (ownsFence) {
-        repair.getCatchUp().markCaughtUp(task.partitionIndex());
-      }
+      repair.getCatchUp().markCaughtUp(task.partitionIndex());
       requestNextState(0);
     }
   }
@@ -334,14 +370,11 @@ final class TransferAttempt {
     if (failureCount == 0) {
       recordActivity();
     }
-    CompletableFuture<Boolean> advanced =
-        Futures.toOptional(loop, log.advanceTransfer(task.transfer().id(), task.transfer().state()))
-            .thenApply(outcome -> outcome.orElse(false));
-    if (task.transfer().state() == TransferState.COPYING) {
-      history.ownsFence = history.ownsFence.thenCombine(advanced, Boolean::logicalOr);
-    }
     Futures.handleOutcome(
-        loop, advanced, unused -> retryLater(failureCount, this::requestNextState), loop::fail);
+        loop,
+        log.advanceTransfer(task.transfer().id(), task.transfer().state()),
+        unused -> retryLater(failureCount, this::requestNextState),
+        failure -> retryLater(failureCount, this::requestNextState));
   }
 
   private void retryLater(int failureCount, IntConsumer step) {

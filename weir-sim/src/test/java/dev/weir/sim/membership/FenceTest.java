@@ -178,17 +178,37 @@ class FenceTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void onlyTargetProcessThatRequestedTheFenceIsCaughtUpAtCommit(boolean losesDisk) {
+  void targetIsCaughtUpAtCommit(boolean losesDisk) {
     runUntilFenced();
     if (losesDisk) {
       target.replaceDisk(new DiskImage());
       target.start();
+      // Writes that the lost disk has acknowledged are still in flight.
+      cluster.runFor(SimulatedCluster.REQUEST_TIMEOUT);
+      assertThat(isTargetCaughtUp()).isFalse();
     }
     runUntilCommitted();
-    cluster.runFor(Duration.ofMillis(100));
 
-    assertThat(isTargetCaughtUp()).isEqualTo(!losesDisk);
-    cluster.runUntil(this::isTargetCaughtUp, ClusterDriver.TIMEOUT);
+    assertThat(isTargetCaughtUp()).isTrue();
+  }
+
+  @Test
+  void keyStaysReadableWithOneReplicaDownIfTheReplyToTheFenceIsLost() {
+    cluster.writeValue(source, key, "value");
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !(receiver.equals(target.getId()) && id == COMMAND_MESSAGE_ID + 128 && isFenced()));
+    runUntilFenced();
+    cluster.runFor(Duration.ofMillis(1));
+    keptReplicas.get(0).crash();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNetwork().heal();
+    runUntilCommitted();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.readValues(source, key)).containsExactly("value");
   }
 
   @Test

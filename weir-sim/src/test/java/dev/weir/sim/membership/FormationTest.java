@@ -169,8 +169,17 @@ class FormationTest {
     cluster.getHost(1).replaceDisk(other.getHost(1).getDisk().getImage().copy());
     cluster.getHost(1).start();
 
-    assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(10)))
-        .hasStackTraceContaining("the data directory of node n1 belongs to another cluster");
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.writeValue(cluster.getHost(0), "own", "value");
+    var foreignWrite =
+        cluster.waitForResponse(cluster.submitWrite(cluster.getHost(1), "foreign", "value"));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(foreignWrite.isSuccess()).isFalse();
+    assertThat(cluster.readValues(cluster.getHost(0), "foreign")).isEmpty();
+    assertThat(cluster.getDurableValues(cluster.getHost(1), "own")).isEmpty();
+    assertThat(cluster.getHost(1).getNode().getTopology().getStatus().problem())
+        .contains("the data directory of node n1 belongs to another cluster");
     assertThat(cluster.getHost(0).getNode().getTopology().getStatus().problem()).isNull();
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.metadata.ClusterOperationException;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedCluster;
@@ -173,7 +174,8 @@ class MetadataLogTest {
     driver.cluster.startClone(lost, new DiskImage());
     driver.cluster.runFor(Duration.ofSeconds(5));
     // The member may still be running, with entries that the rebooted voter has lost.
-    driver.expectFailure(NO_QUORUM, it -> it.replaceNode(lost.getId(), null, false));
+    driver.expectFailure(
+        ClusterOperationException.Code.REFUSED, it -> it.replaceNode(lost.getId(), null, false));
     driver.runOperation(it -> it.replaceNode(lost.getId(), null, true, false));
     driver.cluster.runFor(Duration.ofSeconds(10));
 

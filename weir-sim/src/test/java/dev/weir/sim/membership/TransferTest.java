@@ -268,7 +268,7 @@ class TransferTest {
     SimulatedHost replacement = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(1));
 
-    driver.runOperation(it -> it.replaceNode(destroyed.getId(), null, false));
+    driver.runOperation(it -> it.replaceNode(destroyed.getId(), replacement.getId(), false));
     driver.waitUntilDeleted(destroyed);
 
     assertThat(driver.getVoters()).hasSize(3).contains(replacement);

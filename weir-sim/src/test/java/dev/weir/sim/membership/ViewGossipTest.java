@@ -3,10 +3,13 @@ package dev.weir.sim.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.metadata.DataLossCheck;
 import dev.weir.core.metadata.Membership;
 import dev.weir.core.metadata.OperationResult;
+import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Voter;
 import dev.weir.sim.SimulatedProcess;
 import dev.weir.sim.TestProcesses;
@@ -37,8 +40,17 @@ class ViewGossipTest {
         new ClusterOperations(
             process.context(),
             membership,
-            (view, node) -> {
-              throw new AssertionError("no node is removed");
+            new DataLossCheck() {
+              @Override
+              public CompletableFuture<List<String>> listRisks(ClusterView view, NodeId node) {
+                throw new AssertionError("no node is removed");
+              }
+
+              @Override
+              public CompletableFuture<List<String>> listMoveRisks(
+                  ClusterView view, NodeDescriptor successor) {
+                throw new AssertionError("no node is moved");
+              }
             });
     membership.start();
     operations.start();

@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.NodeId;
@@ -12,10 +13,12 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClonedDiskTest {
   private static final String KEY = "key";
@@ -210,22 +213,96 @@ class ClonedDiskTest {
   }
 
   @Test
-  void nodesThatAllMoveAtOnceRecordTheirAddresses() {
+  void nodesThatAllMoveAtOnceAreRecordedOnlyByTheOperator() {
     cluster.writeValue(original, KEY, "value");
     cluster.getHosts().forEach(SimulatedHost::cutPower);
-    List<SimulatedHost> movedHosts =
-        cluster.getHosts().stream()
-            .map(host -> cluster.startClone(host, host.getDisk().getImage().copy()))
-            .toList();
-    List<NodeId> seeds = movedHosts.stream().map(SimulatedHost::getAddress).toList();
-    for (SimulatedHost host : movedHosts) {
-      var otherSeeds = seeds.stream().filter(seed -> !seed.equals(host.getAddress())).toList();
-      host.getProcess().endpoint().open(host.getNode().getContext().messenger(), otherSeeds);
-    }
+    List<SimulatedHost> movedHosts = startConnectedClones(cluster.getHosts());
+    fixture.runSeconds(15);
+    assertThat(movedHosts).noneMatch(this::isMember);
+
+    movedHosts.forEach(host -> replaceNode(movedHosts.get(0), host, false));
     fixture.runSeconds(15);
 
     assertThat(movedHosts).allMatch(this::isMember);
     assertThat(cluster.readValues(movedHosts.get(0), KEY)).containsExactly("value");
+  }
+
+  @Test
+  void twoClonesDoNotVouchForEachOther() {
+    List<SimulatedHost> clones = startConnectedClones(List.of(original, second));
+    partitionNetwork(original, second);
+    fixture.runSeconds(30);
+
+    assertThat(clones).noneMatch(this::isMember);
+    assertThat(cluster.writeValue(original, KEY, "original")).isEqualTo(WriteOutcome.OK);
+    assertReadFails(third);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "ME-4: two originals that reach only each other cannot learn of their replacement")
+  void replacedOriginalsFormNoQuorumBehindAPartition() {
+    List<SimulatedHost> clones = startConnectedClones(List.of(original, second));
+    partitionNetwork(original, second);
+    fixture.runSeconds(10);
+    clones.forEach(clone -> replaceNode(third, clone, true));
+    fixture.runSeconds(15);
+    assertThat(cluster.writeValue(third, KEY, "value")).isEqualTo(WriteOutcome.OK);
+
+    assertReadFails(original);
+  }
+
+  @Test
+  void twoNodesThatMoveTogetherAreReplacedWithoutAcceptingDataLoss() {
+    cluster.writeValue(original, KEY, "value");
+    fixture.runSeconds(2);
+    List<SimulatedHost> movedHosts = new ArrayList<>();
+    for (SimulatedHost host : List.of(original, second)) {
+      host.crash();
+      movedHosts.add(cluster.startClone(host, host.getDisk().getImage().copy()));
+    }
+    fixture.runSeconds(10);
+
+    movedHosts.forEach(host -> replaceNode(third, host, false));
+
+    cluster.runUntil(
+        () -> movedHosts.stream().allMatch(host -> fixture.isCaughtUp(host, KEY)), TIMEOUT);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void outdatedCopyIsNotReplacedWithoutAcceptingDataLoss() {
+    DiskImage outdated = original.getDisk().getImage().copy();
+    cluster.writeValue(original, KEY, "value");
+    fixture.runSeconds(2);
+    List.of(original, second).forEach(SimulatedHost::crash);
+    SimulatedHost clone = cluster.startClone(original, outdated);
+    cluster.startClone(second, second.getDisk().getImage().copy());
+    fixture.runSeconds(10);
+
+    assertThatThrownBy(() -> replaceNode(third, clone, false))
+        .hasMessageContaining("--accept-data-loss");
+  }
+
+  private void replaceNode(
+      SimulatedHost coordinator, SimulatedHost successor, boolean acceptDataLoss) {
+    cluster.callNode(
+        coordinator,
+        node -> node.getOperations().replaceNode(successor.getId(), null, acceptDataLoss, false));
+  }
+
+  /** Starts copies of {@code hosts} that have each other among their seeds. */
+  private List<SimulatedHost> startConnectedClones(List<SimulatedHost> hosts) {
+    List<SimulatedHost> clones =
+        hosts.stream()
+            .map(host -> cluster.startClone(host, host.getDisk().getImage().copy()))
+            .toList();
+    List<NodeId> seeds = clones.stream().map(SimulatedHost::getAddress).toList();
+    for (SimulatedHost host : clones) {
+      var otherSeeds = seeds.stream().filter(seed -> !seed.equals(host.getAddress())).toList();
+      host.getProcess().endpoint().open(host.getNode().getContext().messenger(), otherSeeds);
+    }
+    return clones;
   }
 
   private SimulatedHost startClone() {

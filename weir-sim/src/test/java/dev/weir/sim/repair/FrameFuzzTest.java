@@ -50,8 +50,11 @@ class FrameFuzzTest {
     forming.getNetwork().setFrameListener(this::recordFrame);
     forming.callNode(forming.getHost(0), node -> node.getOperations().initCluster(4, 4, false));
     forming.waitUntilConverged();
-    SimulatedHost lost = forming.getHost(3);
+    SimulatedHost lost = forming.getHost(2);
     lost.crash();
+    // Only a log without a quorum needs the appointment of a successor.
+    forming.getHost(1).cutPower();
+    forming.getHost(1).start();
     forming.startClone(lost, new DiskImage());
     forming.runFor(Duration.ofSeconds(5));
     forming.callNode(

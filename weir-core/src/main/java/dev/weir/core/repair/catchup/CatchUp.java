@@ -49,7 +49,7 @@ public final class CatchUp {
    * A write that lost data had acknowledged can reach its second replica until its deadline. Only a
    * sync that begins later is sure to find it.
    */
-  private static final long IN_FLIGHT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  public static final long IN_FLIGHT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long MIN_RETRY_DELAY_MS = 100;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
