@@ -57,8 +57,13 @@ final class Dispatcher {
 
   void start() {
     context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
-    context.messenger().register(ReplicaProtocol.READ_REPLY, this::handleReadReply);
-    context.messenger().register(ReplicaProtocol.LIVE_READ_REPLY, this::handleReadReply);
+    context
+        .messenger()
+        .register(ReplicaProtocol.READ_REPLY, this::handleReadReply, this::handleDroppedReadReply);
+    context
+        .messenger()
+        .register(
+            ReplicaProtocol.LIVE_READ_REPLY, this::handleReadReply, this::handleDroppedReadReply);
   }
 
   /** Calls {@link Operation#onTick} on every tick until {@code operation} is finished. */
@@ -131,6 +136,13 @@ final class Dispatcher {
       // A late reply or a progress report: the peer has a long queue, and is not stalled.
       long nowNanos = context.loop().getNanos();
       health.getPeer(sender).recordReadReply(nowNanos, nowNanos);
+    }
+  }
+
+  private void handleDroppedReadReply(NodeId sender, ReadReply reply) {
+    Attempt attempt = takeAttempt(sender, reply.requestId());
+    if (attempt != null && attempt.operation instanceof ReadOperation read) {
+      read.requestRetry();
     }
   }
 

@@ -87,6 +87,11 @@ final class ReadOperation extends Operation<ReadResult> {
     advance(startNanos);
   }
 
+  /** A replica whose reply lacked the lag of its stamps has learned it by the next round. */
+  void requestRetry() {
+    isRetryUseful = true;
+  }
+
   void handleReply(Attempt attempt, ReadReply reply, long nowNanos) {
     if (isActive() && attempts.contains(attempt)) {
       try {

@@ -31,7 +31,8 @@ public final class Messenger {
     boolean acceptsFrame(NodeId sender, int messageId);
   }
 
-  private record Route<M>(MessageType<M> type, BiConsumer<NodeId, M> handler) {}
+  private record Route<M>(
+      MessageType<M> type, BiConsumer<NodeId, M> handler, BiConsumer<NodeId, M> dropHandler) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Messenger.class);
 
@@ -78,10 +79,18 @@ public final class Messenger {
   }
 
   public <M> void register(MessageType<M> type, BiConsumer<NodeId, M> handler) {
+    register(type, handler, (sender, message) -> {});
+  }
+
+  /**
+   * {@code dropHandler} gets the messages that the {@link FrameTrailer} keeps from {@code handler}.
+   */
+  public <M> void register(
+      MessageType<M> type, BiConsumer<NodeId, M> handler, BiConsumer<NodeId, M> dropHandler) {
     if (routes[type.id()] != null) {
       throw new IllegalStateException("message id=" + type.id() + " is already registered");
     }
-    routes[type.id()] = new Route<>(type, handler);
+    routes[type.id()] = new Route<>(type, handler, dropHandler);
   }
 
   /**
@@ -182,6 +191,7 @@ public final class Messenger {
       if (body.isReadable()
           && trailer != null
           && !trailer.handleTrailer(sender, route.type().id(), body)) {
+        route.dropHandler().accept(sender, message);
         return;
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

@@ -11,6 +11,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LaggingStampTest extends SingleKeyScenario {
   private static final int OUTAGE_SECONDS = 100;
   private static final int RANGE_MESSAGE_ID = 112;
+  private static final Set<Integer> READ_AND_STAMP_MESSAGE_IDS = Set.of(3, 4, 18);
   private static final int TTL_SECONDS = 60;
 
   private final List<SimulatedHost> pair = List.of(first, second);
@@ -43,6 +45,21 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(3);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
     waitUntilCollected(replicas);
+  }
+
+  @Test
+  void readSucceedsIfItsRepliesAreTheFirstMessagesOfTheLaggingNodes() {
+    restartInIsolation(pair, -HOUR_MS);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                pair.contains(cluster.getHost(from)) == pair.contains(cluster.getHost(to))
+                    || READ_AND_STAMP_MESSAGE_IDS.contains(id));
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }
 
   @Test
