@@ -60,6 +60,9 @@ class LifecycleTest {
       var http = new HttpTestClient(port);
       assertThat(http.get("/healthz").status()).isEqualTo(200);
       assertThat(http.get("/readyz").status()).isEqualTo(503);
+      assertThat(http.get("/metrics/cluster").getBody())
+          .contains("NOT_JOINED")
+          .doesNotContain("METADATA_QUORUM_LOST", "PARTITIONS_UNAVAILABLE");
       assertThat(client.callForText("KV.PUT", "k", "v")).startsWith("-UNAVAILABLE");
       assertThat(client.callForText("CLUSTER", "INFO")).contains("cluster_state:fail");
       try (var excess = new RespTestClient(port)) {

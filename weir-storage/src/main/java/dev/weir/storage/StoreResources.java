@@ -108,6 +108,7 @@ final class StoreResources implements AutoCloseable {
       reserve.releaseSpace(NATIVE_LIBRARY_BYTES, ReserveFile.START_BYTES);
     }
     identity = StoreIdentity.loadOrCreate(directory, !files.getInitialSegmentIds().isEmpty());
+    files.openInitialSegments();
     format = new FrameFormat(identity.salt());
     int segmentBytes =
         (int)

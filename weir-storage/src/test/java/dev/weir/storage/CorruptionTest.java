@@ -399,4 +399,14 @@ class CorruptionTest extends StoreTestBase {
 
     fixture.verifyKeys(0, 11, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
   }
+
+  @Test
+  void dropsNothingWhileThePathOfTheSegmentsIsUnavailable() throws IOException {
+    writeSeparateCommits(100);
+    emptyCaches();
+    Path segments = fixture.directory.resolve("segments");
+    Files.move(segments, segments.resolveSibling("moved"));
+
+    fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
+  }
 }

@@ -28,8 +28,11 @@ public record ClusterMetricsRoute(ClusterAdmin admin) implements Route {
     var metrics = new MetricSet();
     for (HealthCode code : HealthCode.values()) {
       long count = status.health().stream().filter(check -> check.code() == code).count();
-      metrics.addGauge(
-          "weir_cluster_failed_checks", "Failed health checks.", count, "code", code.name());
+      // A node without a ring cannot say that a check passes, and alerts take the minimum.
+      if (count > 0 || status.epoch() > 0) {
+        metrics.addGauge(
+            "weir_cluster_failed_checks", "Failed health checks.", count, "code", code.name());
+      }
     }
     for (ClusterStatus.NodeRow node : status.nodes()) {
       String[] labels = {"node", node.name(), "state", node.state().getLabel()};

@@ -28,6 +28,13 @@ public final class DiskImage {
     return copy;
   }
 
+  /** Returns this image's store beside the blobs of {@code other}. */
+  public DiskImage withBlobsOf(DiskImage other) {
+    DiskImage copy = copy();
+    copy.blobs.putAll(other.blobs);
+    return copy;
+  }
+
   public LogPosition getPosition() {
     return position;
   }

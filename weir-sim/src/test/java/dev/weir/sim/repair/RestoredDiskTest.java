@@ -80,6 +80,27 @@ class RestoredDiskTest {
   }
 
   @Test
+  void secondStartDoesNotTrustTheCompleteTimesOfARolledBackStore() {
+    var fixture =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    SimulatedHost restored = fixture.first;
+    fixture.runSeconds(60);
+    DiskImage oldStore = restored.getDisk().getImage().copy();
+    fixture.cluster.writeValue(restored, "key", "value");
+    fixture.runSeconds(120);
+    restored.cutPower();
+    restored.replaceDisk(oldStore.withBlobsOf(restored.getDisk().getImage()));
+
+    restored.start();
+    restored.crash();
+    restored.start();
+    fixture.runSeconds(30);
+
+    assertThat(fixture.cluster.getDurableValues(restored, "key")).containsExactly("value");
+  }
+
+  @Test
   void intactDiskOffersNoKeysAfterRestartAlthoughItsLeavesDiffer() {
     var fixture =
         new RepairFixture(

@@ -111,6 +111,13 @@ public final class SegmentFiles implements AutoCloseable {
     return initialSegmentIds;
   }
 
+  /** Makes reads independent of paths, so that one that is unavailable is not taken for damage. */
+  public void openInitialSegments() throws IOException {
+    for (int segmentId : initialSegmentIds) {
+      channels.put(segmentId, openFile(getPath(segmentId), READ, WRITE));
+    }
+  }
+
   public ReadErrors getReadErrors() {
     return readErrors;
   }

@@ -79,13 +79,20 @@ public final class PartitionStates {
     byte[] hold = context.blobs().get(HOLD_BLOB_NAME);
     holdMs = hold == null ? 0 : HOLD_CODEC.fromBytes(hold);
     Saved saved = blob.readBlob();
-    if (saved != null && saved.position().compareTo(store.getRecoveredPosition()) <= 0) {
-      completeTimesMs.putAll(saved.completeTimesMs());
+    LogPosition recovered = store.getRecoveredPosition();
+    if (saved != null && saved.position().compareTo(recovered) <= 0) {
+      // A start raises the incarnation of a store that has lost data too, and then proves nothing.
+      if (saved.position().incarnation() == recovered.incarnation()) {
+        completeTimesMs.putAll(saved.completeTimesMs());
+      }
       saved.backfillPartitions().forEach(index -> backfillRequests.put(index, 0L));
     }
   }
 
   public void start() {
+    if (!completeTimesMs.isEmpty()) {
+      blob.requestWrite(); // With this incarnation, for the next start.
+    }
     store.addDataLossListener(this::resetPartition);
     topology.addListener(this::applyView);
     applyView();

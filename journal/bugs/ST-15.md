@@ -1,0 +1,20 @@
+# ST-15: A full disk can refuse deletes or stay full
+
+Status: partly fixed
+
+**Found by.** A randomized store test, and then the independent review of weakened tests (a model).
+
+**How it showed.** `FullDiskModelTest` once refused deletes for 60 s. A directed test failed in 9 of 10 runs and was deleted. Separately, a 64 MiB volume with 285,000 values of 16 bytes stayed full after half of them were deleted.
+
+**Cause.** After another process has taken every free byte, the node releases a small trial from its reserve file, and the rest only if the trial is still free at the next measurement. Its own checkpoint took the trial, so it mistook itself for that process.
+The second case has another cause: a deleted key keeps its index row, which is larger than a tiny value.
+
+**Fix.** Invariant: no checkpoint starts while its room is still in the reserve file. The deleted test and the three deleted cases are back, and the checkpoint thread is no longer blocked in them.
+
+The restored test first passed in 4 of 4 single runs, which looked like a fault of the old simulated volume. That guess was wrong: repeated in one warm JVM, it failed 96 and 91 of 100 times. With the fix it failed 0 of 100.
+
+The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
+
+**Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease`.
+
+**Cost.** A checkpoint on an exhausted file system can start one measurement later.
