@@ -8,6 +8,7 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -77,6 +78,9 @@ final class DeltaFactory {
     if (previous != null && previous.versions().get(0).horizonMs() == time.horizonMs()) {
       dot = previous.versions().get(0).dot();
     } else if (writer == null) {
+      if (previous != null) {
+        finishWrite(request.key(), previous, DotGenerator.Outcome.REFUSED);
+      }
       long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
       dotGenerator.followStampClock(time.stampMs() - monotonicMs);
       DotGenerator.Generated generated =
@@ -109,6 +113,13 @@ final class DeltaFactory {
       throw createContextRefusal();
     }
     return delta;
+  }
+
+  /** Lets later writes close the gap that the generated dot of {@code delta} may leave. */
+  void finishWrite(Key key, KeyState delta, DotGenerator.Outcome outcome) {
+    if (!delta.versions().get(0).dot().actor().isWriter()) {
+      dotGenerator.finishWrite(key, delta, outcome);
+    }
   }
 
   static String describeSuperseded(Dot dot, ApplyResult refusal) {

@@ -8,6 +8,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
@@ -410,9 +411,19 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   @Override
   void releaseResources() {
+    deltaFactory.finishWrite(key, delta, getDotOutcome());
     request = null;
     admission.release(sizeBytes);
     delta = KeyState.EMPTY;
+  }
+
+  private DotGenerator.Outcome getDotOutcome() {
+    if (hasTwoCopies()) {
+      return DotGenerator.Outcome.STORED;
+    }
+    return possibleCopyCount == 0 || (refusal != null && isRefusalFinal())
+        ? DotGenerator.Outcome.REFUSED
+        : DotGenerator.Outcome.UNKNOWN;
   }
 
   private boolean areAllAttemptsUsable() {

@@ -12,7 +12,7 @@ public final class ContextMarkers {
    */
   public static boolean addsMarker(KeyState state, KeyState write, long horizonMs) {
     Actor writer = write.versions().get(0).dot().actor();
-    return state.vector().merge(write.vector()).coverages.stream()
+    return state.merge(write).vector().coverages.stream()
         .filter(coverage -> coverage instanceof WriterCoverage && !coverage.actor().equals(writer))
         .flatMap(coverage -> ((WriterCoverage) coverage).markers.stream())
         .anyMatch(

@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +14,31 @@ import org.jspecify.annotations.Nullable;
  * key without one gets a new random actor. Consecutive counters keep the vector of a
  * read-modify-write chain at one range per coordinator.
  *
+ * <p>Invariant: an actor has few gaps, because no floor reduces an actor that is in use.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class DotGenerator {
   /**
    * A new dot.
    *
-   * @param expired earlier writes of its actor that have expired, for the new write to replace. A
-   *     key that gets a stream of short-lived values then stays small without any collection.
+   * @param expired earlier writes of its actor that have expired or were refused, for the new write
+   *     to replace. A key that gets a stream of such writes then stays small without any
+   *     collection.
    */
   public record Generated(Dot dot, VersionVector expired) {}
 
+  /** How a write with a generated dot ended. */
+  public enum Outcome {
+    STORED,
+    REFUSED,
+    UNKNOWN
+  }
+
   private static final int MAX_COUNTER_COUNT = 16_384;
+
+  /** Each run of writes with an unknown outcome may leave a gap that no write may cover. */
+  private static final int MAX_UNKNOWN_RANGE_COUNT = 16;
 
   /** Makes a collision among the actors of one key negligible. */
   private static final int ACTOR_ID_BYTES = 10;
@@ -44,8 +58,19 @@ public final class DotGenerator {
 
     long pendingExpiryMs = Long.MIN_VALUE;
 
+    /** The refused writes that no stored write covers yet. */
+    @Nullable RangeCoverage refused;
+
+    /** The writes with an unknown outcome that no stored write covers yet. */
+    @Nullable RangeCoverage unknown;
+
     Counter(Actor actor) {
       this.actor = actor;
+    }
+
+    RangeCoverage addRange(@Nullable RangeCoverage ranges, long first, long last) {
+      var added = new RangeCoverage(actor, new long[] {first, last}, 0, 0);
+      return ranges == null ? added : ranges.merge(added);
     }
   }
 
@@ -93,7 +118,7 @@ public final class DotGenerator {
   public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
     Counter counter =
         counters.computeIfAbsent(
-            key.getHash() + Long.numberOfLeadingZeros(ttlMs), unused -> new Counter(createActor()));
+            computeCounterId(key, ttlMs), unused -> new Counter(createActor()));
     if (counters.size() > MAX_COUNTER_COUNT) {
       counters.remove(counters.keySet().iterator().next());
     }
@@ -106,12 +131,44 @@ public final class DotGenerator {
         ttlMs == Version.NEVER_EXPIRES
             ? Version.NEVER_EXPIRES
             : Math.max(counter.latestExpiryMs, monotonicMs + ttlMs);
-    VersionVector expired =
+    RangeCoverage replaced =
         counter.expiredCount == 0
-            ? VersionVector.EMPTY
-            : VersionVector.of(
-                new RangeCoverage(counter.actor, new long[] {0, counter.expiredCount - 1}, 0, 0));
-    return new Generated(new Dot(counter.actor, counter.count++, 0), expired);
+            ? counter.refused
+            : counter.addRange(counter.refused, 0, counter.expiredCount - 1);
+    return new Generated(
+        new Dot(counter.actor, counter.count++, 0),
+        replaced == null ? VersionVector.EMPTY : VersionVector.of(replaced));
+  }
+
+  /** Takes the outcome of {@code write}, whose dot came from {@link #generateDot}. */
+  public void finishWrite(Key key, KeyState write, Outcome outcome) {
+    Version version = write.versions().get(0);
+    long counterId =
+        computeCounterId(key, version.kind() == Version.Kind.TOMBSTONE ? 0 : version.getTtlMs());
+    Counter counter = counters.get(counterId);
+    if (counter == null || !counter.actor.equals(version.dot().actor())) {
+      return;
+    }
+    long sequence = version.dot().sequence();
+    switch (outcome) {
+      case STORED -> {
+        var stored =
+            (RangeCoverage) Objects.requireNonNull(write.vector().findCoverage(counter.actor));
+        counter.refused = counter.refused == null ? null : counter.refused.removeRanges(stored);
+        counter.unknown = counter.unknown == null ? null : counter.unknown.removeRanges(stored);
+      }
+      case REFUSED -> counter.refused = counter.addRange(counter.refused, sequence, sequence);
+      case UNKNOWN -> {
+        counter.unknown = counter.addRange(counter.unknown, sequence, sequence);
+        if (counter.unknown.getEntryCount() > MAX_UNKNOWN_RANGE_COUNT) {
+          counters.remove(counterId);
+        }
+      }
+    }
+  }
+
+  private static long computeCounterId(Key key, long ttlMs) {
+    return key.getHash() + Long.numberOfLeadingZeros(ttlMs);
   }
 
   /**

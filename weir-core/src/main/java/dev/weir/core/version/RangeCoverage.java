@@ -19,7 +19,7 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
   }
 
   @Override
-  public Coverage merge(Coverage coverage) {
+  public RangeCoverage merge(Coverage coverage) {
     var other = (RangeCoverage) coverage;
     long[] union = new long[limits.length + other.limits.length];
     int length = 0;
@@ -55,6 +55,27 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return floors.covers(this) ? null : this;
   }
 
+  /** Removes each range that {@code other} contains whole. Returns null if none remains. */
+  @Nullable RangeCoverage removeRanges(RangeCoverage other) {
+    var remaining = new LongArrayList();
+    int otherIndex = 0;
+    for (int i = 0; i < limits.length; i += 2) {
+      while (otherIndex < other.limits.length && other.limits[otherIndex + 1] < limits[i + 1]) {
+        otherIndex += 2;
+      }
+      if (otherIndex == other.limits.length || other.limits[otherIndex] > limits[i]) {
+        remaining.addElements(remaining.size(), limits, i, 2);
+      }
+    }
+    return withLimits(remaining);
+  }
+
+  private @Nullable RangeCoverage withLimits(LongArrayList newLimits) {
+    return newLimits.isEmpty()
+        ? null
+        : new RangeCoverage(actor, newLimits.toLongArray(), latestTimeMs, boundMs);
+  }
+
   /** Removes {@code sortedCounters}, which are all covered. Returns null if no counter remains. */
   @Nullable RangeCoverage removeCounters(long[] sortedCounters) {
     var remaining = new LongArrayList();
@@ -75,9 +96,7 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
         remaining.add(limits[i + 1]);
       }
     }
-    return remaining.isEmpty()
-        ? null
-        : new RangeCoverage(actor, remaining.toLongArray(), latestTimeMs, boundMs);
+    return withLimits(remaining);
   }
 
   @Override

@@ -222,6 +222,27 @@ class KeyStateTest {
   }
 
   @Test
+  void writeWithAnUnknownOutcomeStaysUncoveredAndItsActorIsRetired() {
+    List<Version> unknownVersions = new ArrayList<>();
+    KeyState state = KeyState.EMPTY;
+    for (int i = 0; i < 200; i++) {
+      DotGenerator.Generated generated = generator.generateDot(KEY, Version.NEVER_EXPIRES, 0);
+      Version version = Version.ofValue(generated.dot(), 100, Version.NEVER_EXPIRES, new byte[1]);
+      KeyState write = KeyState.ofWrite(version, generated.expired());
+      if (i % 2 == 0) {
+        state = state.merge(write);
+        generator.finishWrite(KEY, write, DotGenerator.Outcome.STORED);
+      } else {
+        unknownVersions.add(version);
+        generator.finishWrite(KEY, write, DotGenerator.Outcome.UNKNOWN);
+      }
+    }
+
+    assertThat(unknownVersions).noneMatch(state.vector()::covers);
+    assertThat(state.vector().coverages).allMatch(coverage -> coverage.getEntryCount() <= 17);
+  }
+
+  @Test
   void generatorThatResumesFromASnapshotReusesNoDot() {
     var resumed = new DotGenerator(new Random(1));
     assertThat(generateDot(resumed)).isEqualTo(generateDot(generator));

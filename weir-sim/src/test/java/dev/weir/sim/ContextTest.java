@@ -1,0 +1,55 @@
+package dev.weir.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ContextTest {
+  private static final String KEY = "jobs";
+
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+  private final SimulatedHost coordinator = replicas.get(0);
+
+  @Test
+  void refusedWritesLeaveNoMetadata() {
+    writeWithContext(coordinator, "merged", null).getResult();
+    for (int round = 0; round < 20; round++) {
+      List<Response<WriteOutcome>> appends =
+          IntStream.range(0, Limits.MAX_SIBLING_COUNT + 2)
+              .mapToObj(index -> writeWithContext(coordinator, "job", null))
+              .toList();
+      assertThat(appends).filteredOn(it -> it.getErrorCode() == ErrorCode.SIBLINGS).hasSize(3);
+      writeWithContext(coordinator, "merged", readContext()).getResult();
+    }
+
+    assertThat(getState().countMetadataEntries()).isEqualTo(2);
+  }
+
+  private KeyState getState() {
+    return coordinator.getStore().getState(cluster.getPlacement(KEY).partitionIndex(), Key.of(KEY));
+  }
+
+  private byte[] readContext() {
+    return cluster
+        .waitForResponse(cluster.submitRead(coordinator, KEY, false))
+        .getResult()
+        .context();
+  }
+
+  private Response<WriteOutcome> writeWithContext(
+      SimulatedHost host, String value, byte @Nullable [] token) {
+    var request = new WriteRequest(Key.of(KEY), value.getBytes(UTF_8), null, 0, token, 0);
+    return cluster.waitForResponse(cluster.submitWrite(host, request));
+  }
+}
