@@ -107,6 +107,10 @@ public record AdminClient(
     return sendRequest("POST", path, parameters, body, JSON::readTree);
   }
 
+  public byte[] exchangeBytes(String path, Map<String, ?> parameters, byte[] body) {
+    return sendRequest("POST", path, parameters, body, InputStream::readAllBytes);
+  }
+
   private interface BodyReader<T> {
     T readBody(InputStream body) throws IOException;
   }

@@ -3,6 +3,8 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.KeyTransfer;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -127,7 +129,7 @@ public final class BackupReader {
     for (BackupPage page : pages) {
       for (KeyEntry entry : page.entries()) {
         int index = SlotRange.getPartitionIndex(entry.key().getSlot(), cluster.getPartitionCount());
-        partitions.computeIfAbsent(index, unused -> new ArrayList<>()).add(entry);
+        partitions.computeIfAbsent(index, unused -> new ArrayList<>()).addAll(splitEntry(entry));
       }
     }
     partitions.forEach(
@@ -141,5 +143,14 @@ public final class BackupReader {
             sentCount += request.entries().size();
           }
         });
+  }
+
+  /** A backup of release 0.2.0 has all values of a key in one entry. */
+  private static List<KeyEntry> splitEntry(KeyEntry entry) {
+    return entry.state().getValueBytes() <= ValueBudget.MAX_PART_BYTES
+        ? List.of(entry)
+        : KeyTransfer.splitState(entry.key(), entry.state(), ValueBudget.MAX_PART_BYTES).stream()
+            .map(part -> new KeyEntry(entry.key(), part))
+            .toList();
   }
 }

@@ -91,9 +91,10 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
       file.readPages(counter);
       return;
     }
+    var source = new PartitionSource(cluster, file.partitionIndex());
     file.writePages(
         afterKey -> {
-          BackupPage page = cluster.readPage(file.partitionIndex(), afterKey);
+          BackupPage page = source.readPage(afterKey);
           counter.accept(page);
           return page;
         });

@@ -7,6 +7,9 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.PartRequest;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,14 +70,28 @@ public final class PageClient {
     }
     return callWithRetries(
         partitionIndex,
-        client -> {
-          byte[] bytes = client.getBytes("/v1/backup/page", parameters);
-          try {
-            return BackupPage.fromBytes(bytes);
-          } catch (IllegalArgumentException e) {
-            throw new CommandException("reply of " + client.address() + ": " + e.getMessage(), e);
-          }
-        });
+        client ->
+            decodeReply(
+                client, client.getBytes("/v1/backup/page", parameters), BackupPage::fromBytes));
+  }
+
+  KeyState readPart(int partitionIndex, PartRequest request) {
+    byte[] body = BackupPage.encodeBody(PartRequest.CODEC, request, /* expectedBytes= */ 0);
+    return callWithRetries(
+        partitionIndex,
+        client ->
+            decodeReply(
+                client,
+                client.exchangeBytes("/v1/backup/part", Map.of("cluster_id", clusterId), body),
+                bytes -> BackupPage.decodeBody(KeyStateCodec.WITH_LOADED_VALUES, bytes)));
+  }
+
+  private static <T> T decodeReply(AdminClient client, byte[] bytes, Function<byte[], T> decoder) {
+    try {
+      return decoder.apply(bytes);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException("reply of " + client.address() + ": " + e.getMessage(), e);
+    }
   }
 
   /** Returns once the entries are durable on a quorum. */

@@ -3,6 +3,7 @@ package dev.weir.cli.backup;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -34,18 +36,14 @@ public record ParallelPass(int threadCount, PrintWriter progressOutput) {
       BiConsumer<PartitionFile, Consumer<BackupPage>> task) {
     var keyCount = new AtomicLong();
     var byteCount = new AtomicLong();
-    Consumer<BackupPage> counter =
-        page -> {
-          keyCount.addAndGet(page.entries().size());
-          byteCount.addAndGet(page.entries().stream().mapToLong(ParallelPass::countBytes).sum());
-        };
     // Neighbouring partitions share their replicas; in bit-reversed order the tasks spread out.
     List<PartitionFile> orderedFiles = new ArrayList<>(files);
     orderedFiles.sort(Comparator.comparingInt(file -> Integer.reverse(file.partitionIndex())));
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
     try {
       CompletionService<?> tasks = new ExecutorCompletionService<>(threads);
-      orderedFiles.forEach(file -> tasks.submit(() -> task.accept(file, counter), null));
+      orderedFiles.forEach(
+          file -> tasks.submit(() -> task.accept(file, createCounter(keyCount, byteCount)), null));
       long reportNanos = System.nanoTime();
       long reportedByteCount = 0;
       for (int finishedCount = 0; finishedCount < files.size(); ) {
@@ -82,7 +80,17 @@ public record ParallelPass(int threadCount, PrintWriter progressOutput) {
     }
   }
 
-  private static long countBytes(KeyEntry entry) {
-    return entry.key().getBytes().length + entry.state().getValueBytes();
+  /** Counts the pages of one file, in which the parts of a large key follow each other. */
+  private static Consumer<BackupPage> createCounter(AtomicLong keyCount, AtomicLong byteCount) {
+    var previousKey = new AtomicReference<Key>();
+    return page -> {
+      for (KeyEntry entry : page.entries()) {
+        if (!entry.key().equals(previousKey.getAndSet(entry.key()))) {
+          keyCount.incrementAndGet();
+          byteCount.addAndGet(entry.key().getBytes().length);
+        }
+        byteCount.addAndGet(entry.state().getValueBytes());
+      }
+    };
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.backup;
 
+import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
@@ -11,9 +12,13 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.RestoredState;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -38,16 +43,62 @@ public final class BackupCoordinator {
 
   /**
    * Returns the keys that follow {@code afterKey}, or the first ones. Each state holds or replaces
-   * every write that was answered {@code OK} before the call.
+   * every write that was answered {@code OK} before the call. Fails with {@link LargeKeyException}
+   * if the first needs {@link #readPart}.
    */
   public CompletableFuture<BackupPage> readPage(
       ClusterView view, int partitionIndex, @Nullable Key afterKey) {
     Placement placement = view.getPlacement(partitionIndex);
-    List<NodeId> sources =
-        view.listOwners(placement, isUsable, context.selfId()).stream()
-            .filter(node -> placement.isReplica(node) || placement.isFenced())
-            .toList();
-    return new PageRead(context, placement, afterKey).readFrom(sources.iterator());
+    List<NodeId> sources = listSources(view, placement);
+    List<NodeId> partSources = sources.stream().filter(this::sendsParts).toList();
+    boolean usesParts =
+        placement.isQuorum(partSources.stream().mapToInt(placement::getOwnerBit).sum());
+    return new PageRead(context, placement, afterKey, usesParts)
+        .readFrom((usesParts ? partSources : sources).iterator());
+  }
+
+  /** Answers {@code request} with the merged state of a quorum. */
+  public CompletableFuture<KeyState> readPart(ClusterView view, PartRequest request) {
+    Placement placement = view.getPlacement(view.getPartitionIndex(request.key().getSlot()));
+    return mergeParts(
+        listSources(view, placement).stream().filter(this::sendsParts).iterator(),
+        new ReadPartRequest(placement.partitionIndex(), placement.epoch(), request),
+        new Quorum(placement),
+        KeyState.EMPTY);
+  }
+
+  private CompletableFuture<KeyState> mergeParts(
+      Iterator<NodeId> sources, ReadPartRequest request, Quorum quorum, KeyState merged) {
+    if (quorum.isReached() || !sources.hasNext()) {
+      quorum.requireReached();
+      return CompletableFuture.completedFuture(merged);
+    }
+    NodeId source = sources.next();
+    return context
+        .rpc()
+        .call(source, BackupProtocol.READ_PART, request, BackupProtocol.TIMEOUT_MS)
+        .handle(
+            (part, failure) -> {
+              if (failure != null) {
+                quorum.recordFailure(context.loop().reportIfUnexpected("backup read", failure));
+                return merged;
+              }
+              quorum.recordSuccess(source);
+              return StateParts.attachValues(
+                  StateParts.attachValues(merged.merge(part), merged::findVersion),
+                  part::findVersion);
+            })
+        .thenCompose(state -> mergeParts(sources, request, quorum, state));
+  }
+
+  private List<NodeId> listSources(ClusterView view, Placement placement) {
+    return view.listOwners(placement, isUsable, context.selfId()).stream()
+        .filter(node -> placement.isReplica(node) || placement.isFenced())
+        .toList();
+  }
+
+  private boolean sendsParts(NodeId node) {
+    return context.messenger().getProtocolVersion(node) >= PartRequest.MIN_PROTOCOL_VERSION;
   }
 
   /**

@@ -53,6 +53,13 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
    * node stores. A backup, its check and its restore all call this, so they accept the same pages.
    */
   public static BackupPage fromBytes(byte[] bytes) {
+    BackupPage page = decodeBody(CODEC, bytes);
+    page.entries.forEach(BackupPage::checkLimits);
+    return page;
+  }
+
+  /** Reverses {@link #encodeBody}, or throws {@link IllegalArgumentException}. */
+  public static <T> T decodeBody(Codec<T> codec, byte[] bytes) {
     int length = bytes.length - Integer.BYTES;
     ByteBuf input = Wire.wrapBytes(bytes);
     if (length < 0 || input.getInt(length) != computeChecksum(bytes, length)) {
@@ -60,17 +67,20 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
           "checksum mismatch in a page of byteCount=" + bytes.length);
     }
     try {
-      BackupPage page = CODEC.decode(input.writerIndex(length));
-      page.entries.forEach(BackupPage::checkLimits);
-      return page;
+      return codec.decode(input.writerIndex(length));
     } catch (IndexOutOfBoundsException e) {
       throw new IllegalArgumentException("malformed page of byteCount=" + bytes.length, e);
     }
   }
 
   public byte[] toBytes() {
-    ByteBuf output = Wire.createBuffer((int) getCostBytes());
-    CODEC.encode(this, output);
+    return encodeBody(CODEC, this, getCostBytes());
+  }
+
+  /** Returns {@code value} with a checksum, as the body of a backup's HTTP message. */
+  public static <T> byte[] encodeBody(Codec<T> codec, T value, long expectedBytes) {
+    ByteBuf output = Wire.createBuffer((int) expectedBytes);
+    codec.encode(value, output);
     output.writeInt(computeChecksum(output.array(), output.writerIndex()));
     return ByteBufUtil.getBytes(output);
   }

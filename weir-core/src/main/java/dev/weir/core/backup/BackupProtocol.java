@@ -7,6 +7,9 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.PartRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,29 +41,62 @@ final class BackupProtocol {
   /** No version in {@code page} has a horizon below {@code horizonMs}. */
   record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
+  /** With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. */
+  record ReadResponse(BackupPage page, boolean omitsLastKey) {}
+
+  record ReadPartRequest(int partitionIndex, long placementEpoch, PartRequest part) {}
+
   private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
 
+  private static final Codec<ReadRequest> READ_REQUEST =
+      Codec.of(
+          (request, output) -> {
+            Wire.writeVarLong(output, request.partitionIndex());
+            output.writeLong(request.placementEpoch());
+            KeyPage.writeOptionalKey(request.afterKey(), output);
+            KeyPage.writeOptionalKey(request.lastKey(), output);
+            METADATA.encode(request.knownEntries(), output);
+          },
+          input ->
+              new ReadRequest(
+                  Wire.readVarInt(input),
+                  input.readLong(),
+                  KeyPage.readOptionalKey(input),
+                  KeyPage.readOptionalKey(input),
+                  METADATA.decode(input)));
+
+  /** Sends a key of any size whole, for a coordinator or a quorum of protocol version 4. */
   static final RpcMethod<ReadRequest, BackupPage> READ =
+      new RpcMethod<>(110, "backup.read", TrafficClass.BACKGROUND, READ_REQUEST, BackupPage.CODEC);
+
+  static final RpcMethod<ReadRequest, ReadResponse> READ_SMALL =
       new RpcMethod<>(
-          110,
-          "backup.read",
+          115,
+          "backup.read_small",
+          TrafficClass.BACKGROUND,
+          READ_REQUEST,
+          Codec.of(
+              (response, output) -> {
+                BackupPage.CODEC.encode(response.page(), output);
+                output.writeBoolean(response.omitsLastKey());
+              },
+              input -> new ReadResponse(BackupPage.CODEC.decode(input), input.readBoolean())));
+
+  static final RpcMethod<ReadPartRequest, KeyState> READ_PART =
+      new RpcMethod<>(
+          116,
+          "backup.read_part",
           TrafficClass.BACKGROUND,
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
-                output.writeLong(request.placementEpoch());
-                KeyPage.writeOptionalKey(request.afterKey(), output);
-                KeyPage.writeOptionalKey(request.lastKey(), output);
-                METADATA.encode(request.knownEntries(), output);
+                PartRequest.CODEC.encode(
+                    request.part(), output.writeLong(request.placementEpoch()));
               },
               input ->
-                  new ReadRequest(
-                      Wire.readVarInt(input),
-                      input.readLong(),
-                      KeyPage.readOptionalKey(input),
-                      KeyPage.readOptionalKey(input),
-                      METADATA.decode(input))),
-          BackupPage.CODEC);
+                  new ReadPartRequest(
+                      Wire.readVarInt(input), input.readLong(), PartRequest.CODEC.decode(input))),
+          KeyStateCodec.WITH_LOADED_VALUES);
 
   /** The response is the epoch in which the copy counts, taken once the entries are durable. */
   static final RpcMethod<WriteRequest, Long> WRITE =

@@ -1,6 +1,8 @@
 package dev.weir.core.backup;
 
+import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
+import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
@@ -16,6 +18,7 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
@@ -68,11 +71,34 @@ public final class BackupReplica {
   }
 
   public void start() {
-    context.rpc().registerQuery(BackupProtocol.READ, this::readRange);
+    context
+        .rpc()
+        .registerQuery(
+            BackupProtocol.READ,
+            (sender, request) ->
+                readRange(sender, request, Long.MAX_VALUE).thenApply(ReadResponse::page));
+    context
+        .rpc()
+        .registerQuery(
+            BackupProtocol.READ_SMALL,
+            (sender, request) -> readRange(sender, request, ValueBudget.MAX_PART_BYTES));
+    context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
     context.rpc().register(BackupProtocol.WRITE, this::writeEntries);
   }
 
-  private CompletableFuture<BackupPage> readRange(NodeId sender, ReadRequest request) {
+  private CompletableFuture<KeyState> readPart(NodeId sender, ReadPartRequest request) {
+    var partition =
+        new ReadRequest(request.partitionIndex(), request.placementEpoch(), null, null, List.of());
+    return submitRead(
+        sender,
+        partition,
+        ValueBudget.MAX_PART_BYTES,
+        () -> store.readPart(request.partitionIndex(), request.part()));
+  }
+
+  /** Omits a key whose values exceed {@code maxKeyBytes}. */
+  private CompletableFuture<ReadResponse> readRange(
+      NodeId sender, ReadRequest request, long maxKeyBytes) {
     checkReadable(sender, request);
     return scanRange(sender, request, request.afterKey())
         .thenCompose(
@@ -82,8 +108,9 @@ public final class BackupReplica {
                   scanned.entries().stream().filter(entry -> !known.contains(entry)).toList();
               var page = new BackupPage(unknown, scanned.lastKey());
               return unknown.isEmpty()
-                  ? CompletableFuture.completedFuture(page)
-                  : loadValues(sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES));
+                  ? CompletableFuture.completedFuture(new ReadResponse(page, false))
+                  : loadValues(
+                      sender, request, page.truncate(BackupProtocol.MAX_PAGE_BYTES), maxKeyBytes);
             });
   }
 
@@ -120,39 +147,41 @@ public final class BackupReplica {
             });
   }
 
-  private CompletableFuture<BackupPage> loadValues(
-      NodeId sender, ReadRequest request, BackupPage metadata) {
-    List<Key> keys = metadata.entries().stream().map(KeyEntry::key).toList();
+  private CompletableFuture<ReadResponse> loadValues(
+      NodeId sender, ReadRequest request, BackupPage listed, long maxKeyBytes) {
+    List<Key> keys = listed.entries().stream().map(KeyEntry::key).toList();
     return submitRead(
             sender,
             request,
-            metadata.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES,
+            Math.min(maxKeyBytes, listed.getCostBytes() - keys.size() * BackupPage.KEY_COST_BYTES),
             () ->
                 store.readStates(
-                    request.partitionIndex(),
-                    keys,
-                    // The states may have grown since the scan.
-                    states ->
-                        states.subList(
-                            0,
-                            createPage(metadata, states)
-                                .truncate(BackupProtocol.MAX_PAGE_BYTES)
-                                .entries()
-                                .size())))
-        .thenApply(states -> createPage(metadata, states));
+                    request.partitionIndex(), keys, states -> selectPrefix(states, maxKeyBytes)))
+        .thenApply(
+            states -> {
+              if (states.isEmpty()) {
+                return new ReadResponse(new BackupPage(List.of(), keys.get(0)), true);
+              }
+              List<KeyEntry> entries = new ArrayList<>();
+              for (int i = 0; i < states.size(); i++) {
+                entries.add(new KeyEntry(keys.get(i), states.get(i)));
+              }
+              Key lastKey =
+                  states.size() == keys.size() ? listed.lastKey() : keys.get(states.size() - 1);
+              return new ReadResponse(new BackupPage(entries, lastKey), false);
+            });
   }
 
-  /** Returns the first keys of {@code listed}, with {@code states}. */
-  private static BackupPage createPage(BackupPage listed, List<KeyState> states) {
-    List<KeyEntry> entries = new ArrayList<>();
+  /** Returns the states that fit a page. They may have grown since the scan. */
+  private static List<KeyState> selectPrefix(List<KeyState> states, long maxKeyBytes) {
+    long valueBytes = 0;
     for (int i = 0; i < states.size(); i++) {
-      entries.add(new KeyEntry(listed.entries().get(i).key(), states.get(i)));
+      valueBytes += states.get(i).getValueBytes();
+      if (valueBytes > (i == 0 ? maxKeyBytes : BackupProtocol.MAX_PAGE_BYTES)) {
+        return states.subList(0, i);
+      }
     }
-    return new BackupPage(
-        entries,
-        states.size() == listed.entries().size()
-            ? listed.lastKey()
-            : entries.get(states.size() - 1).key());
+    return states;
   }
 
   /** The copy must count throughout {@code read}, or the result could lack acknowledged writes. */

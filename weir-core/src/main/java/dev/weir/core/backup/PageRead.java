@@ -1,6 +1,7 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.ReadRequest;
+import dev.weir.core.backup.BackupProtocol.ReadResponse;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Placement;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,13 @@ final class PageRead {
   private final @Nullable Key afterKey;
   private final Quorum quorum;
   private final List<KeyPage> copies = new ArrayList<>();
+  private final boolean omitsLargeKey;
   private @Nullable Key lastKey;
+  private @Nullable Key omittedKey;
 
-  PageRead(NodeContext context, Placement placement, @Nullable Key afterKey) {
+  PageRead(
+      NodeContext context, Placement placement, @Nullable Key afterKey, boolean omitsLargeKey) {
+    this.omitsLargeKey = omitsLargeKey;
     this.context = context;
     this.placement = placement;
     this.afterKey = afterKey;
@@ -53,23 +59,39 @@ final class PageRead {
         .thenCompose(answered -> readFrom(sources));
   }
 
-  private CompletableFuture<BackupPage> readCopy(NodeId source, List<KeyEntry> knownEntries) {
+  private CompletableFuture<ReadResponse> readCopy(NodeId source, List<KeyEntry> knownEntries) {
     var request =
         new ReadRequest(
             placement.partitionIndex(), placement.epoch(), afterKey, lastKey, knownEntries);
-    return context.rpc().call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS);
+    return omitsLargeKey
+        ? context.rpc().call(source, BackupProtocol.READ_SMALL, request, BackupProtocol.TIMEOUT_MS)
+        : context
+            .rpc()
+            .call(source, BackupProtocol.READ, request, BackupProtocol.TIMEOUT_MS)
+            .thenApply(page -> new ReadResponse(page, false));
   }
 
-  private void addCopy(NodeId source, BackupPage response) {
+  private void addCopy(NodeId source, ReadResponse response) {
     quorum.recordSuccess(source);
-    copies.add(response.toKeyPage());
-    if (response.lastKey() != null) {
-      lastKey = response.lastKey();
+    copies.add(response.page().toKeyPage());
+    if (response.page().lastKey() != null) {
+      lastKey = response.page().lastKey();
+    }
+    if (response.omitsLastKey()) {
+      omittedKey = lastKey;
     }
   }
 
   private BackupPage mergeCopies() {
     List<KeyEntry> entries = KeyPage.mergePages(copies, Comparator.naturalOrder()).entries();
-    return new BackupPage(entries, lastKey).truncate(BackupProtocol.MAX_PAGE_BYTES);
+    Key endKey = lastKey;
+    if (endKey != null && Objects.equals(endKey, omittedKey)) {
+      entries = entries.stream().filter(entry -> !Objects.equals(entry.key(), omittedKey)).toList();
+      if (entries.isEmpty()) {
+        throw new LargeKeyException(endKey);
+      }
+      endKey = entries.get(entries.size() - 1).key();
+    }
+    return new BackupPage(entries, endKey).truncate(BackupProtocol.MAX_PAGE_BYTES);
   }
 }

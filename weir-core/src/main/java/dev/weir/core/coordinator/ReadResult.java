@@ -5,7 +5,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.StatePart;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ReadSource;
 import java.nio.charset.StandardCharsets;
@@ -66,7 +66,8 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
     }
     for (int count = siblings.size() - retainedCount; ; count /= 2) {
       List<Version> oldest = siblings.subList(siblings.size() - count, siblings.size());
-      byte[] token = ContextToken.encode(clusterId, key, StatePart.coverVersions(state, oldest));
+      byte[] token =
+          ContextToken.encode(clusterId, key, StateParts.isolateVersions(state, oldest).vector());
       if (token.length <= MAX_ERROR_CONTEXT_BYTES || count == 1) {
         return "the key has %d values with %d bytes, and a read returns at most %d; a delete with this context removes the oldest %d: %s"
             .formatted(

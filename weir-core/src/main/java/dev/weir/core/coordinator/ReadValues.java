@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class ReadValues {
   /** Selects the values to ask for, whatever the replicas' clocks say. */
   final ReadTime time;
 
-  private final Map<Dot, byte[]> values = new HashMap<>();
+  private final Map<Dot, Version> values = new HashMap<>();
   private long maxCopyBytes;
 
   ReadValues(ReadTime time) {
@@ -25,7 +26,7 @@ final class ReadValues {
     maxCopyBytes = Math.max(maxCopyBytes, copy.getValueBytes(time::isLive));
     for (Version version : copy.versions()) {
       if (version.value() != null && time.isLive(version)) {
-        values.putIfAbsent(version.dot(), version.value());
+        values.putIfAbsent(version.dot(), version);
       }
     }
     return copy.toMetadata();
@@ -34,17 +35,13 @@ final class ReadValues {
   /** Keeps the values that {@code isHeld} accepts, or none if those exceed {@code maxBytes}. */
   void retainValues(Predicate<Dot> isHeld, long maxBytes) {
     values.keySet().removeIf(isHeld.negate());
-    if (values.values().stream().mapToLong(value -> value.length).sum() > maxBytes) {
+    if (values.values().stream().mapToLong(Version::valueLength).sum() > maxBytes) {
       values.clear();
     }
   }
 
   KeyState attachValues(KeyState metadata) {
-    return metadata.mapVersions(
-        version -> {
-          byte[] value = version.kind() == Version.Kind.VALUE ? values.get(version.dot()) : null;
-          return value == null ? version : version.withPayload(value.length, value, 0);
-        });
+    return StateParts.attachValues(metadata, values::get);
   }
 
   /** Returns the limit at which every replica so far would have sent its live values. */

@@ -4,7 +4,8 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.StatePart;
+import dev.weir.core.version.PartRequest;
+import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -119,19 +119,17 @@ public interface Store {
     return readStates(partitionIndex, entries.stream().map(KeyEntry::key).toList(), selector);
   }
 
-  /** Loads the next part of {@code key} for a node that has {@code known}. */
-  default CompletableFuture<StatePart> readPart(int partitionIndex, Key key, KeyState known) {
-    var isLast = new AtomicBoolean();
+  /** Answers {@code request} with at most {@link ValueBudget#MAX_PART_BYTES} of values. */
+  default CompletableFuture<KeyState> readPart(int partitionIndex, PartRequest request) {
+    KeyState[] source = {KeyState.EMPTY};
     return readStates(
             partitionIndex,
-            List.of(key),
+            List.of(request.key()),
             states -> {
-              StatePart part =
-                  StatePart.selectNext(states.get(0), known, ValueBudget.MAX_PART_BYTES);
-              isLast.set(part.isLast());
-              return List.of(part.state());
+              source[0] = states.get(0).toMetadata();
+              return List.of(request.selectValues(states.get(0), ValueBudget.MAX_PART_BYTES));
             })
-        .thenApply(states -> new StatePart(states.get(0), isLast.get()));
+        .thenApply(loaded -> StateParts.attachValues(source[0], loaded.get(0)::findVersion));
   }
 
   /** As {@link #readStates}, without loading the values. */

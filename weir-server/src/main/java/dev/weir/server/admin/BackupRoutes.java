@@ -4,12 +4,16 @@ import static dev.weir.server.admin.OperatorRouter.requireNumber;
 
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.PartRequest;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
@@ -30,6 +34,9 @@ final class BackupRoutes {
 
   record NodeAddress(String name, String host, int clientPort) {}
 
+  /** Holds the metadata of 16,000 values with the longest writer ids. */
+  private static final int MAX_PART_REQUEST_BYTES = 4 << 20;
+
   private final BackupCoordinator coordinator;
   private final Supplier<ClusterView> views;
 
@@ -44,6 +51,8 @@ final class BackupRoutes {
         call -> CompletableFuture.completedFuture(describeLayout(views.get())));
     router.addBulkRoute(
         "GET", "/v1/backup/page", Set.of("cluster_id", "partition", "after"), 0, this::readPage);
+    router.addBulkRoute(
+        "POST", "/v1/backup/part", Set.of("cluster_id"), MAX_PART_REQUEST_BYTES, this::readPart);
     router.addBulkRoute(
         "POST",
         "/v1/restore/page",
@@ -63,7 +72,29 @@ final class BackupRoutes {
         .readPage(view, getPartitionIndex(call, view), afterKey)
         .thenApply(
             page ->
-                new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes()));
+                new HttpReply(200, "application/octet-stream", page::toBytes, page.getCostBytes()))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    OperationException.unwrap(failure) instanceof LargeKeyException refusal
+                        ? new HttpError(413, "TOOLARGE", String.valueOf(refusal.getMessage()))
+                        : failure));
+  }
+
+  private CompletableFuture<HttpReply> readPart(HttpCall call) {
+    ClusterView view = requireCluster(call);
+    return coordinator
+        .readPart(
+            view, parseInput("body", () -> BackupPage.decodeBody(PartRequest.CODEC, call.body())))
+        .thenApply(
+            part -> {
+              long valueBytes = part.getValueBytes(version -> version.value() != null);
+              return new HttpReply(
+                  200,
+                  "application/octet-stream",
+                  () -> BackupPage.encodeBody(KeyStateCodec.WITH_LOADED_VALUES, part, valueBytes),
+                  valueBytes);
+            });
   }
 
   private CompletableFuture<HttpReply> restorePage(HttpCall call) {

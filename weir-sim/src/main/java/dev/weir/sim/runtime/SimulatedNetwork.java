@@ -56,6 +56,7 @@ public final class SimulatedNetwork {
   private static final long RECONNECT_DELAY_MS = 100;
 
   private final Simulator simulator;
+  private int protocolVersion = VersionRange.SUPPORTED.max();
   private final SplittableRandom random;
   private final Map<NodeId, Endpoint> endpoints = new LinkedHashMap<>();
   private final Map<NodeDescriptor, NodeId> cloneAddresses = new HashMap<>();
@@ -86,6 +87,11 @@ public final class SimulatedNetwork {
 
   public NodeId getAddress(NodeDescriptor node) {
     return cloneAddresses.getOrDefault(node, node.id());
+  }
+
+  /** Makes all connections report {@code version}, as during an upgrade. */
+  public void setProtocolVersion(int version) {
+    protocolVersion = version;
   }
 
   public Conditions getConditions() {
@@ -201,7 +207,7 @@ public final class SimulatedNetwork {
 
     @Override
     public int getProtocolVersion(NodeId destination) {
-      return VersionRange.SUPPORTED.max();
+      return protocolVersion;
     }
 
     @Override

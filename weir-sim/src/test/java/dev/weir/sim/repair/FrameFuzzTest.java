@@ -13,6 +13,7 @@ import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PartRequest;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -116,8 +117,13 @@ class FrameFuzzTest {
     threeNodes.getNetwork().setFrameListener(this::recordFrame);
     threeNodes.readValues(first, "large");
     threeNodes.runFor(Duration.ofSeconds(5));
+    var partRequest = new PartRequest(Key.of("large"), KeyState.EMPTY, KeyState.EMPTY);
+    threeNodes.callNode(
+        first, node -> node.getBackup().readPart(threeNodes.getView(), partRequest));
     threeNodes.getHost(2).start();
     threeNodes.runFor(Duration.ofSeconds(10));
+    threeNodes.getNetwork().setProtocolVersion(4);
+    threeNodes.callNode(first, node -> node.getBackup().readPage(threeNodes.getView(), 0, null));
   }
 
   /** Causes hints, probes, catch-up and a lookup of keys that are overwritten during it. */

@@ -3,11 +3,15 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.LargeKeyException;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyTransfer;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
@@ -16,8 +20,12 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A simulated node returns 8 MiB of one key at most. */
 class LargeKeyTest {
@@ -159,5 +167,77 @@ class LargeKeyTest {
     assertThat(readKey().getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
     unsent.release();
     assertThat(readValueIndexes()).containsExactly(1, 0);
+  }
+
+  @Test
+  void backsUpLargeKeyInPartsBetweenItsNeighbours() {
+    writeValues(0, 14, 0);
+    for (int i = 0; i < 200; i++) {
+      cluster.writeValue(coordinator, "small" + i, "value");
+    }
+    cluster.writeValue(coordinator, "{" + KEY + "}", "value");
+    int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
+    Map<Key, KeyState> backup = new TreeMap<>();
+    Key lastKey = null;
+    do {
+      Key afterKey = lastKey;
+      Object reply =
+          cluster.callNode(
+              coordinator,
+              node ->
+                  node.getBackup()
+                      .readPage(cluster.getView(), partitionIndex, afterKey)
+                      .handle(
+                          (page, failure) ->
+                              page != null ? page : OperationException.unwrap(failure)));
+      if (reply instanceof BackupPage page) {
+        page.entries().forEach(entry -> backup.put(entry.key(), entry.state()));
+        lastKey = page.lastKey();
+        continue;
+      }
+      lastKey = LargeKeyException.parseKey(((LargeKeyException) reply).getMessage());
+      for (var transfer = new KeyTransfer(lastKey); !transfer.isComplete(); ) {
+        KeyState part =
+            cluster.callNode(
+                coordinator,
+                node ->
+                    node.getBackup()
+                        .readPart(cluster.getView(), transfer.createRequest(KeyState.EMPTY)));
+        backup.merge(lastKey, transfer.acceptPart(part), KeyState::merge);
+      }
+    } while (lastKey != null);
+    assertThat(backup).isEqualTo(replicas.get(0).getStore().getStates(partitionIndex));
+    assertLoadsFitOnePart();
+    KeyState large = backup.get(Key.of(KEY));
+    List<KeyState> restored =
+        KeyTransfer.splitState(Key.of(KEY), large, ValueBudget.MAX_PART_BYTES);
+    assertThat(restored).hasSize(7).allMatch(KeyState::isLoaded);
+    assertThat(restored.stream().reduce(KeyState::merge)).contains(large);
+  }
+
+  /** An interrupted transfer leaves such a state if its other values then arrive as writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairDeliversContextOfValueThatArrivedWithoutIt(boolean isBelowWatermark) {
+    var fixture =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes()
+                .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS)));
+    KeyState replaced = RepairFixture.createWrite("old", 1, fixture.getNowMs());
+    fixture.storeState(KEY, replaced, fixture.first, fixture.second, fixture.third);
+    if (isBelowWatermark) {
+      fixture.waitUntilWatermarkPasses(KEY, fixture.getNowMs());
+    }
+    fixture.runSeconds(3);
+    KeyState successor = RepairFixture.createWrite("new", 1, fixture.getNowMs());
+    fixture.storeState(KEY, successor, fixture.third);
+    fixture.storeState(
+        KEY,
+        KeyState.ofWrite(successor.versions().get(0), replaced.vector()),
+        fixture.first,
+        fixture.second);
+    fixture.runSeconds(0.1);
+    fixture.cluster.waitUntilConverged();
+    assertThat(fixture.getValues(fixture.third, KEY)).hasSize(1);
   }
 }

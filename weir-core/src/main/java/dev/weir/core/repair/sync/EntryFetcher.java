@@ -3,8 +3,8 @@ package dev.weir.core.repair.sync;
 import static dev.weir.core.repair.sync.SyncProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.repair.sync.SyncProtocol.FetchPartRequest;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
-import dev.weir.core.repair.sync.SyncProtocol.PartRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -16,7 +16,8 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.StatePart;
+import dev.weir.core.version.KeyTransfer;
+import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -184,7 +185,7 @@ final class EntryFetcher {
     checkStoreAccepts();
     if (batch.get(0).state().getValueBytes() > ValueBudget.MAX_PART_BYTES
         && context.node().messenger().getProtocolVersion(target.source().getSourceId())
-            >= StatePart.MIN_PROTOCOL_VERSION) {
+            >= PartRequest.MIN_PROTOCOL_VERSION) {
       return fetchInParts(target, batch.get(0));
     }
     long costBytes = computeCost(batch);
@@ -216,46 +217,30 @@ final class EntryFetcher {
 
   /** Fetches only those values of one key that this node lacks. Returns 1, the entry count. */
   private CompletableFuture<Integer> fetchInParts(Target target, KeyEntry entry) {
-    // The store may collect a part, which must not be requested again.
-    var received =
-        new Object() {
-          KeyState state = KeyState.EMPTY;
-        };
+    var transfer = new KeyTransfer(entry.key());
     return Futures.repeatUntilDone(
             context.loop(),
             () ->
                 readLocalStates(target, List.of(entry))
-                    .thenCompose(
-                        local ->
-                            fetchPart(
-                                target,
-                                new KeyEntry(entry.key(), local.get(0).merge(received.state))))
-                    .thenApply(
-                        part -> {
-                          received.state = received.state.merge(part.state());
-                          return part.isLast();
-                        }))
+                    .thenCompose(local -> fetchPart(target, transfer, local.get(0)))
+                    .thenApply(durable -> transfer.isComplete()))
         .thenApply(unused -> 1);
   }
 
-  /** Returns the metadata of the next part, once it is durable. */
-  private CompletableFuture<StatePart> fetchPart(Target target, KeyEntry known) {
+  private CompletableFuture<Void> fetchPart(Target target, KeyTransfer transfer, KeyState local) {
     checkStoreAccepts();
+    PartRequest request = transfer.createRequest(local);
     return target
         .source()
         .callInWindow(
             SyncProtocol.FETCH_PART,
-            new PartRequest(target.partitionIndex(), target.workClass(), known),
+            new FetchPartRequest(target.partitionIndex(), target.workClass(), request),
             ValueBudget.MAX_PART_BYTES,
             part -> {
-              var metadata = new StatePart(part.state().toMetadata(), part.isLast());
-              metadata.checkProgress(known.state());
+              KeyState delta = transfer.acceptPart(part);
               return applyEntries(
-                      target,
-                      part.state().isEmpty()
-                          ? List.of()
-                          : List.of(new KeyEntry(known.key(), part.state())))
-                  .thenApply(durable -> metadata);
+                  target,
+                  delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)));
             });
   }
 

@@ -12,7 +12,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
-import dev.weir.core.version.StatePart;
+import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -81,8 +81,7 @@ final class SyncProtocol {
   /** {@code costBytes} is the expected size of the states. */
   record KeysRequest(int partitionIndex, WorkClass workClass, long costBytes, List<Key> keys) {}
 
-  /** Asks for the next part of a key. {@code known} is the metadata of what the puller has. */
-  record PartRequest(int partitionIndex, WorkClass workClass, KeyEntry known) {}
+  record FetchPartRequest(int partitionIndex, WorkClass workClass, PartRequest part) {}
 
   record LookupResponse(SourceState state, List<KeyState> keyStates) {}
 
@@ -220,22 +219,22 @@ final class SyncProtocol {
   static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
       createMethod(54, "repair.fetch", KEYS_REQUEST, VALUES);
 
-  static final RpcMethod<PartRequest, StatePart> FETCH_PART =
+  static final RpcMethod<FetchPartRequest, KeyState> FETCH_PART =
       createMethod(
           55,
           "repair.fetch_part",
           Codec.of(
               (request, output) -> {
                 Wire.writeVarLong(output, request.partitionIndex());
-                KeyEntry.METADATA_CODEC.encode(
-                    request.known(), output.writeByte(request.workClass().ordinal()));
+                PartRequest.CODEC.encode(
+                    request.part(), output.writeByte(request.workClass().ordinal()));
               },
               input ->
-                  new PartRequest(
+                  new FetchPartRequest(
                       Wire.readVarInt(input),
                       Wire.readEnum(input, WORK_CLASSES),
-                      KeyEntry.METADATA_CODEC.decode(input))),
-          StatePart.CODEC);
+                      PartRequest.CODEC.decode(input))),
+          KeyStateCodec.WITH_LOADED_VALUES);
 
   private SyncProtocol() {}
 

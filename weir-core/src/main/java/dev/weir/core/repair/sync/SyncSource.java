@@ -4,12 +4,12 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
 import dev.weir.core.repair.sync.SyncProtocol.Description;
+import dev.weir.core.repair.sync.SyncProtocol.FetchPartRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishRequest;
 import dev.weir.core.repair.sync.SyncProtocol.FinishResponse;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
 import dev.weir.core.repair.sync.SyncProtocol.OverwriteMark;
-import dev.weir.core.repair.sync.SyncProtocol.PartRequest;
 import dev.weir.core.repair.sync.SyncProtocol.ScanRequest;
 import dev.weir.core.repair.sync.SyncProtocol.SourceState;
 import dev.weir.core.ring.ClusterView;
@@ -24,7 +24,7 @@ import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.StatePart;
+import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -220,7 +220,7 @@ public final class SyncSource {
   /** Serves any partition, because a holder of hints is a source too. */
   private CompletableFuture<List<KeyState>> fetchKeys(NodeId sender, KeysRequest request) {
     boolean acceptsParts =
-        context.node().messenger().getProtocolVersion(sender) >= StatePart.MIN_PROTOCOL_VERSION;
+        context.node().messenger().getProtocolVersion(sender) >= PartRequest.MIN_PROTOCOL_VERSION;
     UnaryOperator<List<KeyState>> selector =
         states -> {
           List<KeyState> prefix = selectPrefix(request.keys(), states, request.costBytes());
@@ -253,15 +253,14 @@ public final class SyncSource {
     return states;
   }
 
-  private CompletableFuture<StatePart> fetchPart(PartRequest request) {
-    KeyEntry known = request.known();
+  private CompletableFuture<KeyState> fetchPart(FetchPartRequest request) {
     return submitStep(
             request.workClass(),
             ValueBudget.MAX_PART_BYTES,
-            () -> store.readPart(request.partitionIndex(), known.key(), known.state()))
+            () -> store.readPart(request.partitionIndex(), request.part()))
         .thenApply(
             part -> {
-              context.counters().bytesSent += part.state().getValueBytes();
+              context.counters().bytesSent += part.getValueBytes();
               return part;
             });
   }
