@@ -40,6 +40,7 @@ final class ReadRepair {
       if (lacksSettledVersion(copy.state(), merged)
           && health.isUsable(copy.node())
           && merged.getValueBytes() <= MAX_PENDING_BYTES
+          && merged.isLoaded()
           && !pending.isFull()) {
         sendRepair(copy.node(), new KeyEntry(key, merged));
       }

@@ -240,4 +240,24 @@ class LargeKeyTest {
     fixture.cluster.waitUntilConverged();
     assertThat(fixture.getValues(fixture.third, KEY)).hasSize(1);
   }
+
+  @Test
+  void sendsNoReadRepairOfStateWithHiddenValue() {
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != FETCH_PART_ID
+                    && id != FETCH_PART_ID - 1
+                    && (id != 1 || !to.equals(replicas.get(0).getId())));
+    writeValues(0, 1, 1);
+    replicas.get(2).crash();
+    cluster.runFor(Duration.ofMillis(1200));
+    // Two reads share the allowance of a first round, so the second needs a reservation.
+    cluster.submitRead(replicas.get(0), "other", false);
+    Response<ReadResult> read = cluster.submitRead(replicas.get(0), KEY, false);
+    assertThat(cluster.waitForResponse(read).getResult().siblings()).isEmpty();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(replicas.get(0).isRunning()).isTrue();
+  }
 }
