@@ -23,6 +23,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -195,18 +196,19 @@ public final class LastCopyTracker implements DataLossCheck {
         .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
         .thenCombine(
             listRisks(view, successor.id()),
-            (positions, risks) -> hasCurrentDirectory(successor, positions) ? List.of() : risks);
+            (positions, risks) ->
+                hasCurrentDirectory(view, successor, positions) ? List.of() : risks);
   }
 
   private static boolean hasCurrentDirectory(
-      NodeDescriptor successor, FanOut.Result<Positions> result) {
+      ClusterView view, NodeDescriptor successor, FanOut.Result<Positions> result) {
     Positions own = result.responses().get(successor.id());
     List<LogPosition> reported =
         result.responses().values().stream()
             .map(Positions::peerPosition)
             .filter(Objects::nonNull)
             .toList();
-    return result.unreachableNodes().isEmpty()
+    return Collections.disjoint(result.unreachableNodes(), view.getPeers(successor.id()))
         && own != null
         && own.self().equals(successor)
         && !reported.isEmpty()

@@ -7,7 +7,6 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,23 +31,14 @@ final class DescriptorPublisher {
   private final NodeContext context;
   private final Membership membership;
   private final CommandClient client;
+  private final DirectoryMembership directory;
   private @Nullable String lastFailure;
-
-  /** The view at the start, or the latest one that recorded this process's address. */
-  private @Nullable ClusterView viewBeforeMove;
 
   DescriptorPublisher(NodeContext context, Membership membership, CommandClient client) {
     this.context = context;
     this.membership = membership;
     this.client = client;
-    this.viewBeforeMove = membership.getView();
-    membership.addListener(
-        () -> {
-          ClusterView view = membership.getView();
-          if (view != null && !view.hasAddressConflict(context.self())) {
-            viewBeforeMove = view;
-          }
-        });
+    this.directory = new DirectoryMembership(context, membership);
   }
 
   void start() {
@@ -77,9 +67,21 @@ final class DescriptorPublisher {
       return CompletableFuture.completedFuture(null);
     }
     var command = new Command.UpdateNode(context.self(), false);
-    return view.hasAddressConflict(context.self()) && !membership.getViewStore().isAppointed
-        ? announceToPeers(view).thenCompose(unused -> client.sendCommand(command))
-        : client.sendCommand(command);
+    if (!view.hasAddressConflict(context.self())) {
+      return client.sendCommand(command);
+    }
+    if (membership.getViewStore().isAppointed) {
+      return client.sendCommand(
+          new Command.ReplaceNode(context.selfId(), context.self(), true, false));
+    }
+    if (directory.isReplaced(view)) {
+      return CompletableFuture.failedFuture(
+          new OperationException(
+              "an operator has replaced this directory; stop this process, or reverse that with `weir node replace "
+                  + context.selfId()
+                  + "`"));
+    }
+    return announceToPeers(view).thenCompose(unused -> client.sendCommand(command));
   }
 
   /** Fails unless all peers answer, and none of them has moved too. */
@@ -105,9 +107,6 @@ final class DescriptorPublisher {
   }
 
   private boolean hasMoved(ClusterView view, NodeId peer) {
-    return membership.isUnrecorded(peer)
-        || viewBeforeMove == null
-        || viewBeforeMove.hasAddressConflict(
-            Objects.requireNonNull(view.getMember(peer)).descriptor());
+    return membership.isUnrecorded(peer) || directory.hasPeerMoved(view, peer);
   }
 }

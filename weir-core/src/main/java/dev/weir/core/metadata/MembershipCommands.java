@@ -19,6 +19,7 @@ import dev.weir.core.transfer.TransferMonitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,14 +109,11 @@ final class MembershipCommands {
     checkNotBanned(view, replacement);
     if (replacement.equals(node)) {
 
-      var update = new Command.UpdateNode(command.replacement(), command.dryRun());
-      return getMember(view, node).descriptor().equals(command.replacement())
-              || command.acceptDataLoss()
-          ? updateNode(update)
-          : lossCheck
-              .listMoveRisks(view, command.replacement())
-              .thenAccept(risks -> refuseRisks(node, risks))
-              .thenCompose(unused -> updateNode(update));
+      return moveNode(
+          command.replacement(),
+          command.acceptDataLoss(),
+          command.dryRun(),
+          editor -> editor.recordReplacement(node));
     }
     if (view.getMember(replacement) != null) {
       if (view.isBanned(node) || view.getMemberList().hasState(node, MemberState.LEAVING)) {
@@ -149,8 +147,12 @@ final class MembershipCommands {
   }
 
   CompletableFuture<OperationResult> updateNode(Command.UpdateNode command) {
+    return moveNode(command.node(), false, command.dryRun(), editor -> {});
+  }
+
+  private CompletableFuture<OperationResult> moveNode(
+      NodeDescriptor node, boolean acceptDataLoss, boolean dryRun, Consumer<ViewEditor> extraEdit) {
     ClusterView view = leader.getView();
-    NodeDescriptor node = command.node();
     checkNotBanned(view, node.id());
     Member member = getMember(view, node.id());
     String address = "%s:%d, zone '%s'".formatted(node.host(), node.clientPort(), node.zone());
@@ -158,8 +160,20 @@ final class MembershipCommands {
       return confirmUnchanged("node " + node.id() + " is at " + address + " already");
     }
     MemberList memberList = view.getMemberList().withMember(new Member(node, member.state()));
-    return changeMemberList(
-        view, memberList, "move node " + node.id() + " to " + address, command.dryRun());
+    CompletableFuture<List<String>> risks =
+        acceptDataLoss || !view.hasAddressConflict(node)
+            ? CompletableFuture.completedFuture(List.of())
+            : lossCheck.listMoveRisks(view, node);
+    return risks
+        .thenAccept(found -> refuseRisks(node.id(), found))
+        .thenCompose(
+            unused ->
+                changeMemberList(
+                    view,
+                    memberList,
+                    "move node " + node.id() + " to " + address,
+                    dryRun,
+                    extraEdit));
   }
 
   /** Every command that bans a member by force passes here. Returns a note for its message. */
@@ -254,6 +268,16 @@ final class MembershipCommands {
 
   private CompletableFuture<OperationResult> changeMemberList(
       ClusterView view, MemberList memberList, String action, boolean dryRun) {
+    return changeMemberList(view, memberList, action, dryRun, editor -> {});
+  }
+
+  /** {@code extraEdit} commits together with {@code memberList}. */
+  private CompletableFuture<OperationResult> changeMemberList(
+      ClusterView view,
+      MemberList memberList,
+      String action,
+      boolean dryRun,
+      Consumer<ViewEditor> extraEdit) {
     return PlacementGoal.solve(loop, memberList, view)
         .thenCompose(
             goal ->
@@ -263,6 +287,9 @@ final class MembershipCommands {
                         // Not a refusal, so the sender retries.
                         throw new OperationException(
                             "the membership changed while planning to " + action);
+                      }
+                      if (!dryRun) {
+                        extraEdit.accept(editor);
                       }
                       return applyMemberList(editor, memberList, goal, action, dryRun);
                     }));

@@ -1,14 +1,38 @@
 package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeId;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
-/** The part of a view that only ring changes use. */
-public record ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
+/**
+ * The part of a view that only ring changes use.
+ *
+ * @param replacementCounts by name: how often an operator has given it to another process
+ */
+public record ControlState(
+    List<Voter> voters,
+    long nextTransferId,
+    HangFault hangFault,
+    Map<String, Integer> replacementCounts) {
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
   public ControlState {
     voters = List.copyOf(voters);
+    // The field is absent from the views of protocol version 4.
+    replacementCounts =
+        Collections.unmodifiableMap(
+            new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
+  }
+
+  public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
+    this(voters, nextTransferId, hangFault, Map.of());
+  }
+
+  public int getReplacementCount(NodeId node) {
+    return replacementCounts.getOrDefault(node.name(), 0);
   }
 
   public boolean isVoter(NodeId node) {

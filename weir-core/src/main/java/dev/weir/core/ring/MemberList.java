@@ -26,9 +26,10 @@ public final class MemberList {
     members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
     this.sortedUnbannedIds =
         members.stream().map(Member::id).filter(id -> !bannedSet.contains(id)).sorted().toList();
+    // A leaving member takes no hints, so its host cannot stand in for one that is down.
     this.spansThreeHosts =
         members.stream()
-                .filter(member -> member.state() != MemberState.LOST)
+                .filter(member -> member.state() == MemberState.ACTIVE)
                 .map(member -> member.descriptor().host())
                 .distinct()
                 .count()

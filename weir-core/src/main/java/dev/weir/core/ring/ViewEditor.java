@@ -20,6 +20,7 @@ public final class ViewEditor {
   private final ClusterView base;
   private final Map<Integer, Placement> changed = new TreeMap<>();
   private final Map<Long, Placement> placementsByTransferId = new TreeMap<>();
+  private final Map<String, Integer> replacementCounts;
   private MemberList memberList;
   private List<Voter> voters;
   private long nextTransferId;
@@ -27,6 +28,7 @@ public final class ViewEditor {
 
   public ViewEditor(ClusterView base) {
     this.base = base;
+    this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
     this.nextTransferId = base.getControl().nextTransferId();
@@ -63,6 +65,10 @@ public final class ViewEditor {
         putPlacement(old, old.epoch() + 1, old.replicas(), old.fallbacks(), old.transfer());
       }
     }
+  }
+
+  public void recordReplacement(NodeId node) {
+    replacementCounts.merge(node.name(), 1, Integer::sum);
   }
 
   public void setVoters(List<Voter> voters) {
@@ -174,7 +180,7 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control = new ControlState(voters, nextTransferId, hangFault);
+    var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

@@ -97,6 +97,7 @@ final class FaultInjector {
         () -> {
           if (!isActive) {
             hostFaults.restartDestroyedVoters();
+            cluster.getHosts().forEach(operator::readmitNode);
           }
         });
     operator.finishOperations();

@@ -80,6 +80,27 @@ class SuccessorTest {
     assertThat(cluster.getView().getMembers()).isEqualTo(expectedMembers);
   }
 
+  @Test
+  void replacedDirectoryDoesNotTakeItsNameBackWhileTheSuccessorIsDown() {
+    SimulatedHost replaced = cluster.getHost(2);
+    SimulatedHost successor = startSuccessor(replaced);
+    cluster.runFor(DISCOVERY_TIME);
+    driver.runOperation(it -> it.replaceNode(replaced.getId(), null, false));
+    cluster.runFor(DISCOVERY_TIME);
+    successor.crash();
+
+    // The second start finds the newer view on its disk.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      replaced.crash();
+      replaced.start();
+      cluster.runFor(DISCOVERY_TIME);
+      assertThat(cluster.getView().hasAddressConflict(successor.getDescriptor())).isFalse();
+    }
+
+    driver.runOperation(it -> it.replaceNode(replaced.getId(), null, false));
+    assertThat(cluster.getView().hasAddressConflict(replaced.getDescriptor())).isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"FAILING", "STALLED"})
   void statusNamesTheCommandThatRemovesAReplacedNodeWithADeadDisk(Condition condition) {

@@ -117,7 +117,8 @@ class ThrottledTransferTest {
         .filter(replica -> !replica.equals(leader))
         .limit(2)
         .forEach(it -> cluster.getHost(it).getDisk().setCondition(SimulatedDisk.Condition.STALLED));
-    // The third replica supplies the keys, and the transfer is idle from then on.
+    // The third replica supplies the keys. The last step of that sync waits for one more page
+    // of the rate limit, and the transfer is idle from its fence on.
     SimulatedHost target = cluster.getHost(new NodeId(transfer.target()));
     long keyCount = cluster.getHost(replicas.get(0)).getStore().getKeyCount(transfer.partition());
     cluster.runUntil(
@@ -125,8 +126,12 @@ class ThrottledTransferTest {
         ClusterDriver.TIMEOUT);
 
     cluster.runUntil(
-        () -> cluster.getView().getPlacement(transfer.partition()).transfer() == null,
+        () -> cluster.getView().getPlacement(transfer.partition()).isFenced(),
         Duration.ofSeconds(10));
+
+    cluster.runUntil(
+        () -> cluster.getView().getPlacement(transfer.partition()).transfer() == null,
+        Duration.ofSeconds(6));
 
     assertThat(cluster.getView().getPlacement(transfer.partition()).replicas()).isEqualTo(replicas);
   }

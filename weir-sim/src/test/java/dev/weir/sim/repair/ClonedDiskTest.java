@@ -271,6 +271,39 @@ class ClonedDiskTest {
   }
 
   @Test
+  void outdatedCopyDoesNotDisplaceTheLastCopyOfAWrite() {
+    DiskImage outdated = original.getDisk().getImage().copy();
+    cluster.writeValue(original, KEY, "old");
+    fixture.runSeconds(2);
+    partitionNetwork(original, second);
+    cluster.writeValue(original, KEY, "value");
+    original.crash();
+    second.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    second.start();
+    cluster.startClone(original, outdated);
+    fixture.runSeconds(15);
+
+    original.start();
+    fixture.runSeconds(15);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+  }
+
+  @Test
+  void rollingRestartAtNewAddressesNeedsNoOperator() {
+    cluster.writeValue(original, KEY, "value");
+    for (SimulatedHost host : cluster.getHosts()) {
+      host.crash();
+      SimulatedHost moved = cluster.startClone(host, host.getDisk().getImage().copy());
+      fixture.runSeconds(10);
+
+      assertThat(isMember(moved)).isTrue();
+      assertThat(cluster.readValues(moved, KEY)).containsExactly("value");
+    }
+  }
+
+  @Test
   void outdatedCopyIsNotReplacedWithoutAcceptingDataLoss() {
     DiskImage outdated = original.getDisk().getImage().copy();
     cluster.writeValue(original, KEY, "value");

@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""While the only node of a third host is leaving, the failure of one other host refuses writes.
+
+Hosts A and B run two nodes each, and host C one. The operator removes C's node, and host A fails before its transfers
+finish. Three healthy nodes on two hosts remain, so every write must be acknowledged. `weir fault hang-transfer` only
+stands for a removal that takes long. The hosts are 127.0.0.1 (B), 127.0.0.2 (A) and 127.0.0.3 (C).
+
+--control lets the removal finish before host A fails.
+"""
+import collections
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+
+from lib.harness import (LAUNCHER, Cluster, build_keys, log_message, require_precondition, run_main, wait_until,
+                         write_keys)
+
+HOSTS = {"n0": "127.0.0.1", "n1": "127.0.0.1", "n2": "127.0.0.2", "n3": "127.0.0.2", "n4": "127.0.0.3"}
+IS_CONTROL = "--control" in sys.argv
+
+
+class MultiHostCluster(Cluster):
+    def start_nodes(self, names):
+        seeds = ",".join(f"{HOSTS[name]}:{port}" for name, port in self.ports.items())
+        for name in names:
+            command = [LAUNCHER, "server", "--data-dir", self.directory / name, "--name", name, "--seeds", seeds,
+                       "--listen", f"{HOSTS[name]}:{self.ports[name]}", *(f"--set={setting}" for setting in self.settings)]
+            with open(self.directory / f"{name}.log", "ab") as log_file:
+                self.processes[name] = subprocess.Popen(command, env={**os.environ, "WEIR_FOOTPRINT": self.footprint},
+                                                        stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+        for name in names:
+            address = (HOSTS[name], self.ports[name] + 1)
+            require_precondition(wait_until(lambda: socket.create_connection(address, 2).close() is None, 90),
+                                 f"{name} did not listen within 90 s")
+
+
+def run_scenario():
+    with MultiHostCluster(["fault_injection.enabled=true", "transfer.stall_timeout_ms=off"]) as cluster:
+        cluster.form_cluster(5)
+        if not IS_CONTROL:
+            log_message(cluster.run_cli("n0", "fault", "hang-transfer", "--node", "n4"))
+        log_message(cluster.run_cli("n0", "node", "remove", "n4"))
+        time.sleep(10)
+        require_precondition(wait_until(lambda: cluster.get_metric("n0", "weir_ring_transfers") <= 1
+                                        and len(cluster.get_status()["nodes"]) == (4 if IS_CONTROL else 5), 90),
+                             "the other transfers did not finish within 90 s")
+        for name in ("n2", "n3"):
+            cluster.stop_node(name, signal.SIGKILL)
+        counts = collections.Counter()
+        for index in range(3):
+            time.sleep(8)
+            counts.update(write_keys(cluster.ports["n0"], build_keys(f"vehicle-{index}", 200)))
+        log_message(f"{dict(counts)}\n{cluster.run_cli('n0', 'status')[1]}")
+        refused_count = counts.total() - counts["OK"] - counts["HINTED"]
+        return [f"{refused_count} of {counts.total()} writes were refused"] if refused_count else []
+
+
+run_main(run_scenario)
