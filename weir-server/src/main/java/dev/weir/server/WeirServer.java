@@ -8,6 +8,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
@@ -115,7 +116,8 @@ public final class WeirServer implements AutoCloseable {
         callOnLoop(
             () -> {
               var context =
-                  NodeContext.create(self, settings, loop, network, store, blobs, lineage);
+                  NodeContext.create(
+                      self, settings, loop, network, store, blobs, lineage, KeyLimits.DEFAULT);
               var started =
                   new NodeServices(context, credentials, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);

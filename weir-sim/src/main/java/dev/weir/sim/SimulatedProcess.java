@@ -5,6 +5,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
@@ -35,7 +36,14 @@ public record SimulatedProcess(
             .findLineage(disk.getImage(), store.getRecoveredPosition(), loop.getRandom());
     NodeContext context =
         NodeContext.create(
-            self, settings, loop, endpoint, store, new MemoryBlobStore(loop, disk), lineage);
+            self,
+            settings,
+            loop,
+            endpoint,
+            store,
+            new MemoryBlobStore(loop, disk),
+            lineage,
+            KeyLimits.DEFAULT);
     endpoint.open(context.messenger(), seeds);
     return new SimulatedProcess(loop, endpoint, disk, store, context);
   }

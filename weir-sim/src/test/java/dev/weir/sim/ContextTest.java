@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,47 @@ class ContextTest {
     }
 
     assertThat(getState().countMetadataEntries()).isEqualTo(2);
+  }
+
+  @Test
+  void madeUpContextThatCoversTheNextDotIsRefusedThroughAnotherCoordinator() {
+    writeWithContext(coordinator, "first", null).getResult();
+    Version first = getState().versions().get(0);
+    Version next =
+        Version.ofValue(
+            new Dot(first.dot().actor(), 1, 0),
+            first.timestampMs(),
+            Version.NEVER_EXPIRES,
+            new byte[1]);
+    byte[] token = createUnsignedToken(KeyState.ofWrite(next, getState().vector()));
+
+    assertThat(writeWithContext(replicas.get(1), "made up", token).getErrorCode())
+        .isEqualTo(ErrorCode.BADCONTEXT);
+    writeWithContext(coordinator, "later", null).getResult();
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactlyInAnyOrder("first", "later");
+  }
+
+  @Test
+  void unsignedContextNeedsOneReplicaAndASignedOneNeedsNone() {
+    writeWithContext(coordinator, "first", null).getResult();
+    byte[] signed = readContext();
+    byte[] unsigned = createUnsignedToken(getState());
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    replicas.subList(1, 3).forEach(SimulatedHost::crash);
+
+    assertThat(writeWithContext(fallback, "second", unsigned).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.getDurableValues(coordinator, KEY)).containsExactly("second");
+    coordinator.crash();
+    assertThat(writeWithContext(fallback, "third", unsigned).getErrorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(writeWithContext(fallback, "third", signed).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+  }
+
+  private byte[] createUnsignedToken(KeyState state) {
+    return ContextToken.encode(cluster.getView().getClusterId(), Key.of(KEY), state.vector());
   }
 
   private KeyState getState() {

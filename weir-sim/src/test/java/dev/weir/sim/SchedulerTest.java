@@ -14,6 +14,7 @@ import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
@@ -416,7 +417,8 @@ class SchedulerTest {
                 new SimulatedNetwork(simulator).createEndpoint(self, loop),
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
-                new DiskLineage(1, false)));
+                new DiskLineage(1, false),
+                KeyLimits.DEFAULT));
     scheduler.start(() -> role);
   }
 

@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
 
 /** Everything outside the protocol that a node's components use. */
@@ -24,7 +25,8 @@ public record NodeContext(
     Rpc rpc,
     Store store,
     BlobStore blobs,
-    DiskLineage lineage) {
+    DiskLineage lineage,
+    KeyLimits keyLimits) {
 
   public static NodeContext create(
       NodeDescriptor self,
@@ -33,7 +35,8 @@ public record NodeContext(
       Network network,
       Store store,
       BlobStore blobs,
-      DiskLineage lineage) {
+      DiskLineage lineage,
+      KeyLimits keyLimits) {
     var messenger = new Messenger(self.id(), loop, network);
     var rpc = new Rpc(loop, messenger);
     var clock = new ClusterClock(loop);
@@ -48,7 +51,8 @@ public record NodeContext(
         rpc,
         store,
         blobs,
-        lineage);
+        lineage,
+        keyLimits);
   }
 
   public NodeId selfId() {

@@ -8,8 +8,8 @@ import dev.weir.core.health.PeerHealth;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
@@ -142,10 +142,10 @@ public final class Coordinator {
       checkClock();
       Operation.Start<WriteOutcome> start =
           admitRequest(request.key(), view, writeAdmission, deadlineStartNanos, metered);
-      KeyState delta = deltaFactory.createDelta(view.getClusterId(), request);
+      ContextToken.Decoded token = deltaFactory.decodeRequest(view.getClusterId(), request);
       operation =
           new WriteOperation(
-              dispatcher, start, writeAdmission, deltaFactory, request, delta, sendsSpareCopy);
+              dispatcher, start, writeAdmission, deltaFactory, request, token, sendsSpareCopy);
     } catch (RefusedException e) {
       metered.onFailure(e.code, e.reason);
       return;

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaFactory {
   private static final long MAX_TTL_SECONDS = TimeUnit.DAYS.toSeconds(100 * 365);
+  private static final ContextToken.Decoded NO_CONTEXT =
+      new ContextToken.Decoded(VersionVector.EMPTY, true);
 
   private final NodeContext context;
   private final DotGenerator dotGenerator;
@@ -36,15 +38,24 @@ final class DeltaFactory {
     this.dotGenerator = new DotGenerator(context.loop().getRandom());
   }
 
-  /** Throws {@link RefusedException} for an invalid request. */
-  KeyState createDelta(long clusterId, WriteRequest request) {
-    return createDelta(clusterId, request, context.stamps().getWriteTime());
+  /**
+   * Validates {@code request}, and returns its context.
+   *
+   * @throws RefusedException for an invalid request
+   */
+  ContextToken.Decoded decodeRequest(long clusterId, WriteRequest request) {
+    validateRequest(request);
+    byte[] token = request.context();
+    return token == null ? NO_CONTEXT : decodeContext(clusterId, request.key(), token);
   }
 
-  /** For a request with a writer, every node builds the same delta from the same {@code time}. */
-  KeyState createDelta(long clusterId, WriteRequest request, WriteTime time) {
-    validateRequest(request);
-    return createDelta(clusterId, request, time, null, /* extendsTtl= */ false);
+  /**
+   * For a request with a writer, every node builds the same delta from the same {@code time}.
+   *
+   * @throws RefusedException if {@code replaced} covers the write itself
+   */
+  KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
+    return createDelta(request, replaced, time, null, /* extendsTtl= */ false);
   }
 
   /**
@@ -54,20 +65,23 @@ final class DeltaFactory {
    *
    * @param extendsTtl whether the TTL grows by 1 ms, so that this copy's times win a merge. They
    *     then also win against an earlier request for the same write.
-   * @throws RefusedException as {@link #createDelta(long, WriteRequest)} does
+   * @throws RefusedException as {@link #createDelta(WriteRequest, VersionVector, WriteTime)} does
    */
   KeyState restampDelta(
-      long clusterId, WriteRequest request, KeyState previous, WriteTime time, boolean extendsTtl) {
-    return createDelta(clusterId, request, time, previous, extendsTtl);
+      WriteRequest request,
+      VersionVector replaced,
+      KeyState previous,
+      WriteTime time,
+      boolean extendsTtl) {
+    return createDelta(request, replaced, time, previous, extendsTtl);
   }
 
   private KeyState createDelta(
-      long clusterId,
       WriteRequest request,
+      VersionVector replaced,
       WriteTime time,
       @Nullable KeyState previous,
       boolean extendsTtl) {
-    VersionVector replaced = decodeContext(clusterId, request, time.stampMs());
     byte[] value = request.value();
     byte[] writer = request.writer();
     long ttlMs =
@@ -143,7 +157,7 @@ final class DeltaFactory {
     }
   }
 
-  private static void validateRequest(WriteRequest request) {
+  static void validateRequest(WriteRequest request) {
     checkLength("value", request.value(), Limits.MAX_VALUE_BYTES);
     checkLength("writer", request.writer(), Limits.MAX_WRITER_BYTES);
     if (request.writer() != null && request.sequence() < 0) {
@@ -163,25 +177,23 @@ final class DeltaFactory {
     }
   }
 
-  private static VersionVector decodeContext(
-      long clusterId, WriteRequest request, long timestampMs) {
-    byte[] token = request.context();
-    if (token == null) {
-      return VersionVector.EMPTY;
-    }
-    VersionVector replaced;
+  private ContextToken.Decoded decodeContext(long clusterId, Key key, byte[] token) {
+    ContextToken.Decoded decoded;
     try {
-      replaced = ContextToken.decode(clusterId, request.key(), token, timestampMs);
+      decoded =
+          ContextToken.decode(
+              clusterId, key, token, context.stamps().getMillis(), context.network());
     } catch (IllegalArgumentException e) {
       throw createContextRefusal();
     }
-    if (replaced.countEntries() > Limits.MAX_CONTEXT_ENTRY_COUNT) {
+    int entryCount = decoded.context().countEntries();
+    if (entryCount > Limits.MAX_CONTEXT_ENTRY_COUNT) {
       throw new RefusedException(
           ErrorCode.TOOLARGE,
           "the context has %d entries; the limit is %d"
-              .formatted(replaced.countEntries(), Limits.MAX_CONTEXT_ENTRY_COUNT));
+              .formatted(entryCount, Limits.MAX_CONTEXT_ENTRY_COUNT));
     }
-    return replaced;
+    return decoded;
   }
 
   private static RefusedException createContextRefusal() {

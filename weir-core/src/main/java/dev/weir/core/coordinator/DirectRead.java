@@ -113,7 +113,13 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
   private ReadResult createResult(KeyState state) {
     long watermarkMs = service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs);
     ReadTime time = context.stamps().getReadTime();
-    return ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, ReadSource.QUORUM);
+    return ReadResult.of(
+        new ContextIssuer(context, view.getClusterId()),
+        key,
+        state,
+        watermarkMs,
+        time,
+        ReadSource.QUORUM);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
@@ -94,9 +95,8 @@ public final class DirectService {
       if (isCooledDown()) {
         throw createRefusal("its disk is slow, or it is far behind");
       }
-      delta =
-          coordinator.deltaFactory.createDelta(
-              start.view().getClusterId(), request, acceptTime(time));
+      DeltaFactory.validateRequest(request);
+      delta = coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, acceptTime(time));
     } catch (RefusedException e) {
       callback.onFailure(e.code, e.reason);
       return;

@@ -78,7 +78,14 @@ final class LocalRead {
     ReadResult result;
     try {
       ReadTime time = context.stamps().getReadTime();
-      result = ReadResult.of(clusterId, key, state, /* watermarkMs= */ 0, time, ReadSource.LOCAL);
+      result =
+          ReadResult.of(
+              new ContextIssuer(context, clusterId),
+              key,
+              state,
+              /* watermarkMs= */ 0,
+              time,
+              ReadSource.LOCAL);
     } catch (RuntimeException e) {
       failWithInternalError(e);
       return;
@@ -88,7 +95,9 @@ final class LocalRead {
       finishRead();
       callback.onSuccess(result);
     } else if (result.getValueBytes() > maxReadBytes) {
-      failRead(ErrorCode.TOOLARGE, result.describeExcess(clusterId, key, state, maxReadBytes));
+      failRead(
+          ErrorCode.TOOLARGE,
+          result.describeExcess(new ContextIssuer(context, clusterId), key, state, maxReadBytes));
     } else {
       waitForBudget(partitionIndex, result.getValueBytes());
     }

@@ -383,7 +383,14 @@ final class ReadOperation extends Operation<ReadResult> {
   private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {
     ReadTime time = dispatcher.context.stamps().getReadTime();
     try {
-      ReadResult result = ReadResult.of(view.getClusterId(), key, state, watermarkMs, time, source);
+      ReadResult result =
+          ReadResult.of(
+              new ContextIssuer(dispatcher.context, view.getClusterId()),
+              key,
+              state,
+              watermarkMs,
+              time,
+              source);
       if (result.isLoaded()) {
         succeed(result);
       } else {
@@ -401,7 +408,11 @@ final class ReadOperation extends Operation<ReadResult> {
     if (result.getValueBytes() > getMaxReadBytes()) {
       fail(
           ErrorCode.TOOLARGE,
-          result.describeExcess(view.getClusterId(), key, state, getMaxReadBytes()));
+          result.describeExcess(
+              new ContextIssuer(dispatcher.context, view.getClusterId()),
+              key,
+              state,
+              getMaxReadBytes()));
     } else if (maxValueBytes == getMaxReadBytes() || isOverdue(nowNanos)) {
       fail(
           ErrorCode.UNAVAILABLE, "the replicas of this large key differ; retry after their repair");

@@ -1,9 +1,7 @@
 package dev.weir.core.coordinator;
 
-import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.ReadContext;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
@@ -31,14 +29,16 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
       Comparator.comparingLong(Version::writtenAtMs).thenComparing(Version::dot).reversed();
 
   public static ReadResult of(
-      long clusterId, Key key, KeyState state, long watermarkMs, ReadTime time, ReadSource source) {
+      ContextIssuer issuer,
+      Key key,
+      KeyState state,
+      long watermarkMs,
+      ReadTime time,
+      ReadSource source) {
     List<Version> siblings = new ArrayList<>(state.dropPassedVersions(watermarkMs).versions());
     siblings.removeIf(version -> !time.isLive(version));
     siblings.sort(NEWEST_FIRST);
-    return new ReadResult(
-        ContextToken.encode(clusterId, key, ReadContext.createContext(state, watermarkMs, time)),
-        siblings,
-        source);
+    return new ReadResult(issuer.createToken(key, state, watermarkMs, time), siblings, source);
   }
 
   public long getValueBytes() {
@@ -59,15 +59,14 @@ public record ReadResult(byte[] context, List<Version> siblings, ReadSource sour
    * Returns the error for a result of {@code state} that exceeds {@code maxValueBytes}. Its context
    * covers the oldest values: as few as make the key readable, or as many as fit the message.
    */
-  String describeExcess(long clusterId, Key key, KeyState state, long maxValueBytes) {
+  String describeExcess(ContextIssuer issuer, Key key, KeyState state, long maxValueBytes) {
     int retainedCount = siblings.size();
     for (long bytes = getValueBytes(); bytes > maxValueBytes; ) {
       bytes -= siblings.get(--retainedCount).valueLength();
     }
     for (int count = siblings.size() - retainedCount; ; count /= 2) {
       List<Version> oldest = siblings.subList(siblings.size() - count, siblings.size());
-      byte[] token =
-          ContextToken.encode(clusterId, key, StateParts.isolateVersions(state, oldest).vector());
+      byte[] token = issuer.createToken(key, StateParts.isolateVersions(state, oldest).vector());
       if (token.length <= MAX_ERROR_CONTEXT_BYTES || count == 1) {
         return "the key has %d values with %d bytes, and a read returns at most %d; a delete with this context removes the oldest %d: %s"
             .formatted(

@@ -2,13 +2,15 @@ package dev.weir.core.coordinator;
 
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.VersionVector;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds each write with a writer and a context until its {@link SequenceCheck} has ended.
+ * Holds each write with a context until its {@link ContextVerification} and {@link SequenceCheck},
+ * if it needs them, have ended.
  *
  * <p>Invariant: writes of one key leave in the order of their arrival.
  *
@@ -26,20 +28,30 @@ final class SequenceChecker {
 
   /** Starts {@code operation} after its own check and those of the key's earlier writes. */
   void startWrite(WriteOperation operation) {
-    boolean needsCheck = operation.needsSequenceCheck();
-    if (!needsCheck && (writesByKey.isEmpty() || !writesByKey.containsKey(operation.key))) {
+    VersionVector untrusted = operation.getUntrustedContext();
+    if (untrusted == null
+        && !operation.needsSequenceCheck()
+        && (writesByKey.isEmpty() || !writesByKey.containsKey(operation.key))) {
       operation.start(operation.startNanos);
       return;
     }
     CompletableFuture<Void> check =
-        needsCheck
-            ? new SequenceCheck(operation).runRounds()
-            : CompletableFuture.completedFuture(null);
+        untrusted == null
+            ? checkSequence(operation)
+            : new ContextVerification(operation, untrusted)
+                .askOwners()
+                .thenCompose(verified -> checkSequence(operation));
     writesByKey
         .computeIfAbsent(operation.key, key -> new ArrayDeque<>())
         .addLast(new HeldWrite(operation, check));
     Futures.detachFuture(
         dispatcher.context.loop(), check.thenRun(() -> releaseWrites(operation.key)));
+  }
+
+  private static CompletableFuture<Void> checkSequence(WriteOperation operation) {
+    return operation.isActive() && operation.needsSequenceCheck()
+        ? new SequenceCheck(operation).runRounds()
+        : CompletableFuture.completedFuture(null);
   }
 
   private void releaseWrites(Key key) {

@@ -8,9 +8,11 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
@@ -39,6 +41,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private final DeltaFactory deltaFactory;
   private final boolean hasContext;
   private @Nullable WriteRequest request;
+  private VersionVector replaced;
+  private final boolean isContextTrusted;
   private KeyState delta;
   private final boolean sendsSpareCopy;
 
@@ -87,7 +91,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       Admission admission,
       DeltaFactory deltaFactory,
       WriteRequest request,
-      KeyState delta,
+      ContextToken.Decoded token,
       boolean sendsSpareCopy) {
     super(dispatcher, start);
     this.admission = admission;
@@ -95,7 +99,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.deltaFactory = deltaFactory;
     this.request = request;
     this.hasContext = request.context() != null;
-    this.delta = delta;
+    this.replaced = token.context();
+    this.isContextTrusted = token.isTrusted();
+    this.delta =
+        deltaFactory.createDelta(request, replaced, dispatcher.context.stamps().getWriteTime());
     this.wasClockConfirmed = dispatcher.context.stamps().isConfirmed();
     this.sizeBytes = getWriteBytes(delta);
     this.sendsSpareCopy = sendsSpareCopy;
@@ -104,6 +111,21 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   boolean needsSequenceCheck() {
     return hasContext && Objects.requireNonNull(request).writer() != null;
+  }
+
+  /** Returns the context if it needs a {@link ContextVerification}, or else null. */
+  @Nullable VersionVector getUntrustedContext() {
+    return isContextTrusted ? null : replaced;
+  }
+
+  /** Keeps the dot and the times. {@code verified} covers no more than the client's context. */
+  void setVerifiedContext(VersionVector verified) {
+    Version version = delta.versions().get(0);
+    var time = new WriteTime(version.timestampMs(), version.horizonMs(), version.writtenAtMs());
+    replaced = verified;
+    delta =
+        deltaFactory.restampDelta(
+            Objects.requireNonNull(request), replaced, delta, time, /* extendsTtl= */ false);
   }
 
   /** Returns the time from the start to the deadline. */
@@ -147,8 +169,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     try {
       delta =
           deltaFactory.restampDelta(
-              view.getClusterId(),
               Objects.requireNonNull(request),
+              replaced,
               delta,
               time,
               mayHaveUntrackedLag(time, nowNanos));
@@ -413,6 +435,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   void releaseResources() {
     deltaFactory.finishWrite(key, delta, getDotOutcome());
     request = null;
+    replaced = VersionVector.EMPTY;
     admission.release(sizeBytes);
     delta = KeyState.EMPTY;
   }

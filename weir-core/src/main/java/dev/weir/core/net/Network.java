@@ -1,5 +1,6 @@
 package dev.weir.core.net;
 
+import dev.weir.core.version.ContextSigner;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
  *
  * <p>Thread ownership: the event loop.
  */
-public interface Network {
+public interface Network extends ContextSigner {
   /** Holds a key with twice the sibling limit of maximum-size values. */
   int MAX_FRAME_BYTES = 160 * 1024 * 1024;
 

@@ -1,6 +1,7 @@
 package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.coordinator.ContextIssuer;
 import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.ResultCallback;
@@ -121,7 +122,12 @@ final class RangeOperation {
           new RangeResult.Entry(
               key,
               ReadResult.of(
-                  view.getClusterId(), key, state, watermarkMs, time, ReadSource.QUORUM)));
+                  new ContextIssuer(context, view.getClusterId()),
+                  key,
+                  state,
+                  watermarkMs,
+                  time,
+                  ReadSource.QUORUM)));
     }
   }
 

@@ -261,7 +261,7 @@ public final class ReplicaProtocol {
           KeyEntry.METADATA_CODEC,
           Codec.of(SequenceReply::encode, SequenceReply::decode));
 
-  /** The first protocol version that has {@link #CHECK_CONTEXT}. */
+  /** The first protocol version that has {@link #CHECK_CONTEXT} and {@link #READ_METADATA}. */
   public static final int CHECK_CONTEXT_VERSION = 5;
 
   /**
@@ -274,6 +274,11 @@ public final class ReplicaProtocol {
           TrafficClass.FOREGROUND,
           Codec.of(ContextCheck::encode, ContextCheck::decode),
           Codec.of(ContextReply::encode, ContextReply::decode));
+
+  /** Returns an owner's state of a key, without values. */
+  public static final RpcMethod<Key, KeyState> READ_METADATA =
+      new RpcMethod<>(
+          11, "metadata read", TrafficClass.FOREGROUND, Key.CODEC, KeyStateCodec.METADATA);
 
   private ReplicaProtocol() {}
 

@@ -12,6 +12,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.ContextMarkers;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.util.List;
@@ -40,12 +41,33 @@ final class SequenceCheckService {
   }
 
   void start() {
+    context.rpc().registerQuery(ReplicaProtocol.READ_METADATA, this::readMetadata);
     context.rpc().registerQuery(ReplicaProtocol.CHECK_CONTEXT, this::checkContext);
     context
         .rpc()
         .registerQuery(
             ReplicaProtocol.CHECK_SEQUENCE,
             (coordinator, write) -> lookUpKey(coordinator, write).thenApply(Lookup::reply));
+  }
+
+  private CompletableFuture<KeyState> readMetadata(NodeId coordinator, Key key) {
+    Placement placement = replica.findPlacement(coordinator, key);
+    if (placement == null) {
+      throw new OperationException("node " + context.selfId() + " refuses the metadata read");
+    }
+    return readState(placement.partitionIndex(), key);
+  }
+
+  private CompletableFuture<KeyState> readState(int partitionIndex, Key key) {
+    var read = new CompletableFuture<@Nullable KeyState>();
+    context.store().read(partitionIndex, key, /* maxValueBytes= */ 0, read::complete);
+    return read.thenApply(
+        state -> {
+          if (state == null) {
+            throw new OperationException("a lookup failed in partitionIndex=" + partitionIndex);
+          }
+          return state;
+        });
   }
 
   private CompletableFuture<ContextReply> checkContext(NodeId coordinator, ContextCheck check) {
@@ -74,21 +96,22 @@ final class SequenceCheckService {
     }
     int partitionIndex = placement.partitionIndex();
     long startEpoch = replica.getQuorumEpoch(partitionIndex);
-    var read = new CompletableFuture<@Nullable KeyState>();
-    context.store().read(partitionIndex, write.key(), /* maxValueBytes= */ 0, read::complete);
-    return read.thenApply(
-        state -> {
-          if (state == null || replica.getQuorumEpoch(partitionIndex) != startEpoch) {
-            throw new OperationException(
-                "the lookup failed or overlapped a change of partitionIndex=" + partitionIndex);
-          }
-          // A coordinator with an old disk has an old horizon, which a forgotten write would cover.
-          Version sent = write.state().versions().get(0);
-          long horizonMs = Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
-          Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
-          var reply = new SequenceReply(startEpoch, WriteRule.findRefusal(state, version));
-          return new Lookup(placement, state, horizonMs, reply);
-        });
+    return readState(partitionIndex, write.key())
+        .thenApply(
+            state -> {
+              if (replica.getQuorumEpoch(partitionIndex) != startEpoch) {
+                throw new OperationException(
+                    "the lookup overlapped a change of partitionIndex=" + partitionIndex);
+              }
+              // A coordinator with an old disk has an old horizon, which a forgotten write would
+              // cover.
+              Version sent = write.state().versions().get(0);
+              long horizonMs =
+                  Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
+              Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
+              var reply = new SequenceReply(startEpoch, WriteRule.findRefusal(state, version));
+              return new Lookup(placement, state, horizonMs, reply);
+            });
   }
 
   /** Lets the other owners fetch what they lack of {@code entry}, ahead of anti-entropy. */

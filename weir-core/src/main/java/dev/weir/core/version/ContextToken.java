@@ -4,26 +4,69 @@ import dev.weir.core.codec.Wire;
 import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 
 /**
  * The opaque context that a read returns and a write presents.
  *
- * <p>Layout, in unpadded base64url: format version (1 byte), version vector, checksum (8 bytes).
- * The checksum also covers the cluster id and the key, so a foreign token is refused.
+ * <p>Layout, in unpadded base64url: format version (1 byte), version vector, [signature (8 bytes)],
+ * checksum (8 bytes). The checksum also covers the cluster id and the key, so a foreign token is
+ * refused. Only a vector that could cover future writes has the signature, which 0.2.0 ignores.
  */
 public final class ContextToken {
+  /**
+   * A decoded token.
+   *
+   * @param isTrusted false if {@code context} needs {@link VersionVector#verifyAgainst}
+   */
+  public record Decoded(VersionVector context, boolean isTrusted) {}
+
   private static final int FORMAT_VERSION = 2;
+
+  /** Separates these signatures from other uses of the secret. */
+  private static final byte[] SIGNATURE_PREFIX = "weir context".getBytes(StandardCharsets.US_ASCII);
+
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private ContextToken() {}
 
-  /** Returns the token in ASCII. */
+  /** Returns the token in ASCII, without a signature. */
   public static byte[] encode(long clusterId, Key key, VersionVector context) {
+    return finishToken(clusterId, key, encodeBody(context));
+  }
+
+  /** Returns the token in ASCII. */
+  public static byte[] encodeSigned(
+      long clusterId, Key key, VersionVector context, ContextSigner signer) {
+    ByteBuf output = encodeBody(context);
+    if (context.canCoverFutureWrites()) {
+      output.writeBytes(computeSignatures(clusterId, key, output, signer).get(0));
+    }
+    return finishToken(clusterId, key, output);
+  }
+
+  private static ByteBuf encodeBody(VersionVector context) {
     ByteBuf output = Wire.createBuffer(64);
     output.writeByte(FORMAT_VERSION);
     KeyStateCodec.encodeVector(context, output);
+    return output;
+  }
+
+  private static List<byte[]> computeSignatures(
+      long clusterId, Key key, ByteBuf body, ContextSigner signer) {
+    ByteBuf message = Wire.createBuffer(128).writeBytes(SIGNATURE_PREFIX).writeLong(clusterId);
+    Key.CODEC.encode(key, message);
+    message.writeBytes(body, 0, body.writerIndex());
+    return signer.computeMacs(ByteBufUtil.getBytes(message)).stream()
+        .map(mac -> Arrays.copyOf(mac, Long.BYTES))
+        .toList();
+  }
+
+  private static byte[] finishToken(long clusterId, Key key, ByteBuf output) {
     output.writeLong(computeChecksum(clusterId, key, output.array(), output.writerIndex()));
     return ENCODER.encode(ByteBufUtil.getBytes(output));
   }
@@ -33,7 +76,8 @@ public final class ContextToken {
    *
    * @throws IllegalArgumentException if {@code token} is damaged or not from a read of {@code key}
    */
-  public static VersionVector decode(long clusterId, Key key, byte[] token, long timestampMs) {
+  public static Decoded decode(
+      long clusterId, Key key, byte[] token, long timestampMs, ContextSigner signer) {
     byte[] bytes = Base64.getUrlDecoder().decode(token);
     ByteBuf input = Wire.wrapBytes(bytes);
     int bodyLength = bytes.length - Long.BYTES;
@@ -48,7 +92,14 @@ public final class ContextToken {
       KeyStateCodec.requireValid(
           coverage.actor().id().length <= Limits.MAX_WRITER_BYTES, "actor length");
     }
-    return context;
+    if (!context.canCoverFutureWrites()) {
+      return new Decoded(context, true);
+    }
+    byte[] signature = ByteBufUtil.getBytes(input);
+    return new Decoded(
+        context,
+        computeSignatures(clusterId, key, input.slice(0, input.readerIndex()), signer).stream()
+            .anyMatch(expected -> MessageDigest.isEqual(expected, signature)));
   }
 
   private static VersionVector decodeBody(ByteBuf input, long timestampMs) {

@@ -74,6 +74,7 @@ public final class Format1 {
 
   private static Coverage decodeCoverage(Actor actor, long updatedAtMs, ByteBuf input) {
     long boundMs = updatedAtMs + Bounds.DEFAULT_GRACE_MS;
+    requireValid(boundMs > 0, "update time");
     if (!actor.isWriter()) {
       return new RangeCoverage(actor, KeyStateCodec.decodeLimits(input), updatedAtMs, boundMs);
     }

@@ -94,10 +94,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     if (Format1.isFormatOf(input)) {
       return Format1.decodeState(this, input);
     }
-    VersionVector vector = decodeVector(input.skipBytes(Short.BYTES));
+    VersionVector vector = decodeUnprunedVector(input.skipBytes(Short.BYTES));
     int versionCount = Wire.readCount(input);
     if (versionCount == 1) {
-      return new KeyState(vector, List.of(decodeVersion(vector, input)));
+      return createState(vector, List.of(decodeVersion(vector, input)));
     }
     List<Version> versions = new ArrayList<>(Math.min(versionCount, 8));
     for (int i = 0; i < versionCount; i++) {
@@ -106,7 +106,16 @@ public enum KeyStateCodec implements Codec<KeyState> {
           i == 0 || versions.get(i - 1).dot().compareTo(version.dot()) < 0, "version order");
       versions.add(version);
     }
-    return new KeyState(vector, versions);
+    return createState(vector, versions);
+  }
+
+  /** A version names its marker by index, and 0.2.0 could store a marker that another outlasts. */
+  private static KeyState createState(VersionVector encodedVector, List<Version> versions) {
+    VersionVector vector = encodedVector.pruneMarkers();
+    var state = new KeyState(vector, versions);
+    return vector.countEntries() == encodedVector.countEntries()
+        ? state
+        : state.retainVersions(vector::hasEntry);
   }
 
   private Version decodeVersion(VersionVector vector, ByteBuf input) {
@@ -189,6 +198,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static VersionVector decodeVector(ByteBuf input) {
+    return decodeUnprunedVector(input).pruneMarkers();
+  }
+
+  private static VersionVector decodeUnprunedVector(ByteBuf input) {
     int head = Wire.readVarInt(input);
     Floors floors =
         head % 2 == 0
@@ -228,7 +241,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     for (int i = 0; i < markerCount; i++) {
       appendMarker(markers, decodeMarker(actor, input));
     }
-    return WriterCoverage.of(markers);
+    return WriterCoverage.ofUnpruned(markers);
   }
 
   static void appendMarker(List<Marker> markers, Marker next) {

@@ -55,6 +55,10 @@ record RangeCoverage(Actor actor, long[] limits, long latestTimeMs, long boundMs
     return floors.covers(this) ? null : this;
   }
 
+  long getLastCounter() {
+    return limits[limits.length - 1];
+  }
+
   /** Removes each range that {@code other} contains whole. Returns null if none remains. */
   @Nullable RangeCoverage removeRanges(RangeCoverage other) {
     var remaining = new LongArrayList();

@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,50 @@ public final class VersionVector {
             (left, right) -> left.actor().compareTo(right.actor()),
             Coverage::merge),
         floors.merge(other.floors));
+  }
+
+  /**
+   * Returns whether a made-up vector of this form could replace a later write that is acknowledged.
+   * A marker can only refuse one, as a write of its writer could.
+   */
+  boolean canCoverFutureWrites() {
+    return !floors.isEmpty() || (!coverages.isEmpty() && !coverages.get(0).actor().isWriter());
+  }
+
+  /**
+   * Returns this untrusted context without the generated actors that {@code known} no longer needs,
+   * or null if it covers a generated dot or a time that is not known to be in the past.
+   *
+   * @param horizonFloorMs no write that starts from now on has a lower horizon
+   */
+  public @Nullable VersionVector verifyAgainst(VersionVector known, long horizonFloorMs) {
+    if (floors.generatedMs() > Math.max(horizonFloorMs, known.floors.generatedMs())
+        || floors.writerMs() > Math.max(horizonFloorMs, known.floors.writerMs())) {
+      return null;
+    }
+    List<Coverage> verified = new ArrayList<>();
+    for (Coverage coverage : coverages) {
+      if (!(coverage instanceof RangeCoverage ranges)
+          || (known.findCoverage(ranges.actor()) instanceof RangeCoverage knownRanges
+              && ranges.getLastCounter() <= knownRanges.getLastCounter())) {
+        verified.add(coverage);
+      } else if (!known.floors.covers(coverage) && coverage.getBoundMs() >= horizonFloorMs) {
+        return null;
+      }
+    }
+    return new VersionVector(verified, floors);
+  }
+
+  /** Drops the markers that a later one outlasts. */
+  VersionVector pruneMarkers() {
+    if (countEntries() == coverages.size()) {
+      return this;
+    }
+    return new VersionVector(
+        coverages.stream()
+            .map(it -> it instanceof WriterCoverage writer ? WriterCoverage.of(writer.markers) : it)
+            .toList(),
+        floors);
   }
 
   /** Returns this vector with no floor above {@code maxFloorMs}. */

@@ -31,6 +31,13 @@ final class WriterCoverage implements Coverage {
     return new WriterCoverage(List.of(marker));
   }
 
+  /**
+   * For a decoder, which calls {@link VersionVector#pruneMarkers} after it has used the indexes.
+   */
+  static WriterCoverage ofUnpruned(List<Marker> sortedMarkers) {
+    return new WriterCoverage(sortedMarkers);
+  }
+
   /** Drops those of {@code sortedMarkers} that a later one outlasts. */
   static WriterCoverage of(List<Marker> sortedMarkers) {
     long[] laterBoundsMs = computeLaterBounds(sortedMarkers);

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weir.core.Fuzzer;
+import dev.weir.core.codec.Wire;
 import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -59,9 +64,8 @@ class KeyStateCodecTest {
     damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
     byte[] truncated = Arrays.copyOf(token, random.nextInt(token.length));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> ContextToken.decode(1, KEY, damaged, 9));
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> ContextToken.decode(1, KEY, truncated, 9));
+    assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(1, KEY, damaged));
+    assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(1, KEY, truncated));
   }
 
   /** A client can compute the checksum, so the parser behind it must withstand any bytes. */
@@ -78,14 +82,9 @@ class KeyStateCodecTest {
         bodies,
         10_000,
         body -> {
-          long checksum = ContextToken.computeChecksum(1, KEY, body, body.length);
-          byte[] bytes =
-              ByteBuffer.allocate(body.length + Long.BYTES).put(body).putLong(checksum).array();
           VersionVector context;
           try {
-            context =
-                ContextToken.decode(
-                    1, KEY, Base64.getUrlEncoder().withoutPadding().encode(bytes), 9);
+            context = decodeToken(1, KEY, createToken(body));
           } catch (IllegalArgumentException expected) {
             return;
           }
@@ -115,8 +114,7 @@ class KeyStateCodecTest {
               state, random.nextInt(12), ReadTime.ofWallTime(random.nextInt(12)));
 
       assertThat(roundTrip(KeyStateCodec.WITH_VALUES, state)).isEqualTo(state);
-      assertThat(ContextToken.decode(1, KEY, ContextToken.encode(1, KEY, context), 9))
-          .isEqualTo(context);
+      assertThat(decodeToken(1, KEY, ContextToken.encode(1, KEY, context))).isEqualTo(context);
       states[index] = state;
     }
   }
@@ -127,7 +125,7 @@ class KeyStateCodecTest {
     byte[] token =
         ContextToken.encode(1, KEY, VersionVector.of(WriterCoverage.of(new Marker(dot, 1, 1))));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> ContextToken.decode(1, KEY, token, 9));
+    assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(1, KEY, token));
   }
 
   /** This form is the body of a delta record in the log. */
@@ -153,15 +151,105 @@ class KeyStateCodecTest {
         });
   }
 
+  /** All replicas hold the same state, so one that throws would stop them all. */
+  @Test
+  void everyDecodableStateCanBeMergedCollectedAndStored() {
+    KeyStateCodec codec = KeyStateCodec.METADATA;
+    var random = new Random(5);
+    List<KeyState> states = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      states.add(
+          Stream.generate(() -> RandomStates.createArbitraryWrite(random))
+              .limit(1 + i % 5)
+              .reduce(KeyState.EMPTY, KeyState::merge));
+    }
+    Fuzzer.fuzzParser(
+        states.stream().map(codec::toBytes).toList(),
+        Integer.getInteger("weir.model_seed_count", 50_000),
+        bytes -> {
+          KeyState decoded;
+          try {
+            decoded = codec.fromBytes(bytes);
+          } catch (IllegalArgumentException | IndexOutOfBoundsException expected) {
+            return;
+          }
+          KeyState merged = decoded.merge(states.get(random.nextInt(states.size())));
+          for (KeyState state : List.of(decoded, merged, merged.collect(random.nextInt(12)))) {
+            ReadContext.createContext(state, random.nextInt(12), ReadTime.ofWallTime(5));
+            assertThat(roundTrip(codec, state)).isEqualTo(state);
+          }
+        });
+  }
+
+  @Test
+  void format1ContextWhoseBoundOverflowsIsRefused() {
+    ByteBuf body = Unpooled.buffer().writeBytes(new byte[] {1, 1, 1, 1, 'w'});
+    Wire.writeVarLong(body, Long.MAX_VALUE);
+    body.writeByte(6).writeByte(1).writeLong(0);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeToken(1, KEY, createToken(ByteBufUtil.getBytes(body))))
+        .withMessageContaining("update time");
+  }
+
+  @Test
+  void stateThatWasStoredWithAnOverflowedBoundKeepsItsValue() {
+    var writer = new Actor(true, new byte[1]);
+    Version value =
+        Version.ofValue(new Dot(writer, 5, 1), 1L << 40, Version.NEVER_EXPIRES, new byte[1]);
+    List<Marker> markers =
+        List.of(
+            new Marker(new Dot(writer, 5, 0), 1, 5),
+            new Marker(value.dot(), value.timestampMs(), Bounds.PERMANENT),
+            new Marker(new Dot(writer, 6, 0), Long.MAX_VALUE, Long.MIN_VALUE + 599_999));
+    var stored = new KeyState(VersionVector.of(WriterCoverage.of(markers)), List.of(value));
+
+    assertThat(roundTrip(KeyStateCodec.WITH_VALUES, stored).versions()).containsExactly(value);
+  }
+
+  @Test
+  void contextThatCanCoverFutureWritesIsTrustedOnlyWithAnAcceptedSignature() {
+    var ranges = new RangeCoverage(new Actor(false, new byte[1]), new long[] {0, 9}, 1, 1);
+    for (VersionVector context :
+        List.of(VersionVector.of(ranges), new VersionVector(List.of(), new Floors(0, 5, 5)))) {
+      byte[] signed = ContextToken.encodeSigned(1, KEY, context, createSigner(7));
+      byte[] unsigned = ContextToken.encode(1, KEY, context);
+
+      assertThat(ContextToken.decode(1, KEY, signed, 9, createSigner(8, 7)))
+          .isEqualTo(new ContextToken.Decoded(context, true));
+      assertThat(ContextToken.decode(1, KEY, signed, 9, createSigner(8)).isTrusted()).isFalse();
+      assertThat(ContextToken.decode(1, KEY, unsigned, 9, createSigner(7)).isTrusted()).isFalse();
+    }
+  }
+
   @Test
   void tokenIsValidOnlyForItsKeyAndCluster() {
     KeyState state = createState(new Random(4));
     byte[] token = ContextToken.encode(1, KEY, state.vector());
 
-    assertThat(ContextToken.decode(1, KEY, token, 9)).isEqualTo(state.vector());
-    assertThatIllegalArgumentException().isThrownBy(() -> ContextToken.decode(2, KEY, token, 9));
+    assertThat(decodeToken(1, KEY, token)).isEqualTo(state.vector());
+    assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(2, KEY, token));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ContextToken.decode(1, Key.of("vehicle-18"), token, 9));
+        .isThrownBy(() -> decodeToken(1, Key.of("vehicle-18"), token));
+  }
+
+  private static VersionVector decodeToken(long clusterId, Key key, byte[] token) {
+    return ContextToken.decode(clusterId, key, token, 9, createSigner(1)).context();
+  }
+
+  private static ContextSigner createSigner(long... secrets) {
+    return message ->
+        LongStream.of(secrets)
+            .map(secret -> Key.HASHER.hashLongLongToLong(secret, new Key(message).getHash()))
+            .mapToObj(mac -> ByteBuffer.allocate(Long.BYTES).putLong(mac).array())
+            .toList();
+  }
+
+  private static byte[] createToken(byte[] body) {
+    long checksum = ContextToken.computeChecksum(1, KEY, body, body.length);
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encode(ByteBuffer.allocate(body.length + Long.BYTES).put(body).putLong(checksum).array());
   }
 
   private static KeyState createState(Random random) {

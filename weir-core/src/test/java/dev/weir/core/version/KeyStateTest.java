@@ -397,14 +397,16 @@ class KeyStateTest {
     return KeyState.ofWrite(
         Version.ofValue(dot, timestampMs, Version.NEVER_EXPIRES, value.getBytes(UTF_8)),
         ContextToken.decode(
-            1,
-            KEY,
-            ContextToken.encode(
                 1,
                 KEY,
-                ReadContext.createContext(
-                    seen, timestampMs - WATERMARK_LAG_MS, ReadTime.ofWallTime(timestampMs))),
-            timestampMs));
+                ContextToken.encode(
+                    1,
+                    KEY,
+                    ReadContext.createContext(
+                        seen, timestampMs - WATERMARK_LAG_MS, ReadTime.ofWallTime(timestampMs))),
+                timestampMs,
+                List::of)
+            .context());
   }
 
   private static List<String> getValues(KeyState state) {

@@ -88,6 +88,7 @@ public final class PeerNetwork implements Network {
   private final Set<Link> connectedLinks = new HashSet<>();
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
+  private final Supplier<Secret> secret;
   private @Nullable Messenger messenger;
   private final EvictingChannelSet unauthenticatedChannels =
       new EvictingChannelSet(DescriptorLimits.ofProcess().getReserveCount());
@@ -100,6 +101,7 @@ public final class PeerNetwork implements Network {
       Tls tls,
       Executor resolverExecutor) {
     this.self = self;
+    this.secret = secret;
     this.loop = loop;
     sendBufferBytes = settings.get(SEND_BUFFER_BYTES);
     maxTotalPendingBytes = DirectMemoryLimits.of(settings).getPeerOutputBytes();
@@ -113,6 +115,11 @@ public final class PeerNetwork implements Network {
             this::createHello,
             this::validateCluster);
     secret.get().computeMacs(new byte[0]); // The first use reads the JDK's security policy files.
+  }
+
+  @Override
+  public List<byte[]> computeMacs(byte[] message) {
+    return secret.get().computeMacs(message);
   }
 
   /** Starts to deliver frames to {@code receiver} and to dial {@code seeds}. */

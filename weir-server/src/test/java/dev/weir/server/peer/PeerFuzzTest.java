@@ -74,6 +74,11 @@ class PeerFuzzTest {
     public void registerAddress(NodeDescriptor node) {}
 
     @Override
+    public List<byte[]> computeMacs(byte[] message) {
+      return new Secret().computeMacs(message);
+    }
+
+    @Override
     public boolean send(NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> writer) {
       return PeerConnection.appendFrame(stream, writer);
     }

@@ -6,9 +6,11 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.VersionRange;
+import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -208,6 +210,11 @@ public final class SimulatedNetwork {
     @Override
     public int getProtocolVersion(NodeId destination) {
       return protocolVersion;
+    }
+
+    @Override
+    public List<byte[]> computeMacs(byte[] message) {
+      return List.of(ByteBuffer.allocate(Long.BYTES).putLong(new Key(message).getHash()).array());
     }
 
     @Override

@@ -11,9 +11,14 @@ import dev.weir.core.net.Messenger;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -67,6 +72,7 @@ class FrameFuzzTest {
     cluster.getNetwork().setFrameListener(this::recordFrame);
     SimulatedHost first = cluster.getHost(0);
     runOutage(fixture);
+    sendUnsignedContext(first);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLargeKey(RepairFixture.configureThreeNodes().build());
@@ -196,6 +202,15 @@ class FrameFuzzTest {
     framesByMessageId
         .computeIfAbsent(Byte.toUnsignedInt(frame[0]), messageId -> new TreeMap<>())
         .putIfAbsent(Integer.highestOneBit(frame.length), frame);
+  }
+
+  private void sendUnsignedContext(SimulatedHost coordinator) {
+    Version seen = Version.ofTombstone(new Dot(new Actor(false, new byte[1]), 0, 0), 1);
+    VersionVector context = KeyState.ofWrite(seen, VersionVector.EMPTY).vector();
+    byte[] token = ContextToken.encode(cluster.getView().getClusterId(), Key.of("key0"), context);
+    cluster.waitForResponse(
+        cluster.submitWrite(
+            coordinator, new WriteRequest(Key.of("key0"), null, null, 0, token, 0)));
   }
 
   private static Messenger getMessenger(SimulatedHost host) {

@@ -1,0 +1,100 @@
+package dev.weir.core.coordinator;
+
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.NodeId;
+import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.ErrorCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks a key's owners whether the writes in an unsigned context exist. An earlier release or secret
+ * may have issued that context, but a client may also have built it to cover future writes.
+ *
+ * <p>Thread ownership: the event loop.
+ */
+final class ContextVerification {
+  private final NodeContext context;
+  private final WriteOperation operation;
+  private final VersionVector claimed;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private VersionVector known = VersionVector.EMPTY;
+  private int pendingCount;
+  private boolean hasMissingReply;
+
+  ContextVerification(WriteOperation operation, VersionVector claimed) {
+    this.operation = operation;
+    this.claimed = claimed;
+    context = operation.dispatcher.context;
+  }
+
+  /** Completes when the write has its verified context, or has failed. */
+  CompletableFuture<Void> askOwners() {
+    List<NodeId> owners = operation.placement.listQuorumMembers();
+    pendingCount = owners.size();
+    for (NodeId owner : owners) {
+      Futures.detachFuture(
+          context.loop(),
+          Futures.toOptional(context.loop(), readVector(owner)).thenAccept(this::handleReply));
+    }
+    return completion;
+  }
+
+  /** An owner of protocol version 4 accepts any context itself, so its reply confirms all. */
+  private CompletableFuture<VersionVector> readVector(NodeId owner) {
+    long timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS) / 4;
+    if (supportsLookup(owner)) {
+      return context
+          .rpc()
+          .call(owner, ReplicaProtocol.READ_METADATA, operation.key, timeoutMs)
+          .thenApply(KeyState::vector);
+    }
+    var write = new KeyEntry(operation.key, operation.getDelta());
+    return context
+        .rpc()
+        .call(owner, ReplicaProtocol.CHECK_SEQUENCE, write, timeoutMs)
+        .thenCompose(
+            reply ->
+                supportsLookup(owner)
+                    ? readVector(owner)
+                    : CompletableFuture.completedFuture(claimed));
+  }
+
+  private boolean supportsLookup(NodeId owner) {
+    return context.messenger().getProtocolVersion(owner) >= ReplicaProtocol.CHECK_CONTEXT_VERSION;
+  }
+
+  private void handleReply(Optional<VersionVector> reply) {
+    pendingCount--;
+    hasMissingReply |= reply.isEmpty();
+    if (completion.isDone()) {
+      return;
+    }
+    if (operation.isActive()) {
+      known = known.merge(reply.orElse(VersionVector.EMPTY));
+      VersionVector verified =
+          claimed.verifyAgainst(known, context.stamps().getState().horizonFloorMs());
+      if (verified != null) {
+        operation.setVerifiedContext(verified);
+      } else if (pendingCount > 0) {
+        return;
+      } else if (hasMissingReply) {
+        operation.fail(
+            ErrorCode.OVERLOADED,
+            "the context comes from an earlier release or peer secret, and the replicas "
+                + operation.placement.replicas()
+                + " did not confirm it; read the key again, or retry later");
+      } else {
+        operation.fail(
+            ErrorCode.BADCONTEXT,
+            "the context covers writes that no replica knows; read the key again");
+      }
+    }
+    completion.complete(null);
+  }
+}
