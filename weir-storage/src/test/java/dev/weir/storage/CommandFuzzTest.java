@@ -53,13 +53,17 @@ class CommandFuzzTest extends StoreTestBase {
       ApplyResult.Status status = fixture.apply(KEY, write).status();
       statuses.add(status);
       refusalCount += status == ApplyResult.Status.TOO_MUCH_METADATA ? 1 : 0;
+      // Every context of such a key is current, also the empty one.
+      boolean hasOnlyExpiredValues =
+          state.versions().stream().allMatch(version -> version.expiresAtMs() <= nowMs);
       int oldEntryCount = state.countMetadataEntries();
       state = fixture.read(0, KEY);
 
       // A context or a rising sequence may add its own version and marker beyond the limit.
       boolean isReplacing =
           write.vector().countEntries() > 1
-              || write.versions().get(0).dot().actor().equals(TRACKER);
+              || write.versions().get(0).dot().actor().equals(TRACKER)
+              || hasOnlyExpiredValues;
       assertThat(state.countMetadataEntries())
           .isLessThanOrEqualTo(
               Math.max(Limits.MAX_METADATA_ENTRY_COUNT, oldEntryCount + (isReplacing ? 2 : 0)));
