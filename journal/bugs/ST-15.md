@@ -15,6 +15,6 @@ The restored test first passed in 4 of 4 single runs, which looked like a fault 
 
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 
-**Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease`.
+**Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease`. `deletes_of_tiny_values_free_nothing.py` is the expected failure.
 
 **Cost.** A checkpoint on an exhausted file system can start one measurement later.
