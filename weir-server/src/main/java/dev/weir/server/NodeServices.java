@@ -5,6 +5,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.config.CredentialStore;
@@ -34,6 +35,7 @@ final class NodeServices {
 
   final Node node;
   final RespServer respServer;
+  final ValueBudget valueBudget;
   final Router router = new Router();
   private final NodeContext context;
   private final DataService service;
@@ -47,6 +49,7 @@ final class NodeServices {
       Executor worker) {
     this.context = context;
     node = new Node(context);
+    valueBudget = context.store().getValueBudget();
     service = new DataService(loop, node.getCoordinator(), node.getDirect(), node.getRanges());
     respServer =
         new RespServer(
@@ -55,6 +58,7 @@ final class NodeServices {
             credentials.getAuthenticator(),
             loop,
             service,
+            valueBudget,
             node.getTopology(),
             this::isUsable,
             this::hasDeparted,

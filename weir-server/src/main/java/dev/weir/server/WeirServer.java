@@ -130,7 +130,8 @@ public final class WeirServer implements AutoCloseable {
     peerListener.startAccepting(network::acceptChannel);
     clientListener.startAccepting(services.respServer::acceptChannel);
     httpListener.startAccepting(
-        new HttpServer(settings, services.router, guard, loop, serializer)::acceptChannel);
+        new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget)
+            ::acceptChannel);
     resources.push(() -> drainRequests(clientListener));
     LOG.info(
         "node {} is listening on {} (HTTP port {}, peer port {}, TLS {})",

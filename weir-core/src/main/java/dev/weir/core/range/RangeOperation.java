@@ -15,6 +15,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +155,15 @@ final class RangeOperation {
 
           @Override
           public void onFailure(ErrorCode code, String message) {
-            page.completeExceptionally(new RangeException(code, message));
+            if (code != ErrorCode.TOOLARGE) {
+              page.completeExceptionally(new RangeException(code, message));
+            } else if (entries.isEmpty()) {
+              String prefix =
+                  "at the key with the bytes " + HexFormat.of().formatHex(key.getBytes());
+              page.completeExceptionally(new RangeException(code, prefix + ": " + message));
+            } else {
+              page.complete(new RangeResult(entries, entries.get(entries.size() - 1).key()));
+            }
           }
         });
     return page;

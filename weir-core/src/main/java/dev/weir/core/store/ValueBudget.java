@@ -6,27 +6,46 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
- * Bounds the heap that stored values take on one node, from their load until they are encoded for a
- * socket. Whoever holds such values reserves their bytes first, and is refused if they do not fit
- * (journal/value-budget.md). Thread-safe.
+ * Bounds the heap that values take on one node: those of requests, and stored ones from their load
+ * until they are encoded for a socket. Whoever holds values reserves their bytes first, and is
+ * refused if they do not fit (journal/value-budget.md). Thread-safe.
  */
 public final class ValueBudget {
-  /** Repair and the scrub move the values of a larger key in parts of this size. */
+  /** Repair and backup move the values of a larger key in parts of this size. */
   public static final long MAX_PART_BYTES = 2 << 20;
 
   /** Leaves room for the metadata in a peer frame. */
   private static final long MAX_READ_BYTES = 128 << 20;
 
-  private static final long MAX_SMALL_BYTES = 16 << 10;
+  private static final long MAX_SMALL_BYTES = 32 << 10;
+
+  /** Small values may exceed the limit of their use by this part of the heap. */
+  private static final int SMALL_VALUE_PERCENTAGE = 6;
+
+  /** The total up to which small values are admitted, so that large ones cannot exclude them. */
+  private static final int MAX_TOTAL_PERCENTAGE = 64;
 
   /** What a reservation is for. */
   public enum Use {
     /** The store loads values for a client's read. */
-    CLIENT_LOAD,
+    CLIENT_LOAD(14, 48),
     /** The store loads values for background work, which large client reads leave room for. */
-    BACKGROUND_LOAD,
+    BACKGROUND_LOAD(18, 60),
     /** A coordinator collects a read's values, or a client's connection holds them. */
-    RESULT
+    RESULT(28, 48),
+    /** A client's request arrives or waits for its answer. Reads leave room for these. */
+    REQUEST(58, 58);
+
+    /** The limit for this use, as a percentage of the heap. Both kinds of load count together. */
+    private final int ownPercentage;
+
+    /** The limit for all uses together, up to which this one is admitted. */
+    private final int totalPercentage;
+
+    Use(int ownPercentage, int totalPercentage) {
+      this.ownPercentage = ownPercentage;
+      this.totalPercentage = totalPercentage;
+    }
   }
 
   /** The bytes of one holder, initially 0. */
@@ -37,16 +56,35 @@ public final class ValueBudget {
 
     private Reservation(Use use) {
       this.use = use;
-      this.usedBytes = use == Use.RESULT ? resultBytes : loadBytes;
+      this.usedBytes =
+          switch (use) {
+            case CLIENT_LOAD, BACKGROUND_LOAD -> loadBytes;
+            case RESULT -> resultBytes;
+            case REQUEST -> requestBytes;
+          };
     }
 
     /** Returns false, and reserves nothing, if {@code byteCount} more bytes do not fit. */
     public boolean tryAddBytes(long byteCount) {
-      if (byteCount > 0 && usedBytes.get() + byteCount > getLimitBytes(use, byteCount)) {
+      if (byteCount > 0
+          && byteCount > getFreeBytes(heldBytes.get() + byteCount <= MAX_SMALL_BYTES)) {
         return false;
       }
       addBytes(byteCount);
       return true;
+    }
+
+    /** Returns the most bytes that a large value can add now. It may be negative. */
+    public long getFreeBytes() {
+      return getFreeBytes(/* isSmall= */ false);
+    }
+
+    private long getFreeBytes(boolean isSmall) {
+      int slack = isSmall ? SMALL_VALUE_PERCENTAGE : 0;
+      return Math.min(
+          heapBytes * (use.ownPercentage + slack) / 100 - usedBytes.get(),
+          heapBytes * (isSmall ? MAX_TOTAL_PERCENTAGE : use.totalPercentage) / 100
+              - getUsedBytes());
     }
 
     /** Skips the check, for bytes that have another bound. A negative count returns bytes. */
@@ -67,8 +105,8 @@ public final class ValueBudget {
   private final AtomicLong loadBytes = new AtomicLong();
 
   private final AtomicLong resultBytes = new AtomicLong();
+  private final AtomicLong requestBytes = new AtomicLong();
 
-  /** Loads take up to 20% of {@code heapBytes}, and results 30%. */
   public ValueBudget(long heapBytes) {
     this.heapBytes = heapBytes;
   }
@@ -91,17 +129,6 @@ public final class ValueBudget {
   }
 
   public long getUsedBytes() {
-    return loadBytes.get() + resultBytes.get();
-  }
-
-  private long getLimitBytes(Use use, long byteCount) {
-    boolean isSmall = byteCount <= MAX_SMALL_BYTES;
-    int percentage =
-        switch (use) {
-          case CLIENT_LOAD -> isSmall ? 20 : 14;
-          case BACKGROUND_LOAD -> 18;
-          case RESULT -> isSmall ? 30 : 28;
-        };
-    return heapBytes * percentage / 100;
+    return loadBytes.get() + resultBytes.get() + requestBytes.get();
   }
 }

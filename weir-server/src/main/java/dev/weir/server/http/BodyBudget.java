@@ -1,5 +1,6 @@
 package dev.weir.server.http;
 
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -8,21 +9,31 @@ final class BodyBudget {
   /** Small bodies always pass, so that large ones cannot lock them out. */
   static final long GUARANTEED_BYTES = 8192;
 
+  /** A request's buffer grows by doubling, and a reply has its values and their encoding. */
+  private static final int COPY_COUNT = 2;
+
   private final long maxBytes;
+  private final ValueBudget valueBudget;
+  private final ValueBudget.Use use;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  BodyBudget(long maxBytes) {
+  BodyBudget(long maxBytes, ValueBudget valueBudget, ValueBudget.Use use) {
+    this.valueBudget = valueBudget;
+    this.use = use;
     this.maxBytes = maxBytes;
   }
 
   /** One connection's part of the budget. */
   final class Reservation {
     private final AtomicLong heldBytes = new AtomicLong();
+    private final ValueBudget.Reservation heap = valueBudget.createReservation(use);
 
     /** Throws {@link HttpError} if {@code byteCount} more bytes do not fit. */
     void addBytes(long byteCount) {
-      if (heldBytes.get() + byteCount > GUARANTEED_BYTES
-          && usedBytes.get() + byteCount > maxBytes) {
+      if (heldBytes.get() + byteCount <= GUARANTEED_BYTES) {
+        heap.addBytes(COPY_COUNT * byteCount);
+      } else if (usedBytes.get() + byteCount > maxBytes
+          || !heap.tryAddBytes(COPY_COUNT * byteCount)) {
         throw HttpError.of(ErrorCode.OVERLOADED, "too many large HTTP bodies are buffered");
       }
       heldBytes.addAndGet(byteCount);
@@ -39,7 +50,9 @@ final class BodyBudget {
     }
 
     void shrinkTo(long byteCount) {
-      usedBytes.addAndGet(byteCount - heldBytes.getAndSet(byteCount));
+      long delta = byteCount - heldBytes.getAndSet(byteCount);
+      usedBytes.addAndGet(delta);
+      heap.addBytes(COPY_COUNT * delta);
     }
   }
 }

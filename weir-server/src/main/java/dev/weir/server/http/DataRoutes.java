@@ -112,8 +112,8 @@ public final class DataRoutes {
   }
 
   private static HttpReply describeResult(ReadResult result) {
-    return HttpReply.ofJson(result.siblings().isEmpty() ? 404 : 200, createReadBody(result))
-        .withValueBytes(countValueBytes(result));
+    return HttpReply.ofValues(
+        result.siblings().isEmpty() ? 404 : 200, createReadBody(result), result.getValueBytes());
   }
 
   private static HttpReply describePage(RangeResult page) {
@@ -121,9 +121,10 @@ public final class DataRoutes {
         page.entries().stream()
             .map(entry -> new EntryBody(entry.key().getBytes(), createReadBody(entry.result())))
             .toList();
-    return HttpReply.ofJson(200, new RangeBody(RangeArguments.encodeCursor(page), entries))
-        .withValueBytes(
-            page.entries().stream().mapToLong(entry -> countValueBytes(entry.result())).sum());
+    return HttpReply.ofValues(
+        200,
+        new RangeBody(RangeArguments.encodeCursor(page), entries),
+        page.entries().stream().mapToLong(entry -> entry.result().getValueBytes()).sum());
   }
 
   private static ReadBody createReadBody(ReadResult result) {
@@ -131,10 +132,6 @@ public final class DataRoutes {
         new String(result.context(), US_ASCII),
         result.siblings().stream().map(DataRoutes::describeSibling).toList(),
         result.source());
-  }
-
-  private static long countValueBytes(ReadResult result) {
-    return result.siblings().stream().mapToLong(Version::valueLength).sum();
   }
 
   private static SiblingBody describeSibling(Version sibling) {

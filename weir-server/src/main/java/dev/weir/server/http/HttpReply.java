@@ -3,6 +3,12 @@ package dev.weir.server.http;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.PooledByteBufAllocator;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 
@@ -21,8 +27,23 @@ public record HttpReply(int status, String contentType, Supplier<byte[]> body, l
     this(status, contentType, body, 0);
   }
 
-  public HttpReply withValueBytes(long byteCount) {
-    return new HttpReply(status, contentType, body, byteCount);
+  /** As {@link #ofJson}, for a {@code value} that holds {@code valueBytes} of stored values. */
+  static HttpReply ofValues(int status, Object value, long valueBytes) {
+    return new HttpReply(
+        status, "application/json", () -> encodeValues(value, valueBytes), valueBytes);
+  }
+
+  /** Jackson's own buffer would be a second copy of the encoding on the heap. */
+  private static byte[] encodeValues(Object value, long valueBytes) {
+    ByteBuf buffer = PooledByteBufAllocator.DEFAULT.directBuffer((int) (valueBytes * 3 / 2));
+    try (OutputStream output = new ByteBufOutputStream(buffer)) {
+      JSON.writeValue(output, value);
+      return ByteBufUtil.getBytes(buffer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      buffer.release();
+    }
   }
 
   /** {@code value} is serialized on another thread, so it must not change afterwards. */

@@ -3,6 +3,7 @@ package dev.weir.server.http;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.server.loop.DescriptorLimits;
 import io.netty.channel.Channel;
 import java.util.List;
@@ -21,7 +22,8 @@ public final class HttpServer {
       Router router,
       RequestGuard guard,
       EventLoop nodeLoop,
-      Executor serializer) {
+      Executor serializer,
+      ValueBudget valueBudget) {
     var descriptors = DescriptorLimits.ofProcess();
     var slots =
         new ConnectionSlots(
@@ -35,9 +37,9 @@ public final class HttpServer {
             nodeLoop,
             serializer,
             slots,
-            new BodyBudget(heapBytes / 16),
-            new BodyBudget(heapBytes / 8),
-            new BodyBudget(heapBytes / 8));
+            new BodyBudget(heapBytes / 16, valueBudget, ValueBudget.Use.REQUEST),
+            new BodyBudget(heapBytes / 8, valueBudget, ValueBudget.Use.RESULT),
+            new BodyBudget(heapBytes / 8, valueBudget, ValueBudget.Use.REQUEST));
   }
 
   /** Takes over a socket accepted on the HTTP port. */

@@ -1,6 +1,7 @@
 package dev.weir.server.peer;
 
 import dev.weir.core.codec.Wire;
+import dev.weir.core.net.Network;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,11 @@ final class Link {
 
   /** A failed dial says nothing about the peer after this long. */
   private static final long FAILURE_EXPIRY_NANOS = 2 * MAX_BACKOFF_NANOS;
+
+  /**
+   * Only a reply with all values of a large key exceeds this. No node can hold one for each peer.
+   */
+  private static final int MAX_ORDINARY_FRAME_BYTES = 8 << 20;
 
   /** The first one carries this node's frames. The others only receive, until they are idle. */
   private final List<PeerConnection> connections = new ArrayList<>(2);
@@ -62,14 +68,16 @@ final class Link {
   }
 
   /** Returns false if the frame was dropped. One frame may exceed {@code maxPendingBytes}. */
-  boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes) {
+  boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes, boolean allowsLargeFrame) {
     if (isConnected()) {
       PeerConnection connection = connections.get(0);
-      return connection.getPendingBytes() < maxPendingBytes && connection.sendFrame(frameWriter);
+      return connection.getPendingBytes() < maxPendingBytes
+          && connection.sendFrame(
+              frameWriter, allowsLargeFrame ? Network.MAX_FRAME_BYTES : MAX_ORDINARY_FRAME_BYTES);
     }
     return queuedFrames != null
         && queuedFrames.readableBytes() < maxPendingBytes
-        && PeerConnection.appendFrame(queuedFrames, frameWriter);
+        && PeerConnection.appendFrame(queuedFrames, frameWriter, MAX_ORDINARY_FRAME_BYTES);
   }
 
   void addConnection(PeerConnection connection) {

@@ -84,7 +84,7 @@ final class PeerConnection extends ByteToMessageDecoder {
   }
 
   /** Appends one whole frame or nothing, also on an exception. Returns false if it is too large. */
-  static boolean appendFrame(ByteBuf buffer, Consumer<ByteBuf> frameWriter) {
+  static boolean appendFrame(ByteBuf buffer, Consumer<ByteBuf> frameWriter, int maxFrameBytes) {
     int startIndex = buffer.writerIndex();
     try {
       frameWriter.accept(buffer.writeLong(0));
@@ -93,16 +93,16 @@ final class PeerConnection extends ByteToMessageDecoder {
       throw e;
     }
     int length = buffer.writerIndex() - startIndex - HEADER_BYTES;
-    if (length > Network.MAX_FRAME_BYTES) {
-      buffer.writerIndex(startIndex);
+    if (length > maxFrameBytes) {
+      buffer.writerIndex(startIndex).capacity(startIndex);
       return false;
     }
     buffer.setInt(startIndex, length).setInt(startIndex + Integer.BYTES, ~length);
     return true;
   }
 
-  boolean sendFrame(Consumer<ByteBuf> frameWriter) {
-    boolean isAppended = appendFrame(output.startMessage(), frameWriter);
+  boolean sendFrame(Consumer<ByteBuf> frameWriter, int maxFrameBytes) {
+    boolean isAppended = appendFrame(output.startMessage(), frameWriter, maxFrameBytes);
     finishOutput();
     return isAppended;
   }

@@ -143,7 +143,8 @@ public final class PeerNetwork implements Network {
       }
       // No link holds more than is still free, so stalled peers always leave room for the others.
       long freeBytes = Math.max(1, maxTotalPendingBytes - counters.pendingBytes);
-      if (link.sendFrame(frameWriter, Math.min(sendBufferBytes, freeBytes))) {
+      boolean allowsLargeFrame = counters.pendingBytes < 2 * maxTotalPendingBytes;
+      if (link.sendFrame(frameWriter, Math.min(sendBufferBytes, freeBytes), allowsLargeFrame)) {
         counters.sentFrameCount++;
         return true;
       }

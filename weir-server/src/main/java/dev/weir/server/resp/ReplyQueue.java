@@ -107,12 +107,11 @@ final class ReplyQueue {
 
   /** Returns false, and reserves nothing, if a read result of this size must be refused. */
   boolean tryReserve(Call call, long replyBytes) {
-    if (!budget.hasCapacity(reservedBytes + output.getPendingBytes(), replyBytes)) {
+    if (!budget.tryAddResult(reservedBytes + output.getPendingBytes(), replyBytes)) {
       return false;
     }
     call.reservedBytes += replyBytes;
     reservedBytes += replyBytes;
-    budget.addBytes(replyBytes);
     return true;
   }
 
@@ -179,7 +178,7 @@ final class ReplyQueue {
       releaseRequestBytes(call);
       requestBudget.addUnansweredBytes(-CALL_OVERHEAD_BYTES);
       reservedBytes -= call.reservedBytes;
-      budget.addBytes(-call.reservedBytes);
+      budget.removeResult(call.reservedBytes);
       progressListener.run();
     }
   }

@@ -1,5 +1,7 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.store.ValueBudget;
+
 /**
  * Counts the heap that the requests of all connections hold: incomplete ones and unanswered ones,
  * each up to {@code maxBytes}. Thread ownership: the event loop only.
@@ -9,16 +11,20 @@ final class RequestBudget {
   static final long GUARANTEED_BYTES = 8192;
 
   private final long maxBytes;
+  private final ValueBudget.Reservation heap;
   private long incompleteBytes;
   private long unansweredBytes;
 
-  RequestBudget(long maxBytes) {
+  RequestBudget(long maxBytes, ValueBudget valueBudget) {
+    heap = valueBudget.createReservation(ValueBudget.Use.REQUEST);
     this.maxBytes = maxBytes;
   }
 
   /** The guaranteed part is not counted, or many small requests would exclude all large ones. */
   void resizeIncompleteRequest(long oldBytes, long newBytes) {
-    incompleteBytes += Math.max(GUARANTEED_BYTES, newBytes) - Math.max(GUARANTEED_BYTES, oldBytes);
+    long delta = Math.max(GUARANTEED_BYTES, newBytes) - Math.max(GUARANTEED_BYTES, oldBytes);
+    incompleteBytes += delta;
+    heap.addBytes(delta);
   }
 
   /**
@@ -26,8 +32,8 @@ final class RequestBudget {
    * of the memory is reserved for connections that write.
    */
   long getAvailableBytes(long ownBytes, boolean isWriter) {
-    return Math.max(
-        GUARANTEED_BYTES, (isWriter ? maxBytes : maxBytes / 2) - incompleteBytes + ownBytes);
+    long freeBytes = (isWriter ? maxBytes : maxBytes / 2) - incompleteBytes;
+    return Math.max(GUARANTEED_BYTES, Math.min(freeBytes, heap.getFreeBytes()) + ownBytes);
   }
 
   /** Returns whether slow senders must give up their memory, so that others can send. */
@@ -37,6 +43,7 @@ final class RequestBudget {
 
   void addUnansweredBytes(long delta) {
     unansweredBytes += delta;
+    heap.addBytes(delta);
   }
 
   /** Returns whether the unanswered requests have reached their limit. */

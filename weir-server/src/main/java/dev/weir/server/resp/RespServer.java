@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.server.config.Authenticator;
@@ -70,6 +71,7 @@ public final class RespServer {
       Authenticator authenticator,
       NettyEventLoop loop,
       DataService service,
+      ValueBudget valueBudget,
       Topology topology,
       Predicate<NodeId> isUsable,
       BooleanSupplier hasDeparted,
@@ -81,7 +83,8 @@ public final class RespServer {
     var descriptors = DescriptorLimits.ofProcess();
     maxConnectionCount = descriptors.getClientConnectionCount(settings, MAX_CONNECTIONS);
     refusedChannels = new EvictingChannelSet(descriptors.getReserveCount());
-    budget = new ReplyBudget(settings.get(MAX_REPLY_BYTES), maxConnectionCount, limits);
+    budget =
+        new ReplyBudget(settings.get(MAX_REPLY_BYTES), maxConnectionCount, limits, valueBudget);
     outputTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.get(OUTPUT_TIMEOUT_MS));
     var deadlines =
         new DeadlinePolicy(TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS)));
@@ -92,7 +95,7 @@ public final class RespServer {
             new ClusterCommands(
                 self.id(), topology, isUsable, hasDeparted, Tls.isEnabled(settings)),
             new InfoCommand(self, loop, topology, worker, connections::size));
-    var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8);
+    var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8, valueBudget);
     resources =
         new ConnectionResources(
             loop,

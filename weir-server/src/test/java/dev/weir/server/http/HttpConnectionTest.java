@@ -3,6 +3,7 @@ package dev.weir.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.store.ValueBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,7 +31,8 @@ class HttpConnectionTest {
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {}
   }
 
-  private final BodyBudget budget = new BodyBudget(1 << 20);
+  private final BodyBudget budget =
+      new BodyBudget(1 << 20, new ValueBudget(1 << 30), ValueBudget.Use.REQUEST);
   private final HttpResources resources =
       new HttpResources(
           new Router(), null, null, null, new ConnectionSlots(512, 512), budget, budget, budget);

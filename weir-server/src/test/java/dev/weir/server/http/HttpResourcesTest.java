@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
 import io.netty.buffer.ByteBuf;
@@ -43,7 +44,10 @@ class HttpResourcesTest {
                 "GET",
                 "/data",
                 Access.CLIENT,
-                call -> completedFuture(reply.withValueBytes(BODY_BYTES)))
+                call ->
+                    completedFuture(
+                        new HttpReply(
+                            reply.status(), reply.contentType(), reply.body(), BODY_BYTES)))
             .addRoute("PUT", "/operator", Access.OPERATOR, call -> completedFuture(reply))
             .addRoute(
                 "GET",
@@ -71,9 +75,9 @@ class HttpResourcesTest {
         inlineLoop,
         Runnable::run,
         new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
-        new BodyBudget(100_000),
-        new BodyBudget(100_000),
-        new BodyBudget(100_000));
+        createBudget(),
+        createBudget(),
+        createBudget());
   }
 
   @AfterEach
@@ -167,5 +171,9 @@ class HttpResourcesTest {
     assertThat(sendRequest(channel, "GET /bug HTTP/1.1\r\n\r\n" + READ))
         .containsSubsequence(" 500 ", " 200 ");
     assertThat(reportedSteps).containsExactly("HTTP route");
+  }
+
+  private static BodyBudget createBudget() {
+    return new BodyBudget(100_000, new ValueBudget(1 << 30), ValueBudget.Use.REQUEST);
   }
 }

@@ -80,7 +80,7 @@ class PeerFuzzTest {
 
     @Override
     public boolean send(NodeId destination, TrafficClass trafficClass, Consumer<ByteBuf> writer) {
-      return PeerConnection.appendFrame(stream, writer);
+      return PeerConnection.appendFrame(stream, writer, Network.MAX_FRAME_BYTES);
     }
   }
 
@@ -178,7 +178,7 @@ class PeerFuzzTest {
               while (isLinkUp && !receiverChannel.outboundMessages().isEmpty()) {
                 senderChannel.writeInbound(receiverChannel.<ByteBuf>readOutbound());
               }
-              sender.sendFrame(frame -> frame.writeByte(0));
+              sender.sendFrame(frame -> frame.writeByte(0), Network.MAX_FRAME_BYTES);
               liveness.add(receiver.runTick(1_000) && sender.runTick(1_000));
             });
       }

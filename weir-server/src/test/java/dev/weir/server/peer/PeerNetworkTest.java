@@ -198,6 +198,24 @@ class PeerNetworkTest {
   }
 
   @Test
+  void holdsNoLargeFrameOnTheHeapDuringTheDial() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    a.registerAddress(b.self);
+    String large = "x".repeat(9 << 20);
+    assertThat(
+            a.callOnLoop(
+                () ->
+                    List.of(
+                        a.messenger.send(b.self.id(), TEXT, large),
+                        a.messenger.send(b.self.id(), TEXT, "small"))))
+        .containsExactly(false, true);
+    waitUntil("the small frame arrives", () -> b.received.contains("small"));
+    assertThat(a.sendText("b", large)).isTrue();
+    waitUntil("the large frame arrives", () -> b.received.size() == 2);
+  }
+
+  @Test
   void boundsItsBufferAndReplacesASilentConnection() throws Exception {
     settings = createSettings(1_000);
     var a = new TestNode("a");

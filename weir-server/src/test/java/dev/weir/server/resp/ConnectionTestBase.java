@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.server.TestSupport;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials;
@@ -35,7 +36,8 @@ abstract class ConnectionTestBase {
   final ArrayDeque<Runnable> passes = new ArrayDeque<>();
   final InputScheduler scheduler = new InputScheduler(this::advanceClock, passes::add, 1 << 20);
   final List<ClientConnection> connections = new ArrayList<>();
-  final RequestBudget requestBudget = new RequestBudget(MAX_REQUEST_BYTES);
+  final RequestBudget requestBudget =
+      new RequestBudget(MAX_REQUEST_BYTES, new ValueBudget(1 << 30));
   long nowNanos;
 
   private long advanceClock() {
@@ -54,7 +56,8 @@ abstract class ConnectionTestBase {
 
   EmbeddedChannel openConnection(ChannelHandler... precedingHandlers) {
     var channel = new EmbeddedChannel(precedingHandlers);
-    var replyBudget = new ReplyBudget(8 << 20, 100, new DirectMemoryLimits(1 << 30));
+    var replyBudget =
+        new ReplyBudget(8 << 20, 100, new DirectMemoryLimits(1 << 30), new ValueBudget(1 << 30));
     var info = new InfoCommand(null, loop, null, task -> {}, () -> 0);
     var cluster = new ClusterCommands(null, null, node -> true, () -> false, false);
     var dispatcher =
