@@ -9,23 +9,18 @@ import dev.weir.storage.index.StateCache;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.ReplayPosition;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The foreground write path. A write to a cached key, or to one that the filter proves new, is
  * decided and then logged. A write to any other key is logged at once, and its index lookup runs
- * beside the commit. If the lookup exceeds its timeout, the write is acknowledged unchecked and
- * merged later. Event loop only.
+ * beside the commit. No write is answered before {@link WriteRule} has decided it. Event loop only.
  */
 final class ClientWrites {
   private static final int LOOKUP_BATCH_SIZE = 128;
@@ -33,51 +28,32 @@ final class ClientWrites {
   private static final long MAX_UNMERGED_BYTES = 32 << 20;
   private static final int WRITE_OVERHEAD_BYTES = 512;
 
-  /** Bounds how far unchecked writes can take a key past the limits of {@link WriteRule}. */
-  private static final int MAX_UNCHECKED_VERSION_COUNT = 256;
-
   /** A write that is in the log but not yet in the index. */
   private static final class Write extends OperationQueue.Operation {
     final PartitionKey key;
     final KeyState delta;
     final Origin origin;
     final ReplayPosition position;
-    final long startNanos;
     final Consumer<ApplyResult> callback;
     long deltaAddress;
-    boolean isAnswered;
     @Nullable Write nextOfKey;
     Write lastOfKey = this;
-
-    /** The most versions that this write and those before it in its key's list can add. */
-    int addedVersionCount = 1;
 
     Write(
         PartitionKey key,
         KeyState delta,
         Origin origin,
         ReplayPosition position,
-        long startNanos,
         Consumer<ApplyResult> callback) {
       this.key = key;
       this.delta = delta;
       this.origin = origin;
       this.position = position;
-      this.startNanos = startNanos;
       this.callback = callback;
     }
 
     long getHeapBytes() {
       return delta.getValueBytes() + (long) WRITE_OVERHEAD_BYTES * delta.vector().countEntries();
-    }
-
-    /** Returns the {@link #addedVersionCount} of a write of {@code next} that follows this one. */
-    int countVersionsThrough(KeyState next) {
-      return addedVersionCount
-          + (next.vector().covers(delta.versions().get(0))
-                  || delta.vector().covers(next.versions().get(0))
-              ? 0
-              : 1);
     }
   }
 
@@ -86,14 +62,10 @@ final class ClientWrites {
   private final CommitLog log;
   private final DeltaWriter writer;
   private final MetadataBudget metadataBudget;
-  private final long timeoutNanos;
   private final OperationQueue<Write> unmergedWrites = new OperationQueue<>();
-  private final ArrayDeque<Write> unansweredWrites = new ArrayDeque<>();
   private final Map<PartitionKey, Write> firstWriteByKey = new HashMap<>();
   private List<PartitionKey> nextBatch = new ArrayList<>();
   private long unmergedBytes;
-  private int answeredUnmergedCount;
-  private boolean isTimerSet;
   private boolean isTaskQueued;
   private final List<PartitionKey> queuedKeys = new ArrayList<>();
   private final List<Runnable> queuedWrites = new ArrayList<>();
@@ -104,8 +76,6 @@ final class ClientWrites {
     this.log = log;
     this.writer = writer;
     this.metadataBudget = new MetadataBudget(System::nanoTime);
-    this.timeoutNanos =
-        TimeUnit.MILLISECONDS.toNanos(resources.settings.get(StorageSettings.LOOKUP_TIMEOUT_MS));
   }
 
   /** Queues a write for a later task, so that the cache misses of several writes overlap. */
@@ -165,24 +135,26 @@ final class ClientWrites {
       return;
     }
     KeyState located = writer.appendDelta(key, delta, false);
-    var write =
-        new Write(key, located, origin, log.getPosition(), resources.loop.getNanos(), callback);
+    var write = new Write(key, located, origin, log.getPosition(), callback);
     write.deltaAddress = resources.records.getLastDeltaAddress();
     unmergedWrites.addOperation(write);
     unmergedBytes += write.getHeapBytes();
     if (firstWrite != null) {
-      write.addedVersionCount = firstWrite.lastOfKey.countVersionsThrough(delta);
       firstWrite.lastOfKey.nextOfKey = write;
       firstWrite.lastOfKey = write;
     } else {
       firstWriteByKey.put(key, write);
+      if (nextBatch.isEmpty()) {
+        // Behind a failing commit, the next one is not sealed and would start no lookup.
+        resources.logWriter.awaitDurable(
+            write.position.sequence(),
+            isDurable -> {
+              if (!isDurable) {
+                submitLookups();
+              }
+            });
+      }
       nextBatch.add(key);
-    }
-    if (isIndexOverdue(write.startNanos)) {
-      answerUnchecked(write);
-    } else {
-      unansweredWrites.add(write);
-      scheduleTimeout();
     }
     if (nextBatch.size() >= LOOKUP_BATCH_SIZE) {
       submitLookups();
@@ -191,12 +163,6 @@ final class ClientWrites {
 
   private void refuseOverBudget(Consumer<ApplyResult> callback) {
     resources.mailbox.post(() -> callback.accept(ApplyResult.METADATA_BUDGET_EXCEEDED));
-  }
-
-  /** Returns whether a lookup has timed out and is still running, so that another would too. */
-  private boolean isIndexOverdue(long nowNanos) {
-    Write oldest = unmergedWrites.getOldestUnfinished();
-    return oldest != null && oldest.isAnswered && nowNanos - oldest.startNanos >= timeoutNanos;
   }
 
   /** Starts the waiting lookups. Called once per commit, so they share its wake-up of the loop. */
@@ -236,9 +202,6 @@ final class ClientWrites {
       }
       mergeWrites(keys.get(i), states.get(i));
     }
-    while (!unansweredWrites.isEmpty() && unansweredWrites.getFirst().isAnswered) {
-      unansweredWrites.remove();
-    }
   }
 
   /**
@@ -256,17 +219,11 @@ final class ClientWrites {
   }
 
   private void mergeWrite(Write write, KeyState storedState) {
-    if (write.isAnswered) {
-      index.mergeDelta(write.key, index.getCurrentState(write.key, storedState), write.delta);
-      answeredUnmergedCount--;
-    } else {
-      write.isAnswered = true;
-      if (!tryDecideWithinBudget(write, storedState)) {
-        resources.records.appendRefusal(log, write.deltaAddress);
-        // A replay has no budget and may store it, so its outcome is unknown.
-        writer.answerWhenDurable(
-            resources.logWriter.getLastSequence(), ApplyResult.FAILED, write.callback);
-      }
+    if (!tryDecideWithinBudget(write, storedState)) {
+      resources.records.appendRefusal(log, write.deltaAddress);
+      // A replay has no budget and may store it, so its outcome is unknown.
+      writer.answerWhenDurable(
+          resources.logWriter.getLastSequence(), ApplyResult.FAILED, write.callback);
     }
     unmergedBytes -= write.getHeapBytes();
     unmergedWrites.finishOperation(write);
@@ -307,76 +264,10 @@ final class ClientWrites {
     writer.answerWhenDurable(sequence, decision.result(), write.callback);
   }
 
-  private void answerUnchecked(Write write) {
-    if (write.addedVersionCount > MAX_UNCHECKED_VERSION_COUNT) {
-      return; // Its lookup answers it.
-    }
-    write.isAnswered = true;
-    answeredUnmergedCount++;
-    writer.answerWhenDurable(write.position.sequence(), ApplyResult.DURABLE, write.callback);
-  }
-
-  private void scheduleTimeout() {
-    if (!isTimerSet && !unansweredWrites.isEmpty()) {
-      isTimerSet = true;
-      long elapsedNanos = resources.loop.getNanos() - unansweredWrites.getFirst().startNanos;
-      resources.loop.schedule(Math.max(0, timeoutNanos - elapsedNanos), this::answerOverdueWrites);
-    }
-  }
-
-  private void answerOverdueWrites() {
-    resources.mailbox.drain(); // Results may be waiting for the wake-up of a slow commit.
-    long nowNanos = resources.loop.getNanos();
-    Write oldest = unansweredWrites.peekFirst();
-    if (oldest != null && nowNanos - oldest.startNanos >= timeoutNanos) {
-      if (resources.logWriter.getDurableSequence() < oldest.position.sequence()) {
-        // The log is the slower of the two, so the lookup delays nothing yet.
-        resources.logWriter.awaitDurable(
-            oldest.position.sequence(),
-            isDurable -> {
-              if (isDurable) {
-                resources.loop.schedule(timeoutNanos / 8, this::answerOverdueWrites);
-              } else {
-                answerAllUnchecked();
-              }
-            });
-      } else {
-        answerAllUnchecked();
-      }
-      return;
-    }
-    isTimerSet = false;
-    scheduleTimeout();
-  }
-
-  private void answerAllUnchecked() {
-    isTimerSet = false;
-    for (Write write; (write = unansweredWrites.poll()) != null; ) {
-      if (!write.isAnswered) {
-        answerUnchecked(write);
-      }
-    }
-  }
-
   /** Completes when the index holds every write that has been applied so far. */
   CompletableFuture<Void> awaitMerged() {
     submitLookups(); // Behind a failing commit, the next one is not sealed.
     return unmergedWrites.awaitEarlierOperations();
-  }
-
-  /** Returns whether a write may have been acknowledged that the index does not show yet. */
-  boolean hasUnmergedAnswers() {
-    return answeredUnmergedCount > 0;
-  }
-
-  boolean hasUnmergedAnswers(PartitionKey key) {
-    return hasUnmergedAnswers() && firstWriteByKey.containsKey(key);
-  }
-
-  Set<Integer> listUnmergedPartitions() {
-    return firstWriteByKey.keySet().stream()
-        .map(PartitionKey::partitionIndex)
-        .collect(Collectors.toSet());
   }
 
   List<Long> listUnmergedAddresses() {

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionKey;
@@ -24,8 +25,7 @@ final class KeyRemover {
   }
 
   @SuppressWarnings("ReferenceEquality") // Operations have identity.
-  CompletableFuture<Integer> removeIfUnchanged(
-      int partitionIndex, List<KeyEntry> entries, CompletableFuture<Void> barrier) {
+  CompletableFuture<Integer> removeIfUnchanged(int partitionIndex, List<KeyEntry> entries) {
     List<PartitionKey> keys = KeyIndex.listPartitionKeys(partitionIndex, entries);
     var removal = new OperationQueue.Operation();
     removals.addOperation(removal);
@@ -40,8 +40,7 @@ final class KeyRemover {
             removedCount[0]++;
           }
         };
-    return barrier
-        .thenCompose(unused -> index.visitStates(keys, visitor))
+    return Futures.startAction(() -> index.visitStates(keys, visitor))
         .whenComplete(
             (unused, failure) -> {
               keys.forEach(key -> removalByKey.remove(key, removal));

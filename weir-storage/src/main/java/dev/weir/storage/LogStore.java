@@ -2,6 +2,7 @@ package dev.weir.storage;
 
 import dev.weir.core.context.StampClock;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryTime;
@@ -61,11 +62,11 @@ public final class LogStore implements Store, AutoCloseable {
   final StoreResources resources;
   final KeyIndex index;
   private final DataLossTracker dataLoss;
-  private final CommitLog log;
+  final CommitLog log;
   final DiskSpace diskSpace;
   private final IndexCompactor compactor;
   private final DeltaWriter writer;
-  private final ClientWrites clientWrites;
+  final ClientWrites clientWrites;
   private final DeferredDeletes deferredDeletes;
   private final BulkWrites repairWrites;
   private final KeyRemover remover;
@@ -218,20 +219,10 @@ public final class LogStore implements Store, AutoCloseable {
     return future;
   }
 
-  private CompletableFuture<Void> awaitAnsweredWrites() {
-    clientWrites.applyQueuedWrites();
-    return clientWrites.hasUnmergedAnswers() ? clientWrites.awaitMerged() : COMPLETED;
-  }
-
-  /**
-   * Runs {@code query} once the index shows every acknowledged write and every removal, and
-   * completes in a background task.
-   */
+  /** Runs {@code query} once the index shows every removal, and completes in a background task. */
   private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
-    return runAfter(
-        CompletableFuture.allOf(awaitAnsweredWrites(), remover.awaitRemovals()),
-        query,
-        resources.loop::executeBackground);
+    clientWrites.applyQueuedWrites();
+    return runAfter(remover.awaitRemovals(), query, resources.loop::executeBackground);
   }
 
   @Override
@@ -275,8 +266,7 @@ public final class LogStore implements Store, AutoCloseable {
     pendingReadCount++;
     Reservation reservation = getValueBudget().createReservation(ValueBudget.Use.CLIENT_LOAD);
     var owner = new PartitionKey(partitionIndex, key);
-    (clientWrites.hasUnmergedAnswers(owner) ? clientWrites.awaitMerged() : COMPLETED)
-        .thenCompose(unused -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
+    Futures.startAction(() -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
         .whenComplete(
             (states, failure) -> {
               pendingReadCount--;
@@ -293,12 +283,13 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit) {
+    clientWrites.applyQueuedWrites();
     return getValueBudget()
         .runWithReservation(
             ValueBudget.Use.CLIENT_LOAD,
             reservation ->
                 runAfter(
-                    awaitAnsweredWrites(),
+                    COMPLETED,
                     () -> rangeReader.readRange(partitionIndex, range, limit, reservation)));
   }
 
@@ -345,9 +336,7 @@ public final class LogStore implements Store, AutoCloseable {
 
   @Override
   public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
-    return clientWrites.hasUnmergedAnswers()
-        ? new BitSet()
-        : index.findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, entries));
+    return index.findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, entries));
   }
 
   @Override
@@ -403,10 +392,12 @@ public final class LogStore implements Store, AutoCloseable {
     checkpointer.startIfLarge();
     return runAfter(
         COMPLETED,
-        () ->
-            index.cache.isFull()
-                ? CompletableFuture.failedFuture(new StoreException(describeFullCache()))
-                : remover.removeIfUnchanged(partitionIndex, entries, awaitAnsweredWrites()));
+        () -> {
+          clientWrites.applyQueuedWrites();
+          return index.cache.isFull()
+              ? CompletableFuture.failedFuture(new StoreException(describeFullCache()))
+              : remover.removeIfUnchanged(partitionIndex, entries);
+        });
   }
 
   /** It is too rare to need a log record. */
@@ -432,23 +423,13 @@ public final class LogStore implements Store, AutoCloseable {
         partitions.add(partitionIndex);
       }
     }
-    if (clientWrites.hasUnmergedAnswers()) {
-      partitions.addAll(clientWrites.listUnmergedPartitions());
-    }
     return List.copyOf(partitions);
   }
 
   @Override
   public long getKeyCount(int partitionIndex) {
     PartitionSummary summary = index.summaries.get(partitionIndex);
-    if (summary != null && summary.getKeyCount() > 0) {
-      return summary.getKeyCount();
-    }
-    // An acknowledged write whose lookup is overdue must not leave the partition looking empty.
-    return clientWrites.hasUnmergedAnswers()
-            && clientWrites.listUnmergedPartitions().contains(partitionIndex)
-        ? 1
-        : 0;
+    return summary == null ? 0 : summary.getKeyCount();
   }
 
   @Override

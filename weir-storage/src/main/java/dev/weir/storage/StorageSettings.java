@@ -15,8 +15,6 @@ public final class StorageSettings {
       Setting.ofLong("storage.checkpoint_interval_ms", 30_000, 10, 3_600_000);
   static final Setting<Long> COMMIT_INTERVAL_US =
       Setting.ofLong("storage.commit_interval_us", 2_000, 0, 100_000);
-  static final Setting<Long> LOOKUP_TIMEOUT_MS =
-      Setting.ofLong("storage.lookup_timeout_ms", 25, 1, 60_000);
   static final Setting<Long> STATE_CACHE_MIB =
       Setting.ofLong("storage.state_cache_mib", 320, 2, 8 << 10);
   static final Setting<Long> VALUE_CACHE_MIB =
@@ -34,7 +32,6 @@ public final class StorageSettings {
           CHECKPOINT_KIB,
           CHECKPOINT_INTERVAL_MS,
           COMMIT_INTERVAL_US,
-          LOOKUP_TIMEOUT_MS,
           STATE_CACHE_MIB,
           VALUE_CACHE_MIB,
           BLOCK_CACHE_MIB,

@@ -39,8 +39,6 @@ class CommandFuzzTest extends StoreTestBase {
   void stateStaysBoundedAndKeyRecoversWhenTheWatermarkAdvances(long seed) throws IOException {
     random = new Random(seed);
     generator = new DotGenerator(random);
-    // A write that is acknowledged before its lookup is not checked against the limits.
-    fixture.settings.put("storage.lookup_timeout_ms", "1000");
     fixture.restart();
     Set<ApplyResult.Status> statuses = EnumSet.noneOf(ApplyResult.Status.class);
     KeyState state = KeyState.EMPTY;

@@ -63,7 +63,6 @@ class DiskErrorTest extends StoreTestBase {
 
   @Test
   void servesReadsAfterWriteFailedBehindFailingCommit() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "1");
     fixture.writeKeys(0, 2, StoreTestBase::createFirstPut);
     emptyCaches();
     fixture.faults.stall();

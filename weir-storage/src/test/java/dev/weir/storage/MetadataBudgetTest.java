@@ -65,15 +65,14 @@ class MetadataBudgetTest extends StoreTestBase {
 
   @Test
   void stalledLookupLetsNoKeyGrowWithoutBound() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "1");
     fixture.apply(KEY, createFirstPut(0));
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
 
     var results = startBurst(WRITER_COUNT + 10, index -> createDelete(index, 0));
-    assertThat(fixture.loop.await(results.get(0))).isEqualTo(ApplyResult.DURABLE);
+    waitUntilUnmergedWritesAreDurable(results.size());
     release.complete(null);
-    awaitResults(results);
+    assertThat(awaitResults(results)).startsWith(ApplyResult.DURABLE);
 
     assertThat(fixture.read(0, KEY).countMetadataEntries())
         .isBetween(WRITER_COUNT, Limits.MAX_METADATA_ENTRY_COUNT);

@@ -156,16 +156,16 @@ class ReclamationTest extends StoreTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsRestartedSequenceThatIsAcknowledgedBeforeItsLookup(boolean isCollected)
-      throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "1");
+  void keepsRestartedSequenceThatIsLoggedBeforeItsLookup(boolean isCollected) throws IOException {
     writeOldTombstone();
     var release = blockThreads(fixture.store.resources.lookupThread);
-    assertThat(fixture.apply(KEY, createRestartedPut())).isEqualTo(ApplyResult.DURABLE);
+    var result = fixture.startApply(0, KEY, createRestartedPut(), Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
     if (isCollected) {
       fixture.runMaintenance();
     }
     release.complete(null);
+    assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE);
 
     assertThat(fixture.read(0, KEY).countLiveVersions(START_MS)).isOne();
     fixture.restartAfterPowerLoss();

@@ -79,7 +79,6 @@ class ReplayTest extends StoreTestBase {
 
   @Test
   void uncheckedSupersededWriteLeavesTombstoneAtItsTimestamp() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "1");
     KeyState replaced = Writes.createPut("other", 1);
     long timestampMs = nowMs + ROUND_MS;
     KeyState superseded =
@@ -88,8 +87,11 @@ class ReplayTest extends StoreTestBase {
     fixture.apply(KEY, Writes.createPut("writer", 2));
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
-    assertThat(fixture.apply(KEY, superseded)).isEqualTo(ApplyResult.DURABLE);
+    fixture.startApply(0, KEY, superseded, Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    fixture.loop.close();
     release.complete(null);
+    fixture.restartAfterPowerLoss();
 
     KeyState state = fixture.read(0, KEY);
     assertThat(state.countLiveVersions(nowMs)).isOne();
@@ -127,14 +129,16 @@ class ReplayTest extends StoreTestBase {
 
   @Test
   void keepsLaterWriteOfKeyWhenCheckpointStartsBetweenItsMerges() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "1");
     fixture.apply(KEY, createFirstPut(0));
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
-    assertThat(fixture.apply(KEY, createFirstPut(1))).isEqualTo(ApplyResult.DURABLE);
+    fixture.startApply(0, KEY, createFirstPut(1), Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
     var checkpoint = fixture.loop.start(fixture.store::writeCheckpoint);
-    assertThat(fixture.apply(KEY, createFirstPut(2))).isEqualTo(ApplyResult.DURABLE);
+    var result = fixture.startApply(0, KEY, createFirstPut(2), Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(2);
     release.complete(null);
+    assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE);
     fixture.loop.await(checkpoint);
     fixture.restartAfterPowerLoss();
     assertThat(fixture.read(0, KEY).versions()).hasSize(3);

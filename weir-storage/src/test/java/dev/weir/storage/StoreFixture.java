@@ -45,7 +45,6 @@ final class StoreFixture implements AutoCloseable {
               "storage.checkpoint_kib", "1048576",
               "storage.checkpoint_interval_ms", "3600000",
               "storage.commit_interval_us", "100",
-              "storage.lookup_timeout_ms", "60000",
               "storage.state_cache_mib", "4",
               "storage.value_cache_mib", "0",
               "storage.reserved_disk_mib", "0"));

@@ -50,4 +50,14 @@ abstract class StoreTestBase {
     fixture.writeCheckpoint();
     fixture.restart();
   }
+
+  /** Waits until the log durably holds {@code writeCount} writes that await their lookups. */
+  void waitUntilUnmergedWritesAreDurable(int writeCount) {
+    StoreFixture.waitUntil(
+        () ->
+            fixture.loop.get(
+                () ->
+                    fixture.store.clientWrites.listUnmergedAddresses().size() == writeCount
+                        && fixture.store.log.getUnsyncedBytes() == 0));
+  }
 }

@@ -161,8 +161,7 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
-  void acknowledgesWhileIndexIsStalledAndKeepsWriteAcrossCheckpoint() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "5");
+  void logsWhileIndexIsStalledAndKeepsWriteAcrossCheckpoint() throws IOException {
     forceLookups();
     var release = blockThreads(fixture.store.resources.lookupThread);
     CompletableFuture<Void> checkpoint =
@@ -172,7 +171,10 @@ class WritePathTest extends StoreTestBase {
               return fixture.store.writeCheckpoint();
             });
     fixture.loop.await(checkpoint);
-    fixture.writeKeys(1, 300, StoreTestBase::createFirstPut);
+    for (int number = 1; number < 300; number++) {
+      fixture.startApply(0, StoreFixture.getKey(number), createFirstPut(number), Origin.CLIENT);
+    }
+    waitUntilUnmergedWritesAreDurable(300);
 
     fixture.loop.close();
     release.complete(null);
@@ -181,32 +183,21 @@ class WritePathTest extends StoreTestBase {
   }
 
   @Test
-  void readsWaitForAcknowledgedWritesThatAreNotMergedYet() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "5");
-    forceLookups();
+  void answersNoWriteBeforeItsLookup() throws IOException {
+    fixture.apply(KEY, createPut("writer", 2));
+    emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
-    assertThat(fixture.apply(KEY, createFirstPut(0))).isEqualTo(ApplyResult.DURABLE);
-    var state = new CompletableFuture<KeyState>();
-    fixture.loop.execute(() -> fixture.store.read(0, KEY, state::complete));
-    var page = fixture.loop.get(() -> fixture.store.scanByHash(0, 0, -1, null, 10));
-    fixture.writeKeys(1, 2, StoreTestBase::createFirstPut);
+    var superseded = fixture.startApply(0, KEY, createPut("writer", 1), Origin.CLIENT);
+    var hint = fixture.startApply(0, KEY, createPut("writer", 3), Origin.HINT);
+    waitUntilUnmergedWritesAreDurable(2);
+    fixture.loop.call(() -> fixture.loop.delayMillis(100));
+    boolean wasAnswered = superseded.isDone() || hint.isDone();
     release.complete(null);
-    assertThat(fixture.loop.await(state)).isEqualTo(createFirstPut(0));
-    assertThat(fixture.loop.await(page).entries()).contains(new KeyEntry(KEY, createFirstPut(0)));
-  }
 
-  @Test
-  void showsPartitionOfAcknowledgedHintThatIsNotMergedYet() throws IOException {
-    fixture.settings.put("storage.lookup_timeout_ms", "5");
-    forceLookups();
-    var entry = new KeyEntry(StoreFixture.getKey(-1), createFirstPut(-1));
-    fixture.loop.call(() -> fixture.store.removeIfUnchanged(0, List.of(entry)));
-    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).isEmpty();
-    var release = blockThreads(fixture.store.resources.lookupThread);
-    fixture.loop.await(fixture.startApply(0, KEY, createFirstPut(0), Origin.HINT));
-    assertThat(fixture.loop.get(fixture.store::getPartitionsWithData)).containsExactly(0);
-    assertThat(fixture.loop.get(() -> fixture.store.getKeyCount(0))).isEqualTo(1);
-    release.complete(null);
+    assertThat(wasAnswered).isFalse();
+    assertThat(fixture.loop.await(superseded).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    assertThat(fixture.loop.await(hint)).isEqualTo(ApplyResult.DURABLE);
+    assertThat(fixture.scanPartition(0)).containsEntry(KEY, createPut("writer", 3));
   }
 
   @Test

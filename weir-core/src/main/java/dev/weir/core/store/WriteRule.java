@@ -36,7 +36,7 @@ public final class WriteRule {
   }
 
   /**
-   * Merges a delta that cannot be refused: a repair, or a write that was acknowledged unchecked.
+   * Merges a delta that cannot be refused: a repair, or a logged write that was never decided.
    *
    * <p>Invariant: a write that replaces a value leaves a version at its timestamp or later, because
    * repair finds a change only through a version above the watermark. A superseded write keeps its

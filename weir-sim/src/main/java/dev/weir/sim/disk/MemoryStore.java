@@ -130,7 +130,8 @@ public final class MemoryStore implements Store {
       }
     }
     MemoryPartition partition = getPartition(partitionIndex);
-    WriteRule.Decision decision = decideWrite(partition, key, delta, origin);
+    WriteRule.Decision decision =
+        WriteRule.decideWrite(partition.getState(key), delta, origin, partition.watermarkMs);
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());
@@ -142,19 +143,6 @@ public final class MemoryStore implements Store {
           });
     }
     log.sync(isDurable -> callback.accept(isDurable ? decision.result() : ApplyResult.FAILED));
-  }
-
-  private WriteRule.Decision decideWrite(
-      MemoryPartition partition, Key key, KeyState delta, Origin origin) {
-    KeyState current = partition.getState(key);
-    boolean skipsLookup = origin != Origin.REPAIR && disk.drawAnomaly(Anomaly.SLOW_LOOKUP);
-    WriteRule.Decision decision =
-        WriteRule.decideWrite(
-            skipsLookup ? KeyState.EMPTY : current, delta, origin, partition.watermarkMs);
-    return skipsLookup && decision.loggedDelta() != null
-        ? new WriteRule.Decision(
-            ApplyResult.DURABLE, WriteRule.mergeUnchecked(current, delta), delta)
-        : decision;
   }
 
   @Override

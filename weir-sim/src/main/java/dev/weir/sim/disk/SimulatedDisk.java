@@ -29,8 +29,6 @@ public final class SimulatedDisk {
 
   /** Behaviour that the {@code Store} contract allows. It affects a random part of the calls. */
   public enum Anomaly {
-    /** A client write is acknowledged before its lookup, and merged without {@code WriteRule}. */
-    SLOW_LOOKUP(0.9),
     /** A read of keys fails, while appends work. */
     READ_ERROR(0.3),
     /** A scan page has fewer entries than its limit, or none. */

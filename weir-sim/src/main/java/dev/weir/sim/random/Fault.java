@@ -32,8 +32,7 @@ public enum Fault {
   FAILING_DISK,
   /** One blob or all do not become durable on some nodes, which may then lose power. */
   STALLED_BLOB,
-  /** This and the next two faults are a {@code SimulatedDisk.Anomaly} on some nodes. */
-  SLOW_LOOKUP,
+  /** This and the next fault are a {@code SimulatedDisk.Anomaly} on some nodes. */
   READ_ERROR,
   SHORT_SCAN_PAGE,
   /** Under 1 s, on any number of nodes. */

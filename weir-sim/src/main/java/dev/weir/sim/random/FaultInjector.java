@@ -230,7 +230,6 @@ final class FaultInjector {
           undos.scheduleUndo(end, HostFaults.setDiskCondition(List.of(host), Condition.FULL));
       case FAILING_DISK ->
           undos.scheduleUndo(end, HostFaults.setDiskCondition(List.of(host), Condition.FAILING));
-      case SLOW_LOOKUP -> hostFaults.enableAnomaly(drawHosts(host, 0.7), Anomaly.SLOW_LOOKUP);
       case READ_ERROR -> hostFaults.enableAnomaly(drawHosts(host, 0.3), Anomaly.READ_ERROR);
       case SHORT_SCAN_PAGE ->
           hostFaults.enableAnomaly(drawHosts(host, 0.7), Anomaly.SHORT_SCAN_PAGE);

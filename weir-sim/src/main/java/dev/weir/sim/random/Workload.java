@@ -120,15 +120,16 @@ final class Workload {
           tracked,
           replicas.get(0),
           "read after convergence returned ",
-          getValueNames(readSettledKey(replicas.get(0), name).siblings()));
+          getValueNames(readSettledKey(replicas.get(0), tracked).siblings()));
     }
   }
 
   /** A restarted sequence that no replica has checked waits for the watermark. */
-  private ReadResult readSettledKey(SimulatedHost host, String name) {
+  private ReadResult readSettledKey(SimulatedHost host, TrackedKey tracked) {
     for (int elapsedSeconds = 0; ; elapsedSeconds++) {
-      var read = cluster.waitForResponse(cluster.submitRead(host, name, false));
+      var read = cluster.waitForResponse(cluster.submitRead(host, tracked.key.toString(), false));
       if (read.isSuccess()
+          || !tracked.oracle.mayHaveUncheckedRestart()
           || elapsedSeconds == WATERMARK_TIMEOUT_SECONDS
           || !read.getErrorMessage().endsWith(ReadResult.UNSETTLED_RESTART_MESSAGE)) {
         return read.getResult();

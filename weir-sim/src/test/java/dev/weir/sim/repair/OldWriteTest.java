@@ -13,13 +13,13 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
-import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
@@ -166,12 +166,7 @@ class OldWriteTest extends SingleKeyScenario {
   /** Its successor could still arrive with a horizon that the delete covers, and end both. */
   @Test
   void quorumReadWaitsForTheWatermarkBeforeItShowsAnUncheckedRestart() {
-    fixture.deleteKey(first, KEY, 100);
-    long boundMs = getState(first).getCollectionTimeMs();
-    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
-    fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);
-    replicas.forEach(host -> host.getDisk().forceAnomaly(Anomaly.SLOW_LOOKUP));
-    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    restartSequenceOnFallbacks();
 
     assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, false)).getErrorMessage())
         .contains(ReadResult.UNSETTLED_RESTART_MESSAGE);
@@ -179,6 +174,30 @@ class OldWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
     assertReplicasHold("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-9: no watermark passes the old marker while a member is down")
+  void hintedRestartIsReadableWhileAMemberIsDown() {
+    restartSequenceOnFallbacks();
+    third.crash();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(60);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+  }
+
+  /** Hands the replicas sequence 1 before their watermarks have passed the delete of 100. */
+  private void restartSequenceOnFallbacks() {
+    fixture.deleteKey(first, KEY, 100);
+    long boundMs = getState(first).getCollectionTimeMs();
+    dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
+    fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);
+    replicas.forEach(host -> host.getDisk().setCondition(Condition.FULL));
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    replicas.forEach(host -> host.getDisk().setCondition(Condition.HEALTHY));
+    fixture.waitUntil(
+        () -> replicas.stream().noneMatch(host -> fixture.getValues(host, KEY).isEmpty()), TIMEOUT);
   }
 
   @Test
