@@ -79,6 +79,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
   private @Nullable Attempt deferredOwnAttempt;
 
+  /** The owners whose watermark refused a restarted sequence. They count for no quorum. */
+  private int laggingOwnerMask;
+
+  /** Those of them that have been sent the write again, as a spare copy. */
+  private int resentOwnerMask;
+
   /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
@@ -165,6 +171,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     refusal = null;
     deferredOwnAttempt = null;
     supersedingOwnerMask = 0;
+    laggingOwnerMask = 0;
+    resentOwnerMask = 0;
     isSpareCopyDue = false;
     try {
       delta =
@@ -240,7 +248,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
             && !attempt.peer.getId().equals(dispatcher.context.selfId());
     switch (status) {
       case DURABLE -> {
-        boolean isCurrent = isOwner(attempt) && checkEpoch(attempt, reply.epoch());
+        boolean isCurrent =
+            isOwner(attempt)
+                && checkEpoch(attempt, reply.epoch())
+                && (laggingOwnerMask & placement.getOwnerBit(attempt.peer.getId())) == 0;
         attempt.result = isCurrent ? Attempt.Result.COUNTED : Attempt.Result.UNCOUNTED;
         if (isSpareCopyDue && refusal == null && placement.isReplica(attempt.peer.getId())) {
           isSpareCopyDue = false;
@@ -255,7 +266,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
           supersedingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
         }
       }
-      case SUPERSEDED_UNTIL_WATERMARK -> recordRefusal(reply.result());
+      case SUPERSEDED_UNTIL_WATERMARK -> {
+        recordRefusal(reply.result());
+        laggingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
+      }
       case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> {
         // A fallback may hold siblings that were resolved long ago, so only a replica refuses.
         if (placement.isReplica(attempt.peer.getId())) {
@@ -329,6 +343,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
         && attempts.stream().anyMatch(attempt -> attempt.result == Attempt.Result.COUNTED)) {
       refusal = null;
+      resendToLaggingOwners(nowNanos);
     }
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
@@ -374,6 +389,19 @@ final class WriteOperation extends Operation<WriteOutcome> {
       Peer next = dispatcher.fallbacks.findNextPeer(this, nowNanos);
       if (next != null && dispatcher.tryAcquireHedge()) {
         sendWrite(next, false, nowNanos);
+      }
+    }
+  }
+
+  /** A spare copy skips the check of the watermark. */
+  private void resendToLaggingOwners(long nowNanos) {
+    int ownerMask = laggingOwnerMask & ~resentOwnerMask;
+    resentOwnerMask = laggingOwnerMask;
+    for (Attempt attempt : List.copyOf(attempts)) {
+      NodeId node = attempt.peer.getId();
+      if ((ownerMask & placement.getOwnerBit(node)) != 0) {
+        attempts.remove(attempt);
+        sendIfPresent(findAvailablePeer(node), true, nowNanos);
       }
     }
   }

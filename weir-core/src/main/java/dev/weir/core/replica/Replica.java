@@ -175,7 +175,7 @@ public final class Replica {
             partitionIndex,
             key,
             delta,
-            isOwner ? Origin.CLIENT : Origin.HINT,
+            isOwner && !isSpare ? Origin.CLIENT : Origin.HINT,
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);

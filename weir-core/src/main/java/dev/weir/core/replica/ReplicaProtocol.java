@@ -28,7 +28,8 @@ public final class ReplicaProtocol {
   /**
    * One client write.
    *
-   * @param isSpare whether this is a third copy for a fallback, which may refuse it to save space
+   * @param isSpare whether a replica has already stored the write. The recipient applies it as a
+   *     hint, and may refuse it to save space.
    */
   public record Write(
       long requestId, int partitionIndex, Key key, KeyState delta, boolean isSpare) {

@@ -115,6 +115,8 @@ class RefusedWriteTest extends SingleKeyScenario {
         first,
         node -> first.getStore().setWatermarkMs(fixture.getPartitionIndex(KEY), boundMs + 1));
 
+    fallbacks.forEach(cluster::isolateHost);
+
     assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
