@@ -1,5 +1,7 @@
 # What a superseded write may still do
 
+Release 0.3.0 replaces the choices under "A context" and "Several attempts": see [VE-1](bugs/VE-1.md), [VE-2](bugs/VE-2.md), [VE-8](bugs/VE-8.md) and [CL-1](bugs/CL-1.md).
+
 ## Problem
 
 Three answers contradicted the data.

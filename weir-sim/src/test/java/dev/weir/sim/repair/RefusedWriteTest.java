@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a write can still do after replicas have refused it. */
 class RefusedWriteTest extends SingleKeyScenario {
@@ -60,6 +61,19 @@ class RefusedWriteTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 50, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
     third.start();
+    fixture.runSeconds(30);
+
+    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  @ExpectedToFail("VE-8: the key remembers the sequence of every stored value without a TTL")
+  void supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites() {
+    cluster.isolateHost(third);
+    fixture.deleteKey(first, KEY, 100);
+    cluster.getNetwork().heal();
+
+    putSequence(third, 50, 0);
     fixture.runSeconds(30);
 
     assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);

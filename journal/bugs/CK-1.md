@@ -1,0 +1,23 @@
+# CK-1: Nineteen simulation seeds failed on 0.2.0, and most were never traced
+
+Status: partly fixed
+
+**Found by** the simulation. A seed is exact only for 57e8b57, so these were replayed there, with each write's requests and replies printed.
+
+| Seeds | Failure | Cause | State |
+|---|---|---|---|
+| 8080058, 8113596, 8126980, 7050754, 2816633 | A write fails with two healthy nodes | A forward step of the wall clock counts as a suspension. The coordinator refused its own copy until it heard from a peer, and never sent it again. | Fixed: it resends that copy. |
+| 8060617, 8105486 | Nothing replaces a refused write | One replica had accepted a restarted sequence. Another, whose watermark was a step behind, refused it, and that ended the write as `UNAVAILABLE`. | Fixed: it gets the write again as a spare copy, and the answer is `HINTED`. |
+| 7029681 | The same | The coordinator's own watermark was behind, and no other node answered. `UNAVAILABLE` was right, but its message quoted that refusal, which the oracle judges. | Unchanged |
+| 1900012 | The same | A delete was remembered until the bound of a direct retry that had got `SUPERSEDED`. The trace does not show which node stored that retry; a fallback is likely. | See [VE-5](VE-5.md), and [VE-8](VE-8.md) for a replica. |
+| 2820744 | An acknowledged write is missing | | See [VE-2](VE-2.md). |
+| 7058683, 7074848 | A superseded context may apply | | See [VE-1](VE-1.md). |
+| 8115635 | An expired value is visible | | Not traced here; VE-12 |
+| 7068640 | A node does not catch up in 60 s | | Not traced here |
+| 6035286, 7062526, 7077941, 2813522, 2818560 | A false `DATA_LOSS` | | Not traced here; ME-15 |
+
+The first fix for the lagging watermark only went on to the fallbacks. Two of the default seeds then failed; the traced one had no fallback.
+
+**Tests.** `WriteQuorumTest.coordinatorStoresItsOwnCopyAfterAStepOfItsWallClock` and `RefusedWriteTest.replicaWithLaggingWatermarkDoesNotBlockARestartThatAnotherHasAccepted` failed without their fixes.
+
+**Cost.** None.

@@ -1,0 +1,24 @@
+# VE-5: Refused writes entered through a fallback's spare copy
+
+Status: fixed
+
+**Found by** the independent history, versions and guards testers (models). With one replica down, writes that got `SIBLINGS` grew a key by 64 values in each outage until its
+replicas crashed. A write that got `SUPERSEDED` left a permanent marker that refused later writes.
+
+**Cause.** The spare copy was sent together with the replicas' copies. A fallback lacks the key's state, so it stored the write, and handoff merges without checks.
+
+**Fix.** A spare copy is sent only after a replica has stored the write. The same mistake was in three senders: `WriteOperation`, the primary of a direct write, and the Java client.
+A hedge to a fallback had the same effect whenever two refusals took over 8 ms. While two usable replicas have both not answered, it now waits as long as it does with three.
+
+Retracting the hint was rejected: it has already replaced other hints, and two fallbacks may have acknowledged it.
+
+**Limits.** A write still goes to fallbacks if the replicas are silent for 100 ms, since it must then be stored somewhere. If they refuse it afterwards, it can appear after `SIBLINGS`, as
+documented. So can a copy on a replica that is behind. The Java client of 0.2.0 still sends its own spare copy at once.
+
+**Tests.** `RefusedWriteTest.siblingThatBothRunningReplicasRefuseDoesNotAppear`, `supersededWriteDoesNotSupersedeLaterWrites` and `DirectRequestTest.supersededWriteReachesNoFallback`
+failed without the fix. `hintedSiblingArrivesAlthoughThePausedReplicasRefuseIt` guards the other direction.
+`refused_siblings_cause_crash_loop.py`, `refused_siblings_appear_with_one_node_down.py` and `refused_write_supersedes_later_writes.py` pass.
+The first script's `--direct` case contains no refusal. It still failed after this fix, and needs [ST-8](ST-8.md).
+
+**Cost.** The third copy is durable one sync later. With one replica out and a second one slow, `HINTED` takes two syncs in a row.
+If both remaining replicas pause, it takes 100 to 200 ms instead of about 10.
