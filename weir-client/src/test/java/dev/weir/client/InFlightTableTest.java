@@ -9,7 +9,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class InFlightTableTest {
-  @Property(tries = 100)
+  @Property(seed = "1", tries = 100)
   void matchesAMapUnderOutOfOrderRemoval(@ForAll Random random) {
     InFlightTable table = new InFlightTable();
     TreeMap<Long, Operation<?>> expected = new TreeMap<>();

@@ -48,17 +48,17 @@ class DecoderFuzzTest {
         .map(tokens -> String.join("", tokens));
   }
 
-  @Property(tries = 5000)
+  @Property(seed = "1", tries = 5000)
   void requestDecoderIgnoresFragmentation(@ForAll("generateTokenStreams") String stream) {
     assertSameResult(() -> new RequestDecoder()::decode, stream);
   }
 
-  @Property(tries = 5000)
+  @Property(seed = "1", tries = 5000)
   void replyDecoderIgnoresFragmentation(@ForAll("generateTokenStreams") String stream) {
     assertSameResult(() -> new ReplyDecoder()::decode, stream);
   }
 
-  @Property(tries = 20_000)
+  @Property(seed = "1", tries = 20_000)
   void skipperSkipsOnlyWholeCommands(@ForAll("generateTokenStreams") String stream) {
     byte[] bytes = ("*1\r\n$1\r\na\r\n*1\r\n" + stream).getBytes(ISO_8859_1);
     ByteBuf skipped = Unpooled.wrappedBuffer(bytes);

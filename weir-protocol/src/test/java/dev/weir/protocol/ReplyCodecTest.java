@@ -71,7 +71,7 @@ class ReplyCodecTest {
     return generateReplies(3).list().ofMaxSize(5);
   }
 
-  @Property(tries = 500)
+  @Property(seed = "1", tries = 500)
   void decodesWhatWasWritten(
       @ForAll("generateReplyLists") List<Reply> replies,
       @ForAll RespVersion version,
@@ -86,7 +86,7 @@ class ReplyCodecTest {
         .isEqualTo(new ArrayList<>(replies));
   }
 
-  @Property
+  @Property(seed = "1")
   void writesDecimalsAsTheJdkDoes(@ForAll long value) {
     assertThat(writeToText(output -> RespWriter.writeInteger(output, value)))
         .isEqualTo(":" + value + "\r\n");

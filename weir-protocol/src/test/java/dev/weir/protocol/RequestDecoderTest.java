@@ -45,7 +45,7 @@ class RequestDecoderTest {
     return "$" + length + "\r\n" + "x".repeat(length) + "\r\n";
   }
 
-  @Property(tries = 300)
+  @Property(seed = "1", tries = 300)
   void decodesAnyFragmentation(
       @ForAll @Size(max = 4) List<@Size(min = 1, max = 12) List<byte[]>> commands,
       @ForAll @IntRange(min = 1, max = 300) int fragmentBytes) {

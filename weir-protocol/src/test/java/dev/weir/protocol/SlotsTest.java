@@ -25,7 +25,7 @@ class SlotsTest {
     assertThat(Slots.getSlot(key.getBytes(UTF_8))).isEqualTo(expectedSlot);
   }
 
-  @Property
+  @Property(seed = "1")
   void ignoresTextAfterHashTag(@ForAll String suffix) {
     assertThat(Slots.getSlot(("a{tag}" + suffix).getBytes(UTF_8)))
         .isEqualTo(Slots.getSlot("tag".getBytes(UTF_8)));

@@ -164,7 +164,7 @@ public final class DemoCommand implements Callable<Integer> {
     } else {
       printText(result);
     }
-    return result.isPassed() ? 0 : 1;
+    return result.getExitStatus();
   }
 
   private BenchConfig createBenchConfig(int writeRate) {

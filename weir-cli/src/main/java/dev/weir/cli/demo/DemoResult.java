@@ -37,6 +37,7 @@ record DemoResult(
     List<WriteProbe.Result> isolatedWrites,
     Map<String, Long> peakRssBytes,
     List<String> exitedNodes) {
+  private static final int HOST_LIMITED_EXIT_STATUS = 3;
   private static final long MAX_ERROR_MS = 2_000;
   private static final long MAX_REPAIR_STALL_MS = 10_000;
 
@@ -55,11 +56,16 @@ record DemoResult(
   }
 
   boolean isPassed() {
-    return exitedNodes.isEmpty()
-        && listVerdicts().stream()
-            .allMatch(
-                verdict ->
-                    verdict.status() == Status.PASS || verdict.status() == Status.HOST_LIMITED);
+    return getExitStatus() == 0;
+  }
+
+  int getExitStatus() {
+    List<Status> misses =
+        listVerdicts().stream().map(Verdict::status).filter(status -> status != Status.PASS).toList();
+    if (!exitedNodes.isEmpty() || misses.stream().anyMatch(status -> status != Status.HOST_LIMITED)) {
+      return 1;
+    }
+    return misses.isEmpty() ? 0 : HOST_LIMITED_EXIT_STATUS;
   }
 
   String describeFault() {

@@ -89,7 +89,8 @@ class DemoResultTest {
             createPhase("healthy", 1000, 5, baselineP99Ms),
             createPhase("fault", faultRate, faultP50Ms, faultP99Ms));
     assertThat(createResult().listVerdicts().get(3).status()).isEqualTo(expected);
-    assertThat(createResult().isPassed()).isEqualTo(expected == Status.HOST_LIMITED);
+    assertThat(createResult().isPassed()).isFalse();
+    assertThat(createResult().getExitStatus()).isEqualTo(expected == Status.HOST_LIMITED ? 3 : 1);
   }
 
   @ParameterizedTest

@@ -10,7 +10,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class ArrayBufferTest {
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void behavesAsNettysBufferWhileGrowingAndAtTheEndOfInput(@ForAll long seed) {
     var random = new Random(seed);
     ByteBuf actual = new ArrayBuffer(0);

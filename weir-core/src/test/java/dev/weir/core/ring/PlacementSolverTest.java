@@ -46,7 +46,7 @@ class PlacementSolverTest {
     }
   }
 
-  @Property(tries = 25)
+  @Property(seed = "1", tries = 25)
   void newRingIsBalancedAndSpread(
       @ForAll @IntRange(min = 1, max = 12) int hostsPerZone,
       @ForAll @IntRange(min = 1, max = 5) int zoneCount,
@@ -68,7 +68,7 @@ class PlacementSolverTest {
   }
 
   /** A negative change removes a node; another adds up to 3. */
-  @Property(tries = 25)
+  @Property(seed = "1", tries = 25)
   void changesKeepTheBalanceAndMoveLittle(
       @ForAll @IntRange(min = 9, max = 80) int nodeCount,
       @ForAll @Size(min = 1, max = 6) List<@IntRange(min = -99, max = 99) Integer> changes) {

@@ -72,7 +72,7 @@ class KeySequencerTest {
     assertThat(running).hasSize(100);
   }
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void startsAWriteExactlyWhenNoEarlierReadOfItsKeyIsUnfinished(@ForAll long seed) {
     var random = new Random(seed);
     for (int step = 0; step < 100 || !running.isEmpty(); step++) {

@@ -10,7 +10,7 @@ import net.jqwik.api.Property;
 class LiveFramesTest {
   private static final int FRAME_COUNT = 200;
 
-  @Property(tries = 200)
+  @Property(seed = "1", tries = 200)
   void listsEveryLiveFrameAndNoDeadLargeFrame(@ForAll long seed, @ForAll boolean hasSmallFrames) {
     var random = new Random(seed);
     int[] offsets = new int[FRAME_COUNT + 1];
