@@ -85,9 +85,7 @@ class UnavailableKeyTest {
       List<Batch> batches = new ArrayList<>();
       for (Mode mode : Mode.values()) {
         for (int leadingCount :
-            List.of(
-                16,
-                17 + random.nextInt(300), 1_100 + random.nextInt(500))) {
+            List.of(16, 17 + random.nextInt(300), 1_100 + random.nextInt(500))) {
           List<String> keys = new ArrayList<>(Collections.nCopies(leadingCount, "key0"));
           random.ints(50, 0, allKeys.size()).mapToObj(allKeys::get).forEach(keys::add);
           var batch = new Batch(cluster.connect(0), mode, keys);

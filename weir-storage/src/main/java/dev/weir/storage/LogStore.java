@@ -130,7 +130,7 @@ public final class LogStore implements Store, AutoCloseable {
             dataLoss,
             cleaner,
             collector,
-            new Scrubber(resources, recovery, scanner, reader, checkpointer, diskSpace));
+            new Scrubber(resources, recovery, scanner, reader, checkpointer, diskSpace, log));
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.SegmentTable.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -17,7 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,9 +30,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds corrupt values that nobody reads, which the hash tree would otherwise vouch for forever. It
- * verifies closed segments slowly, in rotation. A corrupt frame does not name its key reliably, so
- * damage starts a sweep of the index that reads every value in the damaged segments, drops the
- * corrupt ones and moves the others, which frees the segments. Event loop only; one step at a time.
+ * verifies the checkpointed part of each segment slowly, in rotation. A corrupt frame does not name
+ * its key reliably, so damage starts a sweep of the index that reads every value in the damaged
+ * segments, drops the corrupt ones and moves the others, which frees the segments. Event loop only;
+ * one step at a time.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -53,12 +55,17 @@ final class Scrubber {
   private final ValueReader reader;
   private final Checkpointer checkpointer;
   private final DiskSpace diskSpace;
+  private final CommitLog log;
   private final DataLossTracker dataLoss;
   private final SegmentScan scan;
 
   private IntSet sweepSegmentIds = IntSet.of();
   private IntList sweepPartitions = IntList.of();
   private ScrubPosition position;
+
+  /** The checkpointed length of the segment that is being verified, which may still be open. */
+  private long durableBytes;
+
   private @Nullable Key lastSweptKey;
   private long nextScrubNanos = System.nanoTime();
 
@@ -68,7 +75,9 @@ final class Scrubber {
       KeyScanner scanner,
       ValueReader reader,
       Checkpointer checkpointer,
-      DiskSpace diskSpace) {
+      DiskSpace diskSpace,
+      CommitLog log) {
+    this.log = log;
     this.diskSpace = diskSpace;
     this.resources = resources;
     this.index = recovery.index;
@@ -88,6 +97,9 @@ final class Scrubber {
       if (sweepSegmentIds.isEmpty() || index.summaries.isEmpty()) {
         return CompletableFuture.completedFuture(0L);
       }
+      LOG.error("checking the values of damaged segments: segmentIds={}", sweepSegmentIds);
+      log.closeSegments(sweepSegmentIds::contains);
+      index.valueLog.closeSegments(sweepSegmentIds::contains);
       sweepPartitions = new IntArrayList(index.listPartitionIndexes());
     }
     if (diskSpace.hasCopyBacklog()) {
@@ -205,11 +217,11 @@ final class Scrubber {
                     resources.translateFailure(failure).getMessage());
                 return finishSegment(segmentId).thenApply(unused -> sliceBytes);
               }
-              if (!slice.isLast()) {
+              boolean isVerified = slice.verifiedBytes() >= durableBytes;
+              if (!isVerified && !slice.isLast()) {
                 return CompletableFuture.completedFuture(slice.byteCount());
               }
-              if (slice.verifiedBytes() < resources.segments.getFileBytes(segmentId)
-                  || resources.files.hasBadSector(segmentId)) {
+              if (!isVerified || resources.files.hasBadSector(segmentId)) {
                 dataLoss.damagedSegmentIds.add(segmentId);
               }
               return finishSegment(segmentId).thenApply(unused -> slice.byteCount());
@@ -234,21 +246,18 @@ final class Scrubber {
 
   /** Returns the pass's next segment, or else begins a new pass and returns 0. */
   private int selectNextSegment() {
-    var manifest = checkpointer.getDurableManifest();
-    IntSet durableIds = IntOpenHashSet.toSet(manifest.segments().stream().mapToInt(Segment::id));
-    int[] segmentIds =
-        resources.segments.listReclaimable(manifest.replayStart()).stream()
-            .filter(segment -> segment.liveBytes() > 0)
-            .mapToInt(Segment::id)
-            .filter(durableIds::contains)
-            .sorted()
-            .toArray();
-    for (int segmentId : segmentIds) {
-      if (segmentId > position.finishedId() && segmentId <= position.endId()) {
-        return segmentId;
+    List<Segment> segments =
+        checkpointer.getDurableManifest().segments().stream()
+            .filter(segment -> resources.segments.getLiveBytes(segment.id()) > 0)
+            .sorted(Comparator.comparingInt(Segment::id))
+            .toList();
+    for (Segment segment : segments) {
+      if (segment.id() > position.finishedId() && segment.id() <= position.endId()) {
+        durableBytes = segment.fileBytes();
+        return segment.id();
       }
     }
-    position = new ScrubPosition(0, Arrays.stream(segmentIds).max().orElse(0));
+    position = new ScrubPosition(0, segments.stream().mapToInt(Segment::id).max().orElse(0));
     return 0;
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one closed segment after another, in slices. One slice at a time. */
+/** Reads one segment after another, in slices. One slice at a time. */
 final class SegmentScan {
   /** A value frame that the index may refer to. */
   record StoredValue(PartitionKey owner, long address, byte[] value) {}

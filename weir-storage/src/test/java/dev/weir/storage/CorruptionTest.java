@@ -409,4 +409,20 @@ class CorruptionTest extends StoreTestBase {
 
     fixture.verifyKeys(0, 100, StoreTestBase::createFirstPut);
   }
+
+  @Test
+  void scrubFindsCorruptValueInOpenSegmentAndClosesIt() throws IOException {
+    writeSeparateCommits(5);
+    fixture.writeCheckpoint();
+    Path segment = findValue(1).file();
+    corruptValue(1);
+
+    StoreFixture.waitUntil(() -> runMaintenanceStep() >= 0 && fixture.getStatus().fault() != null);
+    fixture.runMaintenance();
+    fixture.writeKeys(5, 6, StoreTestBase::createFirstPut);
+    fixture.writeCheckpoint();
+
+    assertThat(segment).doesNotExist();
+    fixture.verifyKeys(2, 6, StoreTestBase::createFirstPut);
+  }
 }

@@ -61,8 +61,12 @@ record DemoResult(
 
   int getExitStatus() {
     List<Status> misses =
-        listVerdicts().stream().map(Verdict::status).filter(status -> status != Status.PASS).toList();
-    if (!exitedNodes.isEmpty() || misses.stream().anyMatch(status -> status != Status.HOST_LIMITED)) {
+        listVerdicts().stream()
+            .map(Verdict::status)
+            .filter(status -> status != Status.PASS)
+            .toList();
+    if (!exitedNodes.isEmpty()
+        || misses.stream().anyMatch(status -> status != Status.HOST_LIMITED)) {
       return 1;
     }
     return misses.isEmpty() ? 0 : HOST_LIMITED_EXIT_STATUS;

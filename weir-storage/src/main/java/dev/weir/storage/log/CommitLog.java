@@ -2,6 +2,7 @@ package dev.weir.storage.log;
 
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,13 @@ public final class CommitLog {
   public void closeSegmentEarly(long minBytes) {
     if (appender.getSegmentBytes() >= minBytes) {
       startSegment();
+    }
+  }
+
+  public void closeSegments(IntPredicate isSelectedId) {
+    if (isSelectedId.test(appender.getSegmentId())) {
+      flush();
+      closeSegmentEarly(1);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.version.Version;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Appends values to value segments, one open segment per power of two of the remaining lifetime, so
@@ -99,8 +100,16 @@ public final class ValueLog {
 
   /** Closes the segments whose first value has expired, so that a slow stream is freed too. */
   public void closeExpiringSegments(long nowMs) {
+    closeSelected(segment -> segment.firstExpiryMs() <= nowMs);
+  }
+
+  public void closeSegments(IntPredicate isSelectedId) {
+    closeSelected(segment -> isSelectedId.test(segment.appender().getSegmentId()));
+  }
+
+  private void closeSelected(Predicate<OpenSegment> isSelected) {
     for (int lifetimeClass : segmentsByLifetime.keySet().toIntArray()) {
-      if (segmentsByLifetime.get(lifetimeClass).firstExpiryMs() <= nowMs) {
+      if (isSelected.test(segmentsByLifetime.get(lifetimeClass))) {
         closeSegment(segmentsByLifetime.remove(lifetimeClass).appender());
       }
     }
