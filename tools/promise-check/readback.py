@@ -146,13 +146,13 @@ def read_copies(cluster, keys, command, parse_reply, is_final, deadline):
 
 
 def read_fleet(cluster, log, required, command, deadline):
-    """Returns the observations for `check_observations`. A wrong answer is never read again."""
+    """Returns the observations for `check_observations`. A wrong answer or a quorum read is never repeated."""
     # The oldest writes come first, because they are the most likely to have converged.
     key_ids = {log.format_key(key_id): key_id for key_id in sorted(required, key=required.get)}
 
     def is_final(key, result):
         _, sequence = result
-        return sequence == INVALID or sequence >= (ABSENT if command == READ_QUORUM else required[key_ids[key]])
+        return command == READ_QUORUM or sequence == INVALID or sequence >= required[key_ids[key]]
 
     def parse_reply(_key, _start, reply):
         if command == READ_SEQUENCE:
@@ -174,7 +174,7 @@ def read_shared_keys(cluster, writes, conditions, is_local, deadline):
 
     def is_final(key, read):
         if read.source == "FAILED":
-            return False
+            return not is_local
         kinds = {violation.kind for violation in histories[key].check_read(read)} if is_local else set()
         return not kinds or "invented value" in kinds
 
