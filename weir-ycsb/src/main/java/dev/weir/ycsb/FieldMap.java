@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -46,6 +47,10 @@ final class FieldMap {
   void setField(String name, byte[] bytes) {
     Field previous = fields.get(name);
     fields.put(name, new Field(previous == null ? 0 : previous.updateCount() + 1, bytes));
+  }
+
+  void retainFields(Set<String> names) {
+    fields.keySet().retainAll(names);
   }
 
   void forEachField(BiConsumer<String, byte[]> action) {

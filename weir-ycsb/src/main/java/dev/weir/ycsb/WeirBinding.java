@@ -84,12 +84,15 @@ public final class WeirBinding extends DB {
                 WriteOptions.ofContext(current.context())));
   }
 
-  /** A blind write. Its writer makes a repeated load replace the earlier one. */
+  /** Replaces the whole record. It reads first, because only a context covers earlier updates. */
   @Override
   public Status insert(String table, String key, Map<String, ByteIterator> values) {
     try {
-      WriteOptions options = WriteOptions.ofWriter("ycsb-insert", System.currentTimeMillis());
-      return writeFields(encodeKey(table, key), new FieldMap(), values, options);
+      ReadResult current = getClient().get(encodeKey(table, key)).join();
+      FieldMap fields = FieldMap.mergeSiblings(current.siblings());
+      fields.retainFields(values.keySet());
+      return writeFields(
+          encodeKey(table, key), fields, values, WriteOptions.ofContext(current.context()));
     } catch (CompletionException e) {
       return toStatus(e);
     }

@@ -56,9 +56,7 @@ class YcsbIT {
 
   @Test
   void updateChangesOneFieldAndDeleteRemovesRecord() throws DBException {
-    var binding = new WeirBinding();
-    binding.getProperties().setProperty("weir.seeds", "127.0.0.1:" + PORT);
-    binding.init();
+    WeirBinding binding = openBinding();
     try {
       binding.insert(
           "table",
@@ -94,5 +92,32 @@ class YcsbIT {
     String output = Files.readString(outputFile);
     assertThat(process.exitValue()).as(output).isZero();
     return output;
+  }
+
+  @Test
+  void insertReplacesAnUpdatedRecord() throws DBException {
+    WeirBinding binding = openBinding();
+    try {
+      binding.insert("table", "reloaded", createFields(Map.of("a", "old", "b", "old", "c", "old")));
+      binding.update("table", "reloaded", createFields(Map.of("a", "updated")));
+      binding.insert("table", "reloaded", createFields(Map.of("a", "new", "b", "new")));
+
+      Map<String, ByteIterator> fields = new HashMap<>();
+      assertThat(binding.read("table", "reloaded", null, fields)).isEqualTo(Status.OK);
+      assertThat(StringByteIterator.getStringMap(fields)).isEqualTo(Map.of("a", "new", "b", "new"));
+    } finally {
+      binding.cleanup();
+    }
+  }
+
+  private static WeirBinding openBinding() throws DBException {
+    WeirBinding binding = new WeirBinding();
+    binding.getProperties().setProperty("weir.seeds", "127.0.0.1:" + PORT);
+    binding.init();
+    return binding;
+  }
+
+  private static Map<String, ByteIterator> createFields(Map<String, String> values) {
+    return StringByteIterator.getByteIteratorMap(values);
   }
 }
