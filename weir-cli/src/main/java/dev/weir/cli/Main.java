@@ -72,16 +72,33 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     commandLine
         .getCommandSpec()
-        .version("weir " + Main.class.getPackage().getImplementationVersion());
+        .version("weir " + Main.class.getPackage().getImplementationVersion())
+        .preprocessor(
+            (unparsed, command, argument, state) -> {
+              unparsed.forEach(text -> requireValidEncoding(commandLine, text));
+              return false;
+            });
     selectCommands(arguments).forEach(commandLine::addSubcommand);
     addHelpOptions(commandLine);
     return commandLine
         .registerConverter(NodeAddress.class, Main::parseAddress)
         // A key or value may start with '@'.
         .setExpandAtFiles(false)
+        // Otherwise the value "-hold" is the option -h, and the command exits with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(Main::handleBadArguments)
         .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  /** The JVM decodes every invalid byte as U+FFFD, which would make distinct keys equal. */
+  private static void requireValidEncoding(CommandLine commandLine, String argument) {
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw new ParameterException(
+          commandLine,
+          "argument '%s' is not valid UTF-8, or contains U+FFFD; use --file for such a value, and HTTP or RESP for such a key"
+              .formatted(argument));
+    }
   }
 
   /** Only the named command, if there is one: building every command's model slows the start. */
