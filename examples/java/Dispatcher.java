@@ -10,6 +10,7 @@ import dev.weir.client.WriteOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ public final class Dispatcher {
     RangeQuery query =
         RangeQuery.ofTag(Integer.toString(vehicleId))
             .prefix(createKey(vehicleId, "report:"))
-            .from(createKey(vehicleId, "report:%013d".formatted(startMs)))
+            .from(createKey(vehicleId, String.format(Locale.ROOT, "report:%013d", startMs)))
             .descending();
     while (query != null) {
       RangePage page = client.getRange(query).join();
@@ -82,7 +83,8 @@ public final class Dispatcher {
     ReadResult read = client.get(key).join();
     // Dispatchers that wrote at the same time left one sibling each. Their union loses no job.
     Set<String> jobs = new TreeSet<>(Set.of(job));
-    read.siblings().forEach(sibling -> getText(sibling).lines().forEach(jobs::add));
+    read.siblings().forEach(sibling -> jobs.addAll(List.of(getText(sibling).split("\n"))));
+    jobs.remove("");
     // The context replaces only the siblings read above. A concurrent write stays as a new one.
     byte[] value = String.join("\n", jobs).getBytes(UTF_8);
     client.put(key, value, WriteOptions.ofContext(read.context())).join();

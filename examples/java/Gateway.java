@@ -6,6 +6,7 @@ import dev.weir.client.WriteOptions;
 import dev.weir.protocol.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -75,7 +76,7 @@ public final class Gateway {
       WeirClient client, int vehicleId, long reportTimeMs, String report) {
     // One key per report. The hash tag keeps a vehicle's keys together, and the fixed width sorts
     // them by time, so a range read finds both the history and the latest report.
-    String key = "vehicle:{%d}:report:%013d".formatted(vehicleId, reportTimeMs);
+    String key = String.format(Locale.ROOT, "vehicle:{%d}:report:%013d", vehicleId, reportTimeMs);
     // With a writer and a sequence, a retry changes nothing.
     WriteOptions options = WriteOptions.ofWriter("vehicle-" + vehicleId, reportTimeMs);
     return putWithRetries(client, key, report, options.withTtl(REPORT_TTL), 1);

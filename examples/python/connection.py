@@ -7,6 +7,30 @@ import sys
 import redis
 
 
+class ClusterClient(redis.RedisCluster):
+    """Sends a KV.PUT without a writer once.
+
+    RedisCluster repeats a command after a timeout, and each such attempt is a new write, which can
+    take effect after a later delete. Version 4.3 has no option that turns those retries off.
+    """
+
+    def execute_command(self, *arguments, **options):
+        if arguments[0] != "KV.PUT" or "WRITER" in arguments[3::2]:
+            return super().execute_command(*arguments, **options)
+        try:
+            return self.execute_once(*arguments, **options)
+        except redis.exceptions.MovedError:  # The node stored nothing.
+            self.nodes_manager.initialize()
+            return self.execute_once(*arguments, **options)
+        except (redis.ConnectionError, redis.TimeoutError):
+            self.nodes_manager.initialize()  # Routes later commands by the current slot table.
+            raise
+
+    def execute_once(self, *arguments, **options):
+        node = self.get_node_from_key(arguments[1])
+        return self.get_redis_connection(node).execute_command(*arguments, **options)
+
+
 @contextlib.contextmanager
 def open_client(address):
     """Yields a client of the node at `address`. A failure ends the program with its cause."""
@@ -18,6 +42,6 @@ def open_client(address):
     try:
         # A plain client names the cause of a failed connection, and the cluster client does not.
         redis.Redis.from_url(url, **options).ping()
-        yield redis.RedisCluster.from_url(url, decode_responses=True, **options)
+        yield ClusterClient.from_url(url, decode_responses=True, **options)
     except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         sys.exit(f"{address}: {error}")

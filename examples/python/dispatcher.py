@@ -13,8 +13,8 @@ HISTORY_LENGTH_MS = 20 * 60_000
 
 def print_statuses(client, vehicle_count):
     keys = [f"vehicle:{{{vehicle_id}}}:status" for vehicle_id in range(vehicle_count)]
-    # Any node answers KV.MGET for keys of any slots.
-    replies = client.execute_command("KV.MGET", *keys, target_nodes=client.get_random_node())
+    # KV.MGET goes to the node of its first key, which answers for keys of any slots.
+    replies = client.execute_command("KV.MGET", *keys)
     for vehicle_id, reply in enumerate(replies):
         if isinstance(reply, redis.ResponseError):
             status = f"unknown ({reply})"
@@ -45,7 +45,7 @@ def add_job(client, vehicle_id, job):
     key = f"vehicle:{{{vehicle_id}}}:jobs"
     context, siblings, _ = client.execute_command("KV.GET", key)
     # Dispatchers that wrote at the same time left one sibling each. Their union loses no job.
-    jobs = sorted({job}.union(*(value.splitlines() for value, *_ in siblings)))
+    jobs = sorted({job}.union(*(value.split("\n") for value, *_ in siblings)) - {""})
     # The context replaces only the siblings read above. A concurrent write stays as a new one.
     client.execute_command("KV.PUT", key, "\n".join(jobs), "CONTEXT", context)
     return jobs

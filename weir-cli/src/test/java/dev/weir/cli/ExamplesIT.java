@@ -112,6 +112,32 @@ class ExamplesIT {
         .doesNotContain("Traceback", "\tat ");
   }
 
+  /** The program loses the first reply to a put, as it would to a paused node. */
+  @Test
+  void pythonClientSendsPutWithoutWriterOnce() throws IOException {
+    Files.writeString(
+        directory.resolve("examples/python/lose_reply.py"),
+        """
+        import sys
+        import redis
+        from connection import open_client
+
+        parse_response = redis.Redis.parse_response
+
+        def lose_first_reply(*arguments, **options):
+            redis.Redis.parse_response = parse_response
+            parse_response(*arguments, **options)
+            raise redis.TimeoutError("the reply was lost")
+
+        with open_client(sys.argv[1]) as client:
+            redis.Redis.parse_response = lose_first_reply
+            client.execute_command("KV.PUT", "sent-once", "value")
+        """);
+
+    assertThat(runScript(1, getCommand("python", "lose_reply") + address)).contains("was lost");
+    assertThat(client.get("sent-once".getBytes(UTF_8)).join().siblings()).hasSize(1);
+  }
+
   /** An empty local repository keeps an installed client out; this build's serves the rest. */
   @Test
   void compileInMavenWithTheClientOfTheRelease() throws IOException {
@@ -136,11 +162,12 @@ class ExamplesIT {
     assertThat(directory.resolve("examples/java/target/classes/Gateway.class")).exists();
   }
 
+  /** The locale ar_EG has digits other than ASCII, which must not reach a key. */
   private static String getCommand(String language, String name) {
     return language.equals("python")
         ? "%s examples/python/%s.py "
             .formatted(StockClient.findPython(), name.toLowerCase(Locale.ROOT))
-        : "'%s/bin/java' -XX:TieredStopAtLevel=1 -cp $(cat lib/jars.txt) examples/java/%s.java "
+        : "'%s/bin/java' -XX:TieredStopAtLevel=1 -Duser.language=ar -Duser.country=EG -cp $(cat lib/jars.txt) examples/java/%s.java "
             .formatted(System.getProperty("java.home"), name);
   }
 

@@ -287,9 +287,10 @@ class RespCommandsTest extends SharedCluster {
 
   @Test
   void describesKeyPositionsAndTheProcess() throws IOException {
-    List<?> commands = client.callForList("COMMAND", "INFO", "kv.put", "kv.mget");
+    List<?> commands = client.callForList("COMMAND", "INFO", "kv.put", "kv.localseq", "kv.mget");
     assertThat(asList(commands.get(0)).subList(3, 6)).isEqualTo(List.of(1L, 1L, 1L));
     assertThat(asList(commands.get(1)).subList(3, 6)).isEqualTo(List.of(0L, 0L, 0L));
+    assertThat(asList(commands.get(2)).subList(3, 6)).isEqualTo(List.of(1L, 1L, 1L));
     assertThat(client.callForText("INFO"))
         .contains("weir_node_name:n0\r\n", "weir_partition_count:8\r\n", "used_memory_rss:")
         .containsPattern("used_cpu_user:\\d+\\.\\d+");

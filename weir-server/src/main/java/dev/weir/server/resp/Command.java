@@ -14,7 +14,7 @@ enum Command {
   KV_PUT(Kind.WRITE, 2, 12),
   DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
-  KV_MGET(Kind.KEYLESS_READ, 1, Integer.MAX_VALUE),
+  KV_MGET(Kind.READ, 1, Integer.MAX_VALUE),
   KV_DEL(Kind.WRITE, 1, 9),
   GET(Kind.READ, 1, 1),
   KV_RANGE(Kind.READ, 1, 13),
@@ -43,8 +43,9 @@ enum Command {
 
   enum Kind {
     WRITE,
+    /** Reports only its first key, so that cluster clients accept keys of several slots. */
     READ,
-    /** Reports no key positions, so that cluster clients accept keys of several slots. */
+    /** Reports no key positions, because the caller chooses the node. */
     KEYLESS_READ,
     /** Changes the connection's state, so it waits for the replies to all earlier commands. */
     BARRIER,
