@@ -1,16 +1,16 @@
 # CL-16: Small protocol errors
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The independent clients tester (a model). The guards tester found some too.
 
 **How it showed.** HTTP stored a body while it ignored `If-Match`, `Content-Range` or gzip. An absolute target, and a key with the raw byte 0x85, got 404. A half-closed connection got no reply, and a huge `Content-Length` no prompt 413.
-The RESP port ran an HTTP request line, and an inline command of 8,000 bytes before authentication. A bare `SET` threw. Only the first address of a seed's name is used.
+The RESP port ran an HTTP request line, and an inline command of 8,000 bytes before authentication. A bare `SET` threw. Only the first address of a seed's name was used.
 
 **Cause.** Each was a missing check.
 
-**Fix.** Conditions and encodings are refused with 400. The other HTTP cases work, a refused body of over 256 MiB is not read, and RESP closes on an HTTP request line. The addresses of a seed are still open.
+**Fix.** Conditions and encodings are refused with 400. The other HTTP cases work, a refused body of over 256 MiB is not read, and RESP closes on an HTTP request line. Nodes and the Java client use every address of a seed's name.
 
-**Tests.** The new cases of `HttpApiTest` and `RespCommandsTest` failed before the fix.
+**Tests.** The new cases of `HttpApiTest` and `RespCommandsTest` failed before the fix. `PeerNetworkTest.dialsEveryAddressOfASeed` and `TopologyRefresherTest.asksEveryAddressOfASeed` fail if only the first address is used.
 
 **Cost.** A program that sent `Content-Encoding: gzip` to store compressed bytes must leave that header out.

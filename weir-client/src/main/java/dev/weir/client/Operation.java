@@ -1,7 +1,6 @@
 package dev.weir.client;
 
 import io.netty.buffer.ByteBuf;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,7 @@ final class Operation<T> implements OutboundRequest {
   final int weightBytes;
 
   /** With {@link #NO_SLOT}, the only nodes to try, in order. */
-  final List<InetSocketAddress> targets;
+  final List<Endpoint> targets;
 
   final long startNanos = System.nanoTime();
 
@@ -52,7 +51,7 @@ final class Operation<T> implements OutboundRequest {
   @Nullable Node firstNode;
   private @Nullable List<Node> laterNodes;
 
-  Operation(Command<T> command, int slot, List<InetSocketAddress> targets) {
+  Operation(Command<T> command, int slot, List<Endpoint> targets) {
     this.command = command;
     this.slot = slot;
     weightBytes = command.getSizeBytes() + OVERHEAD_BYTES;

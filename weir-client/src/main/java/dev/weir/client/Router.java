@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the node for each attempt. Event loop only. */
 final class Router {
   private final Function<InetSocketAddress, Node> nodeFactory;
-  private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+  private final Map<Endpoint, Node> nodesByAddress = new HashMap<>();
 
   /** The values of {@code nodesByAddress}; appending is safe during an iteration by index. */
   private final List<Node> nodes = new ArrayList<>();
@@ -42,7 +42,7 @@ final class Router {
       members = findNodes(newTopology.getNodes());
       nodes.forEach(node -> node.peers.clear());
       for (int slot = 0; slot < Slots.SLOT_COUNT; slot++) {
-        List<InetSocketAddress> replicas = newTopology.getReplicas(slot);
+        List<Endpoint> replicas = newTopology.getReplicas(slot);
         boolean sameRange = slot > 0 && replicas.equals(newTopology.getReplicas(slot - 1));
         replicasBySlot[slot] = sameRange ? replicasBySlot[slot - 1] : linkReplicas(replicas);
       }
@@ -129,13 +129,13 @@ final class Router {
         : node.health.getState().isBetterThan(other.health.getState());
   }
 
-  private Node[] findNodes(List<InetSocketAddress> addresses) {
+  private Node[] findNodes(List<Endpoint> addresses) {
     return addresses.stream()
         .map(address -> nodesByAddress.computeIfAbsent(address, this::addNode))
         .toArray(Node[]::new);
   }
 
-  private Node[] linkReplicas(List<InetSocketAddress> addresses) {
+  private Node[] linkReplicas(List<Endpoint> addresses) {
     Node[] replicas = findNodes(addresses);
     for (Node node : replicas) {
       Stream.of(replicas).filter(peer -> !node.peers.contains(peer)).forEach(node.peers::add);
@@ -143,8 +143,8 @@ final class Router {
     return replicas;
   }
 
-  private Node addNode(InetSocketAddress address) {
-    Node node = nodeFactory.apply(address);
+  private Node addNode(Endpoint endpoint) {
+    Node node = nodeFactory.apply(endpoint.address());
     nodes.add(node);
     return node;
   }

@@ -1,8 +1,6 @@
 package dev.weir.client;
 
-import dev.weir.protocol.Reply;
 import dev.weir.protocol.SlotTable;
-import dev.weir.protocol.SlotTable.Range;
 import dev.weir.protocol.Slots;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -11,16 +9,19 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** An immutable snapshot of {@code CLUSTER SLOTTABLE}, with resolved addresses. */
 final class Topology {
+  private record Range(int firstSlot, int lastSlot, List<Endpoint> replicas) {}
+
   private final List<Range> ranges;
-  private final List<InetSocketAddress> nodes;
-  private final List<List<InetSocketAddress>> replicasBySlot;
+  private final List<Endpoint> nodes;
+  private final List<List<Endpoint>> replicasBySlot;
   private final int[] firstNodeIndexBySlot = new int[Slots.SLOT_COUNT];
 
   /** Slots outside {@code ranges} go to {@code seeds}, since any node accepts any key. */
-  private Topology(List<Range> ranges, List<InetSocketAddress> seeds) {
+  private Topology(List<Range> ranges, List<Endpoint> seeds) {
     this.ranges = ranges;
     replicasBySlot = new ArrayList<>(Collections.nCopies(Slots.SLOT_COUNT, seeds));
     for (Range range : ranges) {
@@ -29,25 +30,22 @@ final class Topology {
     }
     nodes = replicasBySlot.stream().flatMap(List::stream).distinct().toList();
     // Only first replicas are numbered, so that consecutive numbers spread over the event loops.
-    Map<InetSocketAddress, Integer> indexes = new HashMap<>();
+    Map<Endpoint, Integer> indexes = new HashMap<>();
     Arrays.setAll(
         firstNodeIndexBySlot,
         slot -> indexes.computeIfAbsent(getReplicas(slot).get(0), unused -> indexes.size()));
   }
 
-  static Topology createFromSeeds(List<InetSocketAddress> seeds) {
+  static Topology createFromSeeds(List<Endpoint> seeds) {
     return new Topology(List.of(), seeds);
   }
 
-  /** Returns the topology in {@code reply}, or this one if it is equal. Blocks on name lookups. */
-  Topology applyReply(Reply reply, List<InetSocketAddress> seeds) {
-    Map<InetSocketAddress, InetSocketAddress> resolved = new HashMap<>();
+  /** Returns the topology in {@code table}, or this one if it is equal. */
+  Topology applyTable(
+      SlotTable table, Function<InetSocketAddress, Endpoint> resolver, List<Endpoint> seeds) {
     List<Range> newRanges = new ArrayList<>();
-    for (Range range : SlotTable.decode(Replies.getBytes(reply)).ranges()) {
-      List<InetSocketAddress> replicas =
-          range.replicas().stream()
-              .map(address -> resolved.computeIfAbsent(address, Topology::resolveAddress))
-              .toList();
+    for (SlotTable.Range range : table.ranges()) {
+      List<Endpoint> replicas = range.replicas().stream().map(resolver).toList();
       if (!replicas.isEmpty()) {
         newRanges.add(new Range(range.firstSlot(), range.lastSlot(), replicas));
       }
@@ -55,18 +53,19 @@ final class Topology {
     return newRanges.equals(ranges) ? this : new Topology(newRanges, seeds);
   }
 
-  /** Blocks on the name lookup. The result is unresolved if the lookup fails. */
-  static InetSocketAddress resolveAddress(InetSocketAddress address) {
-    return address.isUnresolved()
-        ? new InetSocketAddress(address.getHostString(), address.getPort())
-        : address;
+  /** Returns the node at the resolved {@code address}, under its advertised name if it has one. */
+  Endpoint findEndpoint(InetSocketAddress address) {
+    return nodes.stream()
+        .filter(node -> node.address().equals(address))
+        .findFirst()
+        .orElseGet(() -> new Endpoint(address));
   }
 
-  List<InetSocketAddress> getNodes() {
+  List<Endpoint> getNodes() {
     return nodes;
   }
 
-  List<InetSocketAddress> getReplicas(int slot) {
+  List<Endpoint> getReplicas(int slot) {
     return replicasBySlot.get(slot);
   }
 

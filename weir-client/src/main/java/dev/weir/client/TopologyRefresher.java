@@ -3,12 +3,17 @@ package dev.weir.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.HostResolver;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.SlotTable;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -19,12 +24,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the topology current, periodically and after a cool-down. Name lookups and parsing run on
- * its own thread, never on an event loop.
+ * Keeps the topology current, periodically and after a cool-down. Name lookups and parsing never
+ * run on an event loop.
  */
 final class TopologyRefresher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyRefresher.class);
@@ -37,6 +43,7 @@ final class TopologyRefresher implements AutoCloseable {
       QueryCommand.create(Function.identity(), "CLUSTER", "SLOTTABLE");
 
   private final List<InetSocketAddress> seeds;
+  private final HostResolver resolver;
   private final Function<Operation<Reply>, CompletableFuture<Reply>> submitter;
   private final Consumer<Topology> listener;
   private final ScheduledExecutorService executor =
@@ -47,9 +54,11 @@ final class TopologyRefresher implements AutoCloseable {
 
   TopologyRefresher(
       List<InetSocketAddress> seeds,
+      HostResolver.Lookup lookup,
       Function<Operation<Reply>, CompletableFuture<Reply>> submitter,
       Consumer<Topology> listener) {
     this.seeds = seeds;
+    resolver = new HostResolver(lookup);
     this.submitter = submitter;
     this.listener = listener;
     topology = Topology.createFromSeeds(resolveSeeds());
@@ -89,13 +98,18 @@ final class TopologyRefresher implements AutoCloseable {
   }
 
   private synchronized void loadTopology() {
-    List<InetSocketAddress> resolvedSeeds = resolveSeeds();
-    List<InetSocketAddress> targets = new ArrayList<>(topology.getNodes());
+    List<Endpoint> resolvedSeeds = resolveSeeds();
+    List<Endpoint> targets = new ArrayList<>(topology.getNodes());
     Collections.shuffle(targets);
     targets.addAll(resolvedSeeds);
     try {
       Reply reply = submitter.apply(new Operation<>(SLOT_TABLE, Operation.NO_SLOT, targets)).join();
-      topology = topology.applyReply(reply, resolvedSeeds);
+      SlotTable table = SlotTable.decode(Replies.getBytes(reply));
+      Map<InetSocketAddress, List<Endpoint>> endpoints =
+          resolveAddresses(table.ranges().stream().flatMap(range -> range.replicas().stream()));
+      topology =
+          topology.applyTable(
+              table, address -> requireNonNull(endpoints.get(address)).get(0), resolvedSeeds);
     } catch (CompletionException failure) {
       throw (WeirException) requireNonNull(failure.getCause());
     } catch (RuntimeException malformed) {
@@ -104,12 +118,39 @@ final class TopologyRefresher implements AutoCloseable {
     listener.accept(topology);
   }
 
-  private List<InetSocketAddress> resolveSeeds() {
-    return seeds.stream().map(Topology::resolveAddress).toList();
+  private List<Endpoint> resolveSeeds() {
+    return resolveAddresses(seeds.stream()).values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Runs the lookups in parallel, and waits for them. */
+  private Map<InetSocketAddress, List<Endpoint>> resolveAddresses(
+      Stream<InetSocketAddress> addresses) {
+    Map<InetSocketAddress, CompletableFuture<List<Endpoint>>> lookups = new LinkedHashMap<>();
+    addresses.forEachOrdered(address -> lookups.computeIfAbsent(address, this::resolveAddress));
+    Map<InetSocketAddress, List<Endpoint>> endpoints = new LinkedHashMap<>();
+    lookups.forEach((address, lookup) -> endpoints.put(address, lookup.join()));
+    return endpoints;
+  }
+
+  /** Returns one endpoint per IP address, or an unresolved one if the host is unknown. */
+  private CompletableFuture<List<Endpoint>> resolveAddress(InetSocketAddress address) {
+    List<Endpoint> unchanged = List.of(new Endpoint(address));
+    if (!address.isUnresolved()) {
+      return CompletableFuture.completedFuture(unchanged);
+    }
+    return resolver
+        .resolveHost(address.getHostString())
+        .thenApply(
+            found -> found.isEmpty() ? unchanged : createEndpoints(found, address.getPort()));
+  }
+
+  private static List<Endpoint> createEndpoints(List<InetAddress> addresses, int port) {
+    return addresses.stream().map(each -> new Endpoint(new InetSocketAddress(each, port))).toList();
   }
 
   @Override
   public void close() {
     executor.shutdownNow();
+    resolver.close();
   }
 }

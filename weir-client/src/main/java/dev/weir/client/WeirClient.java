@@ -8,6 +8,7 @@ import dev.weir.protocol.Slots;
 import dev.weir.protocol.WriteOutcome;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +61,12 @@ public final class WeirClient implements AutoCloseable {
     directRequests = config.directRequests();
     credentials = config.credentials();
     dispatchers = new Dispatcher[config.eventLoopThreadCount()];
-    refresher = new TopologyRefresher(config.seeds(), this::submitToTargets, this::installTopology);
+    refresher =
+        new TopologyRefresher(
+            config.seeds(),
+            InetAddress::getAllByName,
+            this::submitToTargets,
+            this::installTopology);
     eventLoops = Transport.createEventLoops(dispatchers.length);
     for (int index = 0; index < dispatchers.length; index++) {
       dispatchers[index] =
@@ -200,12 +206,14 @@ public final class WeirClient implements AutoCloseable {
 
   /** Returns the addresses of the replicas of {@code key} in the cached topology. */
   public List<InetSocketAddress> getReplicaAddresses(byte[] key) {
-    return refresher.getTopology().getReplicas(Slots.getSlot(key));
+    return refresher.getTopology().getReplicas(Slots.getSlot(key)).stream()
+        .map(Endpoint::address)
+        .toList();
   }
 
   /** Returns the address of every node in the cached topology. */
   public List<InetSocketAddress> getNodeAddresses() {
-    return refresher.getTopology().getNodes();
+    return refresher.getTopology().getNodes().stream().map(Endpoint::address).toList();
   }
 
   /** Returns the current counters. */
@@ -254,8 +262,10 @@ public final class WeirClient implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> submitToNode(InetSocketAddress node, Command<T> command) {
-    return submitToTargets(
-        new Operation<>(command, Operation.NO_SLOT, List.of(Topology.resolveAddress(node))));
+    InetSocketAddress resolved =
+        node.isUnresolved() ? new InetSocketAddress(node.getHostString(), node.getPort()) : node;
+    Endpoint target = refresher.getTopology().findEndpoint(resolved);
+    return submitToTargets(new Operation<>(command, Operation.NO_SLOT, List.of(target)));
   }
 
   private <T> CompletableFuture<T> submitToTargets(Operation<T> operation) {

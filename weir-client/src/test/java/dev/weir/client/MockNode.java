@@ -114,6 +114,7 @@ final class MockNode {
   }
 
   void restart() {
+    cluster.waitForPass(); // NIO releases a closed listener's port only at its next poll.
     listener = bootstrap.bind(address).syncUninterruptibly().channel();
   }
 

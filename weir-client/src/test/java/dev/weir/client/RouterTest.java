@@ -2,7 +2,6 @@ package dev.weir.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.protocol.Reply;
 import dev.weir.protocol.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,10 +22,10 @@ class RouterTest {
 
   @BeforeEach
   void silenceAllReplicas() {
-    List<InetSocketAddress> seeds =
-        List.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 4));
-    Reply slots = new Reply.BulkString(new SlotTable(List.of(createRange(1, 2, 3))).encode());
-    router.installTopology(Topology.createFromSeeds(seeds).applyReply(slots, seeds));
+    List<Endpoint> seeds =
+        List.of(new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 4)));
+    var table = new SlotTable(List.of(createRange(1, 2, 3)));
+    router.installTopology(Topology.createFromSeeds(seeds).applyTable(table, Endpoint::new, seeds));
     for (Node replica : router.getReplicas(0)) {
       replica.health.recordUnresponsive(0);
     }

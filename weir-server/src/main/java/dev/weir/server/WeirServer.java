@@ -9,6 +9,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.KeyLimits;
+import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
@@ -60,7 +61,6 @@ public final class WeirServer implements AutoCloseable {
   /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
   private static final long EXIT_TIMEOUT_SECONDS = 10;
 
-  private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int MAX_QUEUED_HANDSHAKE_COUNT = 4096;
 
   private final Deque<AutoCloseable> resources;
@@ -80,7 +80,7 @@ public final class WeirServer implements AutoCloseable {
     }
     Executor worker = startThreadPool(self.id() + "-worker", 1);
     Executor serializer = startThreadPool(self.id() + "-serializer", 1);
-    Executor resolver = startThreadPool(self.id() + "-resolver", RESOLVER_THREAD_COUNT);
+    HostResolver resolver = addResource(new HostResolver(InetAddress::getAllByName));
     resources.push(credentials.startReloading(self.id() + "-credentials"));
     Tls tls = credentials.createTls(startHandshakeThread(self.id() + "-tls-peer"));
     Tls clientTls = credentials.createTls(startHandshakeThread(self.id() + "-tls-client"));

@@ -3,6 +3,7 @@ package dev.weir.server.peer;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
@@ -12,25 +13,25 @@ import dev.weir.server.loop.SocketTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns an address or an accepted socket into an authenticated peer connection. Its futures
+ * Turns an address or an accepted socket into an authenticated peer connection. Its handshakes
  * complete on the event loop, in a later task and within {@code timeoutMs}.
- *
- * @param resolverExecutor runs DNS lookups, which block
  */
 record Connector(
     NettyEventLoop loop,
     Supplier<Secret> secret,
     Tls tls,
-    Executor resolverExecutor,
+    HostResolver resolver,
     long timeoutMs,
     Function<TrafficClass, Hello> helloFactory,
     Consumer<Hello> clusterValidator) {
@@ -42,11 +43,38 @@ record Connector(
 
   CompletableFuture<Handshake.Result> dial(
       HostPort address, TrafficClass trafficClass, Consumer<Hello> validator) {
+    return dialFirstAddress(address, resolver.resolveHost(address.host()), trafficClass, validator);
+  }
+
+  /** Starts one dial per IP address of {@code seed}, or one that fails if it has none. */
+  CompletableFuture<List<CompletableFuture<Handshake.Result>>> dialAllAddresses(
+      HostPort seed, Consumer<Hello> validator) {
+    return resolver
+        .resolveHost(seed.host())
+        .thenApplyAsync(
+            found ->
+                (found.isEmpty() ? Stream.of(found) : found.stream().map(List::of))
+                    .map(
+                        each ->
+                            dialFirstAddress(
+                                seed,
+                                CompletableFuture.completedFuture(each),
+                                TrafficClass.CONTROL,
+                                validator))
+                    .toList(),
+            loop);
+  }
+
+  private CompletableFuture<Handshake.Result> dialFirstAddress(
+      HostPort address,
+      CompletableFuture<List<InetAddress>> lookup,
+      TrafficClass trafficClass,
+      Consumer<Hello> validator) {
     CompletableFuture<Handshake.Result> result = createResult();
-    CompletableFuture.supplyAsync(address::resolvePeerAddress, resolverExecutor)
+    lookup
         .thenAcceptAsync(
-            resolved -> {
-              if (resolved.isUnresolved()) {
+            found -> {
+              if (found.isEmpty()) {
                 throw new OperationException("cannot resolve host " + address.host());
               }
               if (!result.isDone()) {
@@ -54,7 +82,8 @@ record Connector(
                 tls.addClientHandler(channel, address);
                 channel.pipeline().addLast(new ImmediateCloseHandler());
                 addHandshake(channel, trafficClass, validator, result);
-                connectChannel(channel, resolved, result);
+                connectChannel(
+                    channel, new InetSocketAddress(found.get(0), address.getPeerPort()), result);
               }
             },
             loop)

@@ -9,6 +9,7 @@ import dev.weir.core.net.VersionRange;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
@@ -28,8 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -99,7 +100,7 @@ public final class PeerNetwork implements Network {
       NettyEventLoop loop,
       Supplier<Secret> secret,
       Tls tls,
-      Executor resolverExecutor) {
+      HostResolver resolver) {
     this.self = self;
     this.secret = secret;
     this.loop = loop;
@@ -110,7 +111,7 @@ public final class PeerNetwork implements Network {
             loop,
             secret,
             tls,
-            resolverExecutor,
+            resolver,
             settings.get(TIMEOUT_MS),
             this::createHello,
             this::validateCluster);
@@ -208,32 +209,56 @@ public final class PeerNetwork implements Network {
         });
   }
 
-  /** Dials until the seed answers, and again after a disconnect while there is no cluster yet. */
+  /**
+   * Dials until an address of the seed answers, and again after a disconnect while there is no
+   * cluster yet.
+   */
   private void dialSeed(HostPort seed) {
-    Runnable retry = () -> loop.scheduleMillis(SEED_RETRY_MS, () -> dialSeed(seed));
     var isSelf = new AtomicBoolean();
     Consumer<Hello> validator =
         remote -> {
-          isSelf.set(remote.processId() == processId);
+          isSelf.compareAndSet(false, remote.processId() == processId);
           validateHello(remote);
         };
-    handleOutcome(
-        connector.dial(seed, TrafficClass.CONTROL, validator),
-        channel ->
-            channel
-                .closeFuture()
-                .addListener(
-                    closed -> {
-                      if (getMessenger().getClusterId() == 0) {
-                        retry.run();
-                      }
-                    }),
-        reason -> {
-          if (!isSelf.get()) {
-            log.warn("cannot connect to seed " + seed + ": " + reason);
-            retry.run();
+    connector
+        .dialAllAddresses(seed, validator)
+        .thenAccept(handshakes -> handleSeedOutcomes(seed, handshakes, isSelf))
+        .exceptionally(
+            cause -> {
+              loop.failIfUnexpected(cause);
+              return null;
+            });
+  }
+
+  private void handleSeedOutcomes(
+      HostPort seed, List<CompletableFuture<Handshake.Result>> handshakes, AtomicBoolean isSelf) {
+    var failureCount = new AtomicInteger();
+    var isRetryScheduled = new AtomicBoolean();
+    Runnable retry =
+        () -> {
+          if (!isRetryScheduled.getAndSet(true)) {
+            loop.scheduleMillis(SEED_RETRY_MS, () -> dialSeed(seed));
           }
-        });
+        };
+    for (CompletableFuture<Handshake.Result> handshake : handshakes) {
+      handleOutcome(
+          handshake,
+          channel ->
+              channel
+                  .closeFuture()
+                  .addListener(
+                      closed -> {
+                        if (getMessenger().getClusterId() == 0) {
+                          retry.run();
+                        }
+                      }),
+          reason -> {
+            if (failureCount.incrementAndGet() == handshakes.size() && !isSelf.get()) {
+              log.warn("cannot connect to seed " + seed + ": " + reason);
+              retry.run();
+            }
+          });
+    }
   }
 
   private void handleOutcome(

@@ -12,18 +12,20 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,7 +38,15 @@ class PeerNetworkTest {
           1,
           TrafficClass.FOREGROUND,
           Codec.of((text, output) -> Wire.writeString(output, text), Wire::readString));
-  private static final Executor THREAD_PER_TASK = task -> new Thread(task).start();
+
+  /** Every host name has these addresses. Nothing listens on the first. */
+  private final HostResolver resolver =
+      new HostResolver(
+          host ->
+              new InetAddress[] {
+                NetUtil.createInetAddressFromIpAddressString("127.0.0.2"),
+                NetUtil.createInetAddressFromIpAddressString("127.0.0.1")
+              });
 
   private final List<TestNode> nodes = new ArrayList<>();
 
@@ -65,7 +75,7 @@ class PeerNetworkTest {
       loop = new NettyEventLoop(self.id().name(), settings);
       Tls tls = Tls.DISABLED;
       this.secret = new Secret(secret);
-      network = new PeerNetwork(self, settings, loop, () -> this.secret, tls, THREAD_PER_TASK);
+      network = new PeerNetwork(self, settings, loop, () -> this.secret, tls, resolver);
       messenger = new Messenger(self.id(), loop, network);
       messenger.setClusterId(clusterId);
       messenger.register(TEXT, (sender, text) -> received.add(text));
@@ -104,6 +114,7 @@ class PeerNetworkTest {
   @AfterEach
   void stopNodes() {
     nodes.forEach(node -> node.loop.close());
+    resolver.close();
     assertThat(nodes).allMatch(node -> !node.loop.getFailure().isDone());
   }
 
@@ -181,6 +192,15 @@ class PeerNetworkTest {
     a.sendUntilReceived(member, "reply");
 
     assertThat(clone.received).isEmpty();
+  }
+
+  @Test
+  void dialsEveryAddressOfASeed() throws Exception {
+    var seed = new TestNode("seed");
+    List<HostPort> seeds = List.of(new HostPort("seeds.test", seed.self.clientPort()));
+    var a = new TestNode(describeNode("a", findFreePorts()), "secret", 0, seeds);
+
+    waitUntil("the seed is identified", () -> a.events.contains("identified seed"));
   }
 
   @Test
