@@ -5,6 +5,7 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.MemberState;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
@@ -113,7 +114,9 @@ final class NodeServices {
   /** Refuses new requests, and completes when the admitted ones are answered or time is up. */
   CompletableFuture<Void> drainRequests() {
     service.startDrain();
-    return awaitIdle(context.loop().getNanos() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS));
+    return awaitIdle(context.loop().getNanos() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MS))
+        // Closing the blob store waits for this save. A reboot then does not set the clock back.
+        .thenRun(() -> Futures.detachFuture(context.loop(), context.stamps().saveState()));
   }
 
   private CompletableFuture<Void> awaitIdle(long deadlineNanos) {

@@ -19,6 +19,7 @@ public final class SimulatedHost {
   private final NodeDescriptor descriptor;
   private Settings settings;
   private final SimulatedDisk disk;
+  private @Nullable SimulatedLoop previousLoop;
   private long clockSkewMs;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
@@ -46,6 +47,9 @@ public final class SimulatedHost {
 
   private void startProcess(SimulatedLoop loop) {
     loop.setClockSkewMs(clockSkewMs);
+    if (previousLoop != null) {
+      loop.continueClockOf(previousLoop);
+    }
     process =
         SimulatedProcess.start(
             descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getNodeIds());
@@ -58,6 +62,14 @@ public final class SimulatedHost {
   /** Kills the process. Peers see their connections reset. */
   public void crash() {
     stop(false);
+  }
+
+  /** As {@link #crash}, but the next process cannot measure the time in between. */
+  public void crashAndResetMonotonicClock() {
+    crash();
+    if (previousLoop != null) {
+      previousLoop.resetClock();
+    }
   }
 
   /** Kills the process. Peers see only silence. */
@@ -74,6 +86,7 @@ public final class SimulatedHost {
   private void stop(boolean isPowerLoss) {
     if (process != null) {
       process.crash(isPowerLoss);
+      previousLoop = isPowerLoss ? null : process.loop();
       process = null;
       node = null;
     }

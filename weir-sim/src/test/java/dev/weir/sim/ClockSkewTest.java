@@ -141,7 +141,7 @@ class ClockSkewTest {
   private static void checkHintOfLaggingNodes(SimulatedCluster cluster, long laterSkewMs) {
     cluster.runFor(Duration.ofSeconds(1));
     List<SimulatedHost> fallbacks = cluster.getFallbacks(KEY);
-    fallbacks.forEach(SimulatedHost::crash);
+    fallbacks.forEach(SimulatedHost::crashAndResetMonotonicClock);
     cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
     cluster.runFor(Duration.ofSeconds(90));
     cluster.getReplicas(KEY).forEach(cluster::isolateHost);
@@ -167,7 +167,7 @@ class ClockSkewTest {
       restartWithSkew(cluster.getHost(i % 3), 0);
     }
     writeExpiringValue(cluster, cluster.getHost(0)).getResult();
-    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(SimulatedHost::crashAndResetMonotonicClock);
     cluster.runFor(Duration.ofSeconds(70));
     cluster.getHosts().forEach(SimulatedHost::start);
     cluster.waitUntilConverged();
@@ -182,7 +182,7 @@ class ClockSkewTest {
     SimulatedHost emptyPeer = cluster.getFallbacks(KEY).get(0);
     writeExpiringValue(cluster, replica).getResult();
     cluster.runFor(Duration.ofSeconds(1));
-    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(SimulatedHost::crashAndResetMonotonicClock);
     emptyPeer.replaceDisk(new DiskImage());
     cluster.runFor(Duration.ofSeconds(70));
     cluster
@@ -203,7 +203,7 @@ class ClockSkewTest {
     SimulatedHost coordinator = cluster.getFallbacks(KEY).get(0);
     writeExpiringValue(cluster, coordinator).getResult();
     cluster.runFor(Duration.ofSeconds(1));
-    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(SimulatedHost::crashAndResetMonotonicClock);
     coordinator.replaceDisk(new DiskImage());
     cluster.runFor(Duration.ofSeconds(70));
     cluster.getHosts().forEach(SimulatedHost::start);
@@ -240,7 +240,7 @@ class ClockSkewTest {
   }
 
   private static void restartWithSkew(SimulatedHost host, long skewMs) {
-    host.crash();
+    host.crashAndResetMonotonicClock();
     host.setClockSkewMs(skewMs);
     host.start();
   }

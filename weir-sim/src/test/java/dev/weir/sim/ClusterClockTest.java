@@ -4,11 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.context.ClusterClock;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.sim.runtime.SimulatedLoop;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ClusterClockTest {
+  @Test
+  void pauseBetweenTheTwoClockReadsIsNoSuspension() {
+    var nowMs = new AtomicLong();
+    var pauseMs = new AtomicLong();
+    InvocationHandler clocks =
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "getNanos" -> nowMs.get() * 1_000_000;
+              case "getWallClockMillis" -> nowMs.getAndAdd(pauseMs.getAndSet(0));
+              default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+            };
+    var clock =
+        new ClusterClock(
+            (EventLoop)
+                Proxy.newProxyInstance(
+                    EventLoop.class.getClassLoader(), new Class<?>[] {EventLoop.class}, clocks));
+    clock.setPeerHosts(Map.of(new NodeId("a"), "a"));
+    clock.recordPeerTime(new NodeId("a"), 0);
+
+    pauseMs.set(700);
+    clock.getMillis();
+
+    assertThat(clock.isConfirmed()).isTrue();
+  }
+
   @Test
   void nodesOfOneWrongHostDoNotOutvoteTwoHosts() {
     SimulatedLoop loop =

@@ -373,6 +373,14 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public long getEndStampMs() {
+    return index.summaries.values().stream()
+        .mapToLong(summary -> summary.getTree().getEndTimeMs())
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> treeReader) {
     return runQuery(
         () -> {

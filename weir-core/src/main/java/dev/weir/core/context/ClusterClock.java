@@ -141,9 +141,10 @@ public final class ClusterClock {
   }
 
   private long readHostClock() {
-    long localMs = loop.getWallClockMillis();
+    EventLoop.ClockReading reading = loop.readClocks();
+    long localMs = reading.wallMs();
     long previousOffsetMs = localOffsetMs;
-    localOffsetMs = localMs - getMonotonicMillis();
+    localOffsetMs = localMs - Math.floorDiv(reading.nanos(), 1_000_000);
     if (localOffsetMs - previousOffsetMs >= MIN_STEP_MS) {
       suspectSuspension();
       stepListener.run();

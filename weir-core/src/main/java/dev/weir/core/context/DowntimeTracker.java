@@ -4,25 +4,24 @@ import dev.weir.core.version.Downtime;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the {@link Downtime}. A starting process assumes an outage of all nodes until it hears of
- * one that kept running. It tells its peers of that outage only once all members have reported.
+ * Records the {@link Downtime}. A process that could not measure its own stop assumes an outage of
+ * all nodes until it hears of one that kept running. It tells its peers of that outage only once
+ * all members have reported.
  *
  * <p>Thread ownership: the event loop.
  */
 final class DowntimeTracker {
-  /** Exceeds the interval between two saves, by which a restart can set the clock back. */
-  private static final long MAX_UNSAVED_MS = 15_000;
-
   private final ClusterClock wallClock;
   private Downtime recorded;
-  private boolean mayHaveStopped = true;
+  private boolean mayHaveStopped;
 
   /** The assumed outage, once a confirmed wall clock has measured it. */
   private @Nullable Downtime outage;
 
-  DowntimeTracker(ClusterClock wallClock, Downtime recorded) {
+  DowntimeTracker(ClusterClock wallClock, StampState start) {
     this.wallClock = wallClock;
-    this.recorded = recorded;
+    recorded = start.downtime();
+    mayHaveStopped = start.mayHaveStopped();
   }
 
   Downtime getRecorded() {
@@ -45,7 +44,7 @@ final class DowntimeTracker {
   /** {@code stampMs} has just been compared with a peer's. */
   void measureOutage(long stampMs) {
     if (mayHaveStopped && outage == null && wallClock.isConfirmed()) {
-      outage = new Downtime(stampMs + MAX_UNSAVED_MS, computeOffsetMs(stampMs), 0);
+      outage = new Downtime(stampMs + SavedClock.MAX_UNSAVED_MS, computeOffsetMs(stampMs), 0);
     }
   }
 

@@ -72,7 +72,11 @@ final class LagTracker {
     unconfirmed = unconfirmed == null ? null : Unconfirmed.EMPTY;
   }
 
-  void recordJump(long jumpMs, long peerTimelineId, long newTimelineId) {
+  /**
+   * This node has stamped and stored nothing above {@code maxUsedMs}. The rest of the reserved
+   * range gets no lag, because other nodes' writes have those stamps.
+   */
+  void recordJump(long jumpMs, long maxUsedMs, long peerTimelineId, long newTimelineId) {
     timelineId = newTimelineId;
     if (unconfirmed != null
         && unconfirmed.hasWrites()
@@ -80,7 +84,7 @@ final class LagTracker {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;
-      lag = lag.merge(new StampLag(unconfirmed.writes(), lagMs, offsetMs));
+      lag = lag.merge(new StampLag(unconfirmed.writes().limitStamps(maxUsedMs), lagMs, offsetMs));
       unconfirmed = new Unconfirmed(newTimelineId, WriteRange.EMPTY, lagMs);
     }
   }

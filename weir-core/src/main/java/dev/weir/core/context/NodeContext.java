@@ -45,7 +45,7 @@ public record NodeContext(
         settings,
         loop,
         clock,
-        new StampClock(loop, settings, clock, blobs),
+        new StampClock(loop, settings, clock, store, blobs, lineage),
         network,
         messenger,
         rpc,

@@ -8,6 +8,8 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
+import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.Store;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.ReadTime;
@@ -55,7 +57,9 @@ public final class StampClock {
 
   private final EventLoop loop;
   private final ClusterClock wallClock;
+  private final Store store;
   private final BlobStore blobs;
+  private final DiskLineage lineage;
   private final long graceMs;
   private final boolean countsDowntime;
   private final LagTracker lags;
@@ -84,7 +88,15 @@ public final class StampClock {
   /** The first save that has the present unconfirmed writes and lag. */
   private CompletableFuture<?> timelineSave = CompletableFuture.completedFuture(null);
 
-  StampClock(EventLoop loop, Settings settings, ClusterClock wallClock, BlobStore blobs) {
+  StampClock(
+      EventLoop loop,
+      Settings settings,
+      ClusterClock wallClock,
+      Store store,
+      BlobStore blobs,
+      DiskLineage lineage) {
+    this.store = store;
+    this.lineage = lineage;
     this.loop = loop;
     this.wallClock = wallClock;
     this.blobs = blobs;
@@ -92,13 +104,17 @@ public final class StampClock {
     countsDowntime = settings.get(COUNT_DOWNTIME);
     byte[] bytes = blobs.get(BLOB_NAME);
     StampState saved =
-        bytes == null ? StampState.NOT_STARTED : StampState.BLOB_CODEC.fromBytes(bytes);
+        bytes == null
+            ? StampState.NOT_STARTED
+            : SavedClock.CODEC
+                .fromBytes(bytes)
+                .computeStartState(readHostTime(), store.getEndStampMs());
     setMillis(saved.stampMs());
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline);
-    downtimes = new DowntimeTracker(wallClock, saved.downtime());
+    downtimes = new DowntimeTracker(wallClock, saved);
     lags.startTimeline(createTimelineId());
     wallClock.setStepListener(this::handleSuspension);
   }
@@ -188,6 +204,7 @@ public final class StampClock {
   public boolean tryAcceptWrite(long writeStampMs, long writeHorizonMs) {
     long leadMs = writeStampMs - getMillis();
     if (leadMs < -FLOOR_LAG_MS
+        || writeStampMs > StampState.MAX_STAMP_MS
         || writeStampMs < Math.max(horizonMs, writeHorizonMs)
         || writeHorizonMs < horizonFloorMs) {
       return false;
@@ -232,8 +249,7 @@ public final class StampClock {
    * @return false if the sender's versions must not be used yet, because their lag is unknown
    */
   public boolean adoptState(StampState state) {
-    // No clock is behind its own horizon, and adopting such a horizon would refuse every write.
-    if (state.stampMs() == 0 || state.horizonMs() > state.stampMs()) {
+    if (state.stampMs() == 0 || !state.isPlausible()) {
       return true;
     }
     wallClock.detectStep();
@@ -270,7 +286,7 @@ public final class StampClock {
    * trip old. A confirmed peer confirms it, and so do all other members together.
    */
   public void recordSample(NodeId peer, StampState state, Predicate<Set<NodeId>> coversMembers) {
-    if (state.stampMs() == 0) {
+    if (state.stampMs() == 0 || !state.isPlausible()) {
       return;
     }
     downtimes.measureOutage(getMillis());
@@ -314,7 +330,7 @@ public final class StampClock {
     StampState state = getState();
     CompletableFuture<StampState> save =
         blobs
-            .put(BLOB_NAME, StampState.BLOB_CODEC.toBytes(state))
+            .put(BLOB_NAME, SavedClock.CODEC.toBytes(SavedClock.of(state, readHostTime())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
@@ -343,7 +359,8 @@ public final class StampClock {
       setMillis(timeMs);
     }
     if (leadMs > LagTracker.TOLERANCE_MS) {
-      lags.recordJump(leadMs, peerTimelineId, createTimelineId());
+      long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
+      lags.recordJump(leadMs, maxUsedMs, peerTimelineId, createTimelineId());
       downtimes.discardMeasurement();
     }
     if (leadMs > Version.MAX_CLOCK_SKEW_MS) {
@@ -356,6 +373,11 @@ public final class StampClock {
     timelineStartMs = getMillis();
     sampledNodes.clear();
     return (timelineStartMs << RANDOM_ID_BITS) + 1 + loop.getRandom().nextInt(1 << RANDOM_ID_BITS);
+  }
+
+  private SavedClock.HostTime readHostTime() {
+    EventLoop.ClockReading reading = loop.readClocks();
+    return new SavedClock.HostTime(lineage.id(), reading.nanos(), reading.wallMs());
   }
 
   private void setMillis(long timeMs) {

@@ -2,9 +2,6 @@ package dev.weir.core.context;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Downtime;
 import java.util.Objects;
@@ -44,14 +41,8 @@ public record StampState(
                   Downtime.CODEC.decode(input),
                   input.readBoolean()));
 
-  /** The form on disk. */
-  public static final Codec<StampState> BLOB_CODEC =
-      Codec.json(
-          JsonMapper.builder()
-              .disable(MapperFeature.USE_ANNOTATIONS)
-              .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-              .build(),
-          StampState.class);
+  /** In the year 2248. A timeline id has room for no higher stamp. */
+  static final long MAX_STAMP_MS = (1L << 43) - 2;
 
   /** A blob may omit both records. */
   public StampState {
@@ -62,6 +53,20 @@ public record StampState(
   /** Returns the state from which a cluster's first clock starts. */
   public static StampState createInitial(long stampMs, long horizonMs, Downtime downtime) {
     return new StampState(stampMs, horizonMs, horizonMs, Timeline.INITIAL, downtime, false);
+  }
+
+  /**
+   * Returns whether a clock can have this state. Times never fall, so any other state would spread,
+   * be saved, and make every node refuse every write.
+   */
+  boolean isPlausible() {
+    long lagMs = timeline.lag().lagMs();
+    return stampMs >= 0
+        && stampMs <= MAX_STAMP_MS
+        && horizonMs <= stampMs
+        && horizonFloorMs <= stampMs
+        && lagMs >= 0
+        && lagMs <= MAX_STAMP_MS;
   }
 
   /** The form inside JSON messages, which is a quarter of the size. */

@@ -12,6 +12,11 @@ import java.util.random.RandomGenerator;
  * thread. Everything else belongs to the loop.
  */
 public interface EventLoop extends Executor {
+  /** {@link #getNanos} and {@link #getWallClockMillis} at one moment. */
+  record ClockReading(long nanos, long wallMs) {
+    private static final long MAX_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  }
+
   /** Returns monotonic time. Only differences are meaningful. */
   long getNanos();
 
@@ -20,6 +25,16 @@ public interface EventLoop extends Executor {
 
   /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
   long getWallClockMillis();
+
+  /** Reads again after a pause between the two clocks, which would look like a step of one. */
+  default ClockReading readClocks() {
+    while (true) {
+      var reading = new ClockReading(getNanos(), getWallClockMillis());
+      if (getNanos() - reading.nanos() <= ClockReading.MAX_ERROR_NANOS) {
+        return reading;
+      }
+    }
+  }
 
   /** Returns a generator whose seed differs on every process start. */
   RandomGenerator getRandom();

@@ -172,6 +172,9 @@ public interface Store {
    */
   <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader);
 
+  /** Returns the end of the latest time bucket of all partitions, or 0. It reads no disk. */
+  long getEndStampMs();
+
   /**
    * Advances a rebuild of the partition's tree from the stored data by up to about {@code keyLimit}
    * keys, starting one if none is running. The old tree stays in service until the last step.

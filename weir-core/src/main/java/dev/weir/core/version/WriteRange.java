@@ -29,6 +29,10 @@ public record WriteRange(long minStampMs, long maxStampMs, long maxOffsetMs, lon
         && version.timestampMs() - version.writtenAtMs() <= maxOffsetMs;
   }
 
+  public WriteRange limitStamps(long limitMs) {
+    return new WriteRange(minStampMs, Math.min(maxStampMs, limitMs), maxOffsetMs, maxBoundMs);
+  }
+
   public WriteRange merge(WriteRange other) {
     return new WriteRange(
         Math.min(minStampMs, other.minStampMs),

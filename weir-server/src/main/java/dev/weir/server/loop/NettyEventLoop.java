@@ -201,8 +201,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       batch.run();
       return;
     }
-    cachedWallClockMillis = System.currentTimeMillis();
-    cachedNanos = System.nanoTime();
+    ClockReading reading = readClocks();
+    cachedWallClockMillis = reading.wallMs();
+    cachedNanos = reading.nanos();
     isTimeCached = true;
     try {
       batch.run();

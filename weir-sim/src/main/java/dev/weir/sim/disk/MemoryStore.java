@@ -262,6 +262,14 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public long getEndStampMs() {
+    return partitions.values().stream()
+        .mapToLong(partition -> partition.tree.getEndTimeMs())
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader) {
     return readDisk(() -> reader.apply(getPartition(partitionIndex).tree));
   }

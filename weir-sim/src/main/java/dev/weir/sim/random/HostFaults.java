@@ -75,7 +75,7 @@ final class HostFaults {
       return startSuspension(host);
     }
     if (random.nextBoolean()) {
-      host.crash();
+      host.crashAndResetMonotonicClock();
     } else {
       host.cutPower();
     }

@@ -57,10 +57,10 @@ public final class SimulatedLoop implements EventLoop {
   private final String name;
   private final RandomGenerator random;
 
-  /** Monotonic clocks have an arbitrary origin, so comparing those of two processes is a bug. */
+  /** Monotonic clocks have an arbitrary origin, so comparing those of two boots is a bug. */
   private long originNanos;
 
-  private final long startNanos;
+  private long startNanos;
 
   private long suspensionStartNanos;
   private boolean isSuspended;
@@ -119,6 +119,17 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public void fail(Throwable cause) {
     simulator.fail("node " + name + " failed: " + cause, cause);
+  }
+
+  /** Takes the monotonic clock of the host's previous process. Precedes any use of this loop. */
+  public void continueClockOf(SimulatedLoop previous) {
+    startNanos += previous.originNanos - originNanos;
+    originNanos = previous.originNanos;
+  }
+
+  /** Lowers the monotonic clock of a killed loop, for a successor in another time namespace. */
+  public void resetClock() {
+    originNanos -= 1L << 50;
   }
 
   public void setClockSkewMs(long skewMs) {

@@ -10,8 +10,10 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only wall clocks can measure an outage of all nodes, so it hides values but frees none. */
 class DowntimeTest {
@@ -68,18 +70,72 @@ class DowntimeTest {
     assertThat(read.getErrorMessage()).contains("clock");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartOfAllProcessesUnderFastClocksChangesNoExpiryTime(boolean countsDowntime) {
+    startCluster(countsDowntime, 600_000);
+    writeValue();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(30));
+    setClockSkews(SingleKeyScenario.HOUR_MS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 31));
+    assertThat(readValues()).containsExactly("a");
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  void retryAfterPowerLossOfAllHostsRevivesNoExpiredValue() {
+    // One of these delays puts the write long after the last save of the stamp clocks.
+    for (int delaySeconds = 1; delaySeconds < 12; delaySeconds += 2) {
+      startCluster(true, 600_000);
+      cluster.runFor(Duration.ofSeconds(delaySeconds));
+      var request = new WriteRequest(Key.of(KEY), new byte[1], new byte[1], 1, null, 2);
+      cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
+      cluster.getHosts().forEach(SimulatedHost::cutPower);
+      cluster.runFor(Duration.ofSeconds(30));
+      cluster.getHosts().forEach(SimulatedHost::start);
+      cluster.runFor(Duration.ofSeconds(4));
+
+      cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
+
+      assertThat(readValues()).as("delaySeconds=%d", delaySeconds).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("VE-11: only wall clocks measure a reboot of all hosts")
+  void rebootOfAllHostsUnderFastClocksHidesNoValue() {
+    writeValueAndCutPower(true);
+    setClockSkews(SingleKeyScenario.HOUR_MS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).containsExactly("a");
+  }
+
   private void writeValueAndCutPower(boolean countsDowntime) {
+    startCluster(countsDowntime, 5_000);
+    writeValue();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+  }
+
+  private void startCluster(boolean countsDowntime, long graceMs) {
     cluster =
         SimulatedCluster.builder()
             .nodeCount(5)
             .partitionCount(1)
-            .setting("tombstone.grace_ms", "5000")
+            .setting("tombstone.grace_ms", Long.toString(graceMs))
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
             .build();
     cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private void writeValue() {
     var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, TTL_SECONDS);
     cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
-    cluster.getHosts().forEach(SimulatedHost::cutPower);
   }
 
   private void setClockSkews(long skewMs) {

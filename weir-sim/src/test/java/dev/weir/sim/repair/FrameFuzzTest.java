@@ -183,7 +183,7 @@ class FrameFuzzTest {
   /** Causes the reply to a node that does not know the lag of its writes. */
   private void runLaggingPair(RepairFixture fixture) {
     List<SimulatedHost> pair = List.of(fixture.first, fixture.second);
-    pair.forEach(SimulatedHost::crash);
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(5);
     fixture.cluster.isolateHost(fixture.third);
     pair.forEach(SimulatedHost::start);

@@ -86,7 +86,7 @@ class LaggingStampTest extends SingleKeyScenario {
   /** Two copies of one write merge to the lower stamp. */
   @Test
   void laggingRetryWhoseRangeIsNeverSavedDoesNotShortenTheTtl() {
-    fallbacks.forEach(SimulatedHost::crash);
+    fallbacks.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(OUTAGE_SECONDS);
     assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
     separateHosts(fallbacks);
@@ -223,8 +223,26 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void lagUnderSlowClocksProlongsNoValueThatIsWrittenAfterTheJump() {
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    fixture.runSeconds(15);
+    separateHosts(pair);
+    pair.forEach(host -> host.setClockSkewMs(-HOUR_MS));
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(3);
+
+    writeKey(third, "other", 1, "other:1", null, 5).getResult();
+    fixture.runSeconds(5.5);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
   void earlierJumpProlongsNoLaterWriteUnderCorrectClocks() {
-    pair.forEach(SimulatedHost::crash);
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(40);
     third.crash();
     fixture.runSeconds(10);
@@ -272,7 +290,7 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   private void restartInIsolation(List<SimulatedHost> hosts, long skewMs) {
-    hosts.forEach(SimulatedHost::crash);
+    hosts.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(OUTAGE_SECONDS);
     separateHosts(hosts);
     hosts.forEach(host -> host.setClockSkewMs(skewMs));

@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.SavedClock;
 import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
@@ -78,7 +79,7 @@ class StampClockTest extends SingleKeyScenario {
   @ValueSource(ints = {3, 5})
   void valueExpiresWhileAllNodesAreDown(int restartedHostCount) {
     putSequence(first, 1, 30).getResult();
-    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.getHosts().forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(30);
     (restartedHostCount == 3 ? replicas : cluster.getHosts()).forEach(SimulatedHost::start);
 
@@ -185,7 +186,7 @@ class StampClockTest extends SingleKeyScenario {
   @Test
   void retryThroughStartingNodeDoesNotReviveExpiredValue() {
     putSequence(first, 1, 3).getResult();
-    first.crash();
+    first.crashAndResetMonotonicClock();
     fixture.runSeconds(6);
     first.start();
 
@@ -245,7 +246,7 @@ class StampClockTest extends SingleKeyScenario {
   @Test
   void contextThatSawTheFirstCopyReplacesRestampedWriteWithoutWriter() {
     List<SimulatedHost> lagging = List.of(first, second);
-    lagging.forEach(SimulatedHost::crash);
+    lagging.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(10);
     cluster
         .getNetwork()
@@ -291,6 +292,28 @@ class StampClockTest extends SingleKeyScenario {
     getStamps(first).adoptState(StampState.createInitial(stampMs, Long.MAX_VALUE, Downtime.NONE));
 
     assertThat(getStamps(first).getState().horizonMs()).isLessThan(stampMs);
+  }
+
+  @Test
+  void stateWithStampAndHorizonFarAheadBlocksNoWrite() {
+    getStamps(first)
+        .adoptState(
+            StampState.createInitial(Long.MAX_VALUE - 1, Long.MAX_VALUE - 2, Downtime.NONE));
+    fixture.runSeconds(15);
+
+    assertThat(getStamps(second).tryAcceptWrite(Long.MAX_VALUE - 1, Long.MAX_VALUE - 2)).isFalse();
+    assertThat(putSequence(first, 1, 60).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void savedHorizonAboveItsStampIsReplacedByThePeersState() {
+    var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
+    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, null));
+    cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
+    first.crash();
+    first.start();
+
+    assertThat(putSequence(first, 1, 60).isSuccess()).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.context.SavedClock;
 import dev.weir.core.context.StampState;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
@@ -134,7 +135,10 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.callNode(host, node -> blobs.put("repair-times", new byte[0]));
     cluster.callNode(
         host,
-        node -> blobs.put("stamp-clock", StampState.BLOB_CODEC.toBytes(StampState.NOT_STARTED)));
+        node ->
+            blobs.put(
+                "stamp-clock",
+                SavedClock.CODEC.toBytes(SavedClock.of(StampState.NOT_STARTED, null))));
     host.cutPower();
   }
 }
