@@ -16,7 +16,9 @@ import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,7 @@ public final class StampClock {
   private final boolean countsDowntime;
   private final LagTracker lags;
   private final DowntimeTracker downtimes;
+  private final List<Runnable> suspensionListeners = new ArrayList<>();
   private Runnable lagListener = () -> {};
 
   /** The clock's value at {@link #baseNanos}, or 0 until it starts. */
@@ -73,6 +76,9 @@ public final class StampClock {
   private long horizonMs;
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
+
+  /** Whether a step of the wall clock has ended a confirmation since the last jump. */
+  private boolean wasConfirmed;
 
   /** A lower stamp was issued before the last suspension, and after contact with a peer. */
   private long checkedUntilMs;
@@ -120,6 +126,7 @@ public final class StampClock {
   }
 
   private void handleSuspension() {
+    wasConfirmed |= lags.isConfirmed();
     lags.startTimeline(createTimelineId());
     checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
     hasHeardFromPeer = false;
@@ -158,6 +165,14 @@ public final class StampClock {
   /** {@code listener} runs when the lag has grown, before any write that it covers arrives. */
   void setLagListener(Runnable listener) {
     lagListener = listener;
+  }
+
+  /**
+   * {@code listener} runs when a peer's clock shows that this process has stood still. It may then
+   * have resumed from a memory snapshot.
+   */
+  public void addSuspensionListener(Runnable listener) {
+    suspensionListeners.add(listener);
   }
 
   public WriteTime getWriteTime() {
@@ -365,6 +380,10 @@ public final class StampClock {
     }
     if (leadMs > Version.MAX_CLOCK_SKEW_MS) {
       wallClock.suspectSuspension();
+      if (wasConfirmed || lags.isConfirmed()) {
+        wasConfirmed = false;
+        suspensionListeners.forEach(Runnable::run);
+      }
     }
   }
 

@@ -96,7 +96,7 @@ final class DeltaFactory {
         finishWrite(request.key(), previous, DotGenerator.Outcome.REFUSED);
       }
       long monotonicMs = TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos());
-      dotGenerator.followStampClock(time.stampMs() - monotonicMs);
+      dotGenerator.followClocks(time.stampMs() - monotonicMs, time.wallMs() - monotonicMs);
       DotGenerator.Generated generated =
           dotGenerator.generateDot(request.key(), value == null ? 0 : ttlMs, monotonicMs);
       dot = generated.dot();

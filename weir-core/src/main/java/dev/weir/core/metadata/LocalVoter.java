@@ -46,6 +46,7 @@ final class LocalVoter {
     this.fences = new RecoveryFences(context.blobs());
     this.numbers = new RecoveryNumbers(context);
     this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
+    context.stamps().addSuspensionListener(this::restartRecovery);
     context
         .messenger()
         .register(
@@ -93,6 +94,16 @@ final class LocalVoter {
         recovery.tryRecover(self, view.getControl().voters()),
         recovered -> finishRecovery(self, recovered),
         context.loop()::fail);
+  }
+
+  /** A memory snapshot lacks the votes and entries that followed it, as an old disk does. */
+  private void restartRecovery() {
+    if (log != null) {
+      LOGGER.warn("left the metadata log after a suspension; recovering from the other voters");
+      log.stop();
+      log = null;
+      Futures.detachFuture(context.loop(), numbers.forgetRecovery());
+    }
   }
 
   private void finishRecovery(Voter self, boolean recovered) {

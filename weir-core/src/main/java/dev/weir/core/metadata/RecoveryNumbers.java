@@ -75,6 +75,12 @@ final class RecoveryNumbers {
     return saveNumbers();
   }
 
+  /** Takes effect at once, and completes when it is durable. */
+  CompletableFuture<Void> forgetRecovery() {
+    ownRecovery = null;
+    return saveNumbers();
+  }
+
   CompletableFuture<Void> saveNumbers() {
     return context.blobs().put(BLOB_NAME, CODEC.toBytes(new Stored(numbersByNode, ownRecovery)));
   }

@@ -80,6 +80,7 @@ public final class DotGenerator {
   private final Map<Long, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
 
   private long stampOffsetMs;
+  private long wallOffsetMs;
 
   public DotGenerator(RandomGenerator random) {
     this.random = random;
@@ -172,12 +173,14 @@ public final class DotGenerator {
   }
 
   /**
-   * Takes the stamp clock's lead over monotonic time. After a jump the process may have resumed
-   * from a memory snapshot, whose counters and random numbers have been used already.
+   * Takes each clock's lead over monotonic time. After a jump of either, the process may have
+   * resumed from a memory snapshot, whose counters and random numbers have been used already.
    */
-  public void followStampClock(long offsetMs) {
-    if (Math.abs(offsetMs - stampOffsetMs) > Version.MAX_CLOCK_SKEW_MS) {
-      stampOffsetMs = offsetMs;
+  public void followClocks(long newStampOffsetMs, long newWallOffsetMs) {
+    if (Math.abs(newStampOffsetMs - stampOffsetMs) > Version.MAX_CLOCK_SKEW_MS
+        || Math.abs(newWallOffsetMs - wallOffsetMs) > Version.MAX_CLOCK_SKEW_MS) {
+      stampOffsetMs = newStampOffsetMs;
+      wallOffsetMs = newWallOffsetMs;
       counters.clear();
     }
   }
@@ -186,7 +189,8 @@ public final class DotGenerator {
     byte[] id = new byte[ACTOR_ID_BYTES];
     random.nextBytes(id);
     ByteBuffer buffer = ByteBuffer.wrap(id);
-    buffer.putLong(0, buffer.getLong(0) ^ stampOffsetMs);
+    buffer.putLong(
+        0, buffer.getLong(0) ^ Key.HASHER.hashLongLongToLong(stampOffsetMs, wallOffsetMs));
     return new Actor(false, id);
   }
 }

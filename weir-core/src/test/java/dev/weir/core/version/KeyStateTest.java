@@ -12,6 +12,9 @@ import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
@@ -242,15 +245,22 @@ class KeyStateTest {
     assertThat(state.vector().coverages).allMatch(coverage -> coverage.getEntryCount() <= 17);
   }
 
-  @Test
-  void generatorThatResumesFromASnapshotReusesNoDot() {
+  @ParameterizedTest
+  @CsvSource({"60000, 0", "0, 60000"})
+  void generatorThatResumesFromASnapshotReusesNoDot(long stampJumpMs, long wallJumpMs) {
     var resumed = new DotGenerator(new Random(1));
     assertThat(generateDot(resumed)).isEqualTo(generateDot(generator));
     List<Dot> usedDots = List.of(generateDot(generator), generator.generateDot(KEY, 1, 0).dot());
 
-    resumed.followStampClock(60_000);
+    resumed.followClocks(stampJumpMs, wallJumpMs);
 
     assertThat(usedDots).doesNotContain(generateDot(resumed));
+  }
+
+  @Test
+  @ExpectedToFail("VE-16: a snapshot that restores both clocks shows no gap before the first write")
+  void generatorThatResumesWithRestoredClocksReusesNoDot() {
+    generatorThatResumesFromASnapshotReusesNoDot(0, 0);
   }
 
   @Test

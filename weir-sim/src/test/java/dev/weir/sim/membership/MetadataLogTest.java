@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.metadata.ClusterOperationException;
 import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -43,6 +44,33 @@ class MetadataLogTest {
 
     assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
     assertThat(driver.waitForLeader()).isNotSameAs(leader);
+  }
+
+  /** A suspended voter may have resumed from a memory snapshot that lacks a committed entry. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -10_000})
+  void suspendedVoterCommitsNothingUntilItHasRecoveredFromBothOthers(long clockSkewMs) {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    SimulatedCluster cluster = driver.cluster;
+    SimulatedHost suspended = cluster.getHost(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    suspended.getLoop().suspend();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getHost(2).crash();
+    suspended.setClockSkewMs(clockSkewMs);
+    suspended.getLoop().resume();
+    cluster.runFor(Duration.ofSeconds(3));
+    long epoch = cluster.getView().getEpoch();
+
+    var operation =
+        cluster.submitCall(
+            cluster.getHost(0),
+            node -> node.getOperations().hangTransfers(new NodeId("absent"), 1));
+    cluster.runUntil(operation::isDone, ClusterDriver.TIMEOUT);
+
+    assertThat(cluster.getView().getEpoch()).isEqualTo(epoch);
+    cluster.getHost(2).start();
+    assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
   }
 
   /** A vote needs two syncs in a row, which together take longer than the first timeout. */
