@@ -20,4 +20,6 @@ The first fix for the lagging watermark only went on to the fallbacks. Two of th
 
 **Tests.** `WriteQuorumTest.coordinatorStoresItsOwnCopyAfterAStepOfItsWallClock` and `RefusedWriteTest.replicaWithLaggingWatermarkDoesNotBlockARestartThatAnotherHasAccepted` failed without their fixes.
 
+After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a false `DATA_LOSS`, and one with a value that was read 6 s past its TTL through a node that had just resumed.
+
 **Cost.** None.

@@ -18,7 +18,7 @@ documented. So can a copy on a replica that is behind. The Java client of 0.2.0 
 **Tests.** `RefusedWriteTest.siblingThatBothRunningReplicasRefuseDoesNotAppear`, `supersededWriteDoesNotSupersedeLaterWrites` and `DirectRequestTest.supersededWriteReachesNoFallback`
 failed without the fix. `hintedSiblingArrivesAlthoughThePausedReplicasRefuseIt` guards the other direction.
 `refused_siblings_cause_crash_loop.py`, `refused_siblings_appear_with_one_node_down.py` and `refused_write_supersedes_later_writes.py` pass.
-The first script's `--direct` case contains no refusal. It still failed after this fix, and needs [ST-8](ST-8.md).
+The first script's `--direct` case contains no refusal. It still failed after this fix, and passes with that of [ST-8](ST-8.md).
 
 **Cost.** The third copy is durable one sync later. With one replica out and a second one slow, `HINTED` takes two syncs in a row.
 If both remaining replicas pause, it takes 100 to 200 ms instead of about 10.
