@@ -92,7 +92,8 @@ public final class Node {
             () ->
                 !repair.getPartitionSync().hasRecentInterruption()
                     && repair.getCatchUp().isCatchingUp());
-    replica = new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::isCaughtUp);
+    replica =
+        new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::countsForQuorum);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);

@@ -164,12 +164,15 @@ class ReadQuorumTest {
     int writeMessageId = 1;
     int firstAntiEntropyMessageId = 50;
     int lastHandoffMessageId = 89;
+    int claimMessageId = 60;
     cluster
         .getNetwork()
         .setFrameFilter(
             (sender, receiver, id) ->
                 !(id == writeMessageId && receiver.equals(coordinator.getId()))
-                    && (id < firstAntiEntropyMessageId || id > lastHandoffMessageId));
+                    && (id < firstAntiEntropyMessageId
+                        || id > lastHandoffMessageId
+                        || id == claimMessageId));
     cluster.writeValue(replicas.get(1), KEY, "speed=40");
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(cluster.getDurableValues(coordinator, KEY)).isEmpty();

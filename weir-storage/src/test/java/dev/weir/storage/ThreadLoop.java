@@ -50,11 +50,6 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public long getStartNanos() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
   public long getNanos() {
     return System.nanoTime();
   }

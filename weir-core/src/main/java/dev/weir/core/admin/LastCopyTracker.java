@@ -48,8 +48,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 public final class LastCopyTracker implements DataLossCheck {
-  /** A write that the lost disk acknowledged can reach its second node until its deadline. */
-  private static final long IN_FLIGHT_MS = 2_000;
 
   /** Fits into the timeout of a call to the metadata leader. */
   private static final long QUERY_TIMEOUT_MS = 2_500;
@@ -397,9 +395,7 @@ public final class LastCopyTracker implements DataLossCheck {
     if (view == null || tracked == null || view.isBanned(context.selfId())) {
       return completedFuture(null);
     }
-    long ageMs =
-        TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - tracked.nanos) - IN_FLIGHT_MS;
-    return ageMs < 0
+    return context.loop().getNanos() - tracked.nanos < CatchUp.IN_FLIGHT_NANOS
         ? completedFuture(null)
         : fanOut
             .callMembers(view, LIST_HOLDERS, tracked.id, QUERY_TIMEOUT_MS)

@@ -20,9 +20,6 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences are meaningful. */
   long getNanos();
 
-  /** Returns when this process began to act as the node: before it recovered its store. */
-  long getStartNanos();
-
   /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
   long getWallClockMillis();
 

@@ -185,11 +185,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public long getStartNanos() {
-    return creationNanos;
-  }
-
-  @Override
   public long getWallClockMillis() {
     return isTimeCached && netty.inEventLoop() ? cachedWallClockMillis : System.currentTimeMillis();
   }

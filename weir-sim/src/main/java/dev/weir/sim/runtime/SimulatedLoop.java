@@ -60,8 +60,6 @@ public final class SimulatedLoop implements EventLoop {
   /** Monotonic clocks have an arbitrary origin, so comparing those of two boots is a bug. */
   private long originNanos;
 
-  private long startNanos;
-
   private long suspensionStartNanos;
   private boolean isSuspended;
 
@@ -76,12 +74,6 @@ public final class SimulatedLoop implements EventLoop {
     this.name = name;
     this.random = simulator.getRandom().split();
     this.originNanos = random.nextLong(-1L << 50, 1L << 50);
-    this.startNanos = getNanos();
-  }
-
-  @Override
-  public long getStartNanos() {
-    return startNanos;
   }
 
   @Override
@@ -123,7 +115,6 @@ public final class SimulatedLoop implements EventLoop {
 
   /** Takes the monotonic clock of the host's previous process. Precedes any use of this loop. */
   public void continueClockOf(SimulatedLoop previous) {
-    startNanos += previous.originNanos - originNanos;
     originNanos = previous.originNanos;
   }
 

@@ -14,10 +14,12 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterStatusTest {
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(30);
@@ -92,6 +94,23 @@ class ClusterStatusTest {
     cluster.runFor(Duration.ofSeconds(1));
     restartAllNodes();
     assertThat(listHealthCodes()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("ME-13: status tolerates 10 s of replication lag")
+  void statusIsNotHealthyWhileARecentWriteLacksItsThirdCopy() {
+    startClusterWithData();
+    List<SimulatedHost> replicas = cluster.getReplicas("recent");
+    Set<Integer> writeAndPullMessageIds = Set.of(1, 51 + 128, 54 + 128);
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !receiver.equals(replicas.get(2).getId()) || !writeAndPullMessageIds.contains(id));
+    cluster.writeValue(replicas.get(0), "recent", "value");
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(listHealthCodes()).isNotEmpty();
   }
 
   @Test

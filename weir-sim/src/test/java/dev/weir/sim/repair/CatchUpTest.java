@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
+import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.TransferState;
@@ -75,13 +76,16 @@ class CatchUpTest {
   }
 
   @Test
-  void replayCountsTowardsWaitForWritesInFlight() {
-    storeAcknowledgedWrite();
+  void coversWriteInFlightFromAProcessThatRanDuringTheReplay() {
+    fixture.disableExchange();
     returning.cutPower();
+    returning.startWithReplay(Duration.ofSeconds(10));
+    fixture.runSeconds(4);
+    fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs() - 4_000), holder);
 
-    returning.startWithReplay(Duration.ofSeconds(2));
+    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(2));
 
-    cluster.runUntil(() -> fixture.isCaughtUp(returning, KEY), Duration.ofSeconds(1));
+    assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");
   }
 
   @Test
@@ -302,7 +306,7 @@ class CatchUpTest {
     cluster.getHosts().forEach(SimulatedHost::cutPower);
     returning.replaceDisk(new DiskImage());
     cluster.getHosts().forEach(SimulatedHost::start);
-    fixture.runSeconds(4);
+    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS).plusSeconds(2));
 
     assertThat(fixture.sumStatus(RepairStatus::notCaughtUpPartitionCount)).isZero();
     assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");

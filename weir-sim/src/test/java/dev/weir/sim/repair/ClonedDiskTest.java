@@ -125,6 +125,25 @@ class ClonedDiskTest {
     cluster.runUntil(() -> fixture.isCaughtUp(moved, KEY), TIMEOUT);
   }
 
+  /**
+   * The write stands for one that a copy at the original's address acknowledged during the pause.
+   */
+  @Test
+  void pausedReplicaCountsOnlyAfterAnotherHasConfirmedItsClaim() {
+    fixture.runSeconds(2);
+    original.getLoop().pause();
+    fixture.runSeconds(5);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
+    fixture.storeState(KEY, RepairFixture.createWrite("writer", 1, fixture.getNowMs()), second);
+    fixture.runSeconds(0.1);
+    second.crash();
+
+    original.getLoop().resume();
+
+    assertReadFails(original);
+    assertReadFails(third);
+  }
+
   /** The copy runs at the original's address, and leaves the original's evidence untouched. */
   @Test
   void intactDiskStaysBehindAfterACopyHasServedAtItsAddress() {

@@ -7,9 +7,11 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDataLossTest {
   private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
@@ -70,6 +72,56 @@ class FalseDataLossTest {
     cluster.runFor(Duration.ofSeconds(10));
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
+
+    assertNoLossIsReported();
+  }
+
+  @Test
+  void restoredCopyIsNotLostWhileOtherPartitionsOfItsDiskWait() {
+    SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(32).build();
+    List<SimulatedHost> replicas = large.getReplicas("key");
+    SimulatedHost restored = replicas.get(0);
+    large.runFor(Duration.ofSeconds(2));
+    large.getView().getPeers(restored.getId()).stream()
+        .map(large::getHost)
+        .filter(peer -> !replicas.contains(peer))
+        .findFirst()
+        .orElseThrow()
+        .crash();
+    restored.replaceDisk(new DiskImage());
+    restored.start();
+    large.runFor(Duration.ofSeconds(15));
+
+    restored.crash();
+    replicas.get(1).replaceDisk(new DiskImage());
+    replicas.forEach(SimulatedHost::start);
+    large.runFor(Duration.ofSeconds(15));
+
+    int partitionIndex = large.getPlacement("key").partitionIndex();
+    assertThat(replicas)
+        .noneMatch(
+            host ->
+                host.getNode().getRepair().getCatchUp().getLossDetector().hasLoss(partitionIndex));
+  }
+
+  @Test
+  @ExpectedToFail("ME-15: incarnations of different directories are ordered by wall time")
+  void rebootIsNoRollbackIfARestoredPeerRemembersADiskThatHadFastClock() {
+    SimulatedHost rebooted = cluster.getHost(0);
+    SimulatedHost restored = cluster.getHost(1);
+    rebooted.crash();
+    rebooted.setClockSkewMs(3_600_000);
+    startHostsAndConverge();
+    DiskImage backup = restored.getDisk().getImage().copy();
+    rebooted.replaceDisk(new DiskImage());
+    rebooted.setClockSkewMs(0);
+    startHostsAndConverge();
+    cluster.writeValue(restored, "key", "value");
+    cluster.runFor(Duration.ofSeconds(10));
+
+    rebooted.cutPower();
+    restored.replaceDisk(backup);
+    startHostsAndConverge();
 
     assertNoLossIsReported();
   }

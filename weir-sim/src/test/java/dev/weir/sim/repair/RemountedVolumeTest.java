@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both disks of an acknowledged write are away while the watermark passes it, and then return. */
 class RemountedVolumeTest extends SingleKeyScenario {
@@ -43,6 +44,25 @@ class RemountedVolumeTest extends SingleKeyScenario {
 
     cluster.waitUntilConverged();
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("ME-1: a rollback that no running peer can show looks like a reboot")
+  void acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther() {
+    waitUntilWatermarkPassesNow();
+    separateHosts(List.of(first, second));
+    fixture.runSeconds(5);
+    DiskImage snapshot = second.getDisk().getImage().copy();
+    putSequence(first, 1, 0).getResult();
+    volumes.put(first, first.getDisk().getImage().copy());
+    first.replaceDisk(new DiskImage());
+    second.replaceDisk(snapshot);
+    cluster.getNetwork().heal();
+    replicas.forEach(SimulatedHost::start);
+    waitUntilWatermarkPassesNow();
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
   }
 
   private void runWithoutVolumes(int replicaCount) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.context.SavedClock;
 import dev.weir.core.context.StampState;
+import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,7 +73,7 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.getHosts().forEach(this::stopInFormat1);
     fixture.runSeconds(103);
     cluster.getHosts().forEach(SimulatedHost::start);
-    fixture.runSeconds(3);
+    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS).plusSeconds(1));
 
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }

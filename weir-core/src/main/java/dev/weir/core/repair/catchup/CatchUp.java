@@ -1,5 +1,6 @@
 package dev.weir.core.repair.catchup;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.repair.sync.PartitionSync;
@@ -46,10 +47,14 @@ public final class CatchUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatchUp.class);
 
   /**
-   * A write that lost data had acknowledged can reach its second replica until its deadline. Only a
-   * sync that begins later is sure to find it.
+   * Another process with this node's name counts until its lease ends, and a write that it has
+   * acknowledged can reach its second replica until the deadline, which is under 2 s. Only a sync
+   * that begins later is sure to find it. If the sender's clock stops, the stamp floor bounds the
+   * delay.
    */
-  public static final long IN_FLIGHT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  public static final long IN_FLIGHT_NANOS =
+      Math.max(DiskCheck.LEASE_NANOS, TimeUnit.MILLISECONDS.toNanos(StampClock.FLOOR_LAG_MS))
+          + TimeUnit.SECONDS.toNanos(2);
 
   private static final long MIN_RETRY_DELAY_MS = 100;
   private static final long MAX_RETRY_DELAY_MS = 1_000;
@@ -58,17 +63,17 @@ public final class CatchUp {
   /** The syncs of one partition at one placement epoch. */
   private static final class Attempt {
     final long placementEpoch;
-    final long earliestStartNanos;
-    final Set<NodeId> syncedSources = new HashSet<>();
+
+    /** By source: when its latest completed sync began. */
+    final Map<NodeId, Long> syncStartTimesNanos = new HashMap<>();
 
     /** Sources with a sync that is queued, running or waiting for its retry. */
     final Set<NodeId> busySources = new HashSet<>();
 
     int failureCount;
 
-    Attempt(long placementEpoch, long earliestStartNanos) {
+    Attempt(long placementEpoch) {
       this.placementEpoch = placementEpoch;
-      this.earliestStartNanos = earliestStartNanos;
     }
   }
 
@@ -117,14 +122,37 @@ public final class CatchUp {
     updatePartitions();
   }
 
-  /** Returns whether this node's copy may count for a read quorum. */
+  /**
+   * Returns whether the copy is caught up, and another replica has recently confirmed that no other
+   * process has claimed this node's name.
+   */
+  public boolean countsForQuorum(int partitionIndex) {
+    if (isCaughtUp(partitionIndex)) {
+      List<NodeId> replicas = context.getPlacement(partitionIndex).replicas();
+      for (int index = 0; index < replicas.size(); index++) {
+        if (diskCheck.hasLeaseFrom(replicas.get(index))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the copy holds every write that was acknowledged in this node's name. */
   public boolean isCaughtUp(int partitionIndex) {
     return caughtUp.get(partitionIndex);
   }
 
   /** Returns whether this node is restoring a copy that its disk may have lost. */
   public boolean isCopyLost(int partitionIndex) {
-    return !isCaughtUp(partitionIndex) && lossDetector.mayHaveLostCopy(partitionIndex);
+    return !isRestored(partitionIndex) && lossDetector.mayHaveLostCopy(partitionIndex);
+  }
+
+  /**
+   * The loss of a disk lasts until its last partition is synced, but ends earlier for the others.
+   */
+  private boolean isRestored(int partitionIndex) {
+    return isCaughtUp(partitionIndex) || inheritedIncarnations.containsKey(partitionIndex);
   }
 
   /** {@code listener} runs when a peer shows that this directory lacks durable data of its name. */
@@ -161,6 +189,16 @@ public final class CatchUp {
     synced.set(partitionIndex);
     attempts.remove(partitionIndex);
     setCaughtUp(partitionIndex);
+    if (attempts.isEmpty()) {
+      finishRecoveryIfSynced();
+    }
+  }
+
+  private void finishRecoveryIfSynced() {
+    if (context.topology().getView() != null
+        && context.getOwnedPartitions().stream().allMatch(synced::get)) {
+      lossDetector.recordRecovery();
+    }
   }
 
   private void setCaughtUp(int partitionIndex) {
@@ -223,20 +261,18 @@ public final class CatchUp {
       resetAllPartitions();
       return;
     }
-    diskCheck.reportToNewPeers();
+    diskCheck.reportToSilentPeers();
     if (diskCheck.isRolledBack()) {
       lossDetector.recordRollback();
     }
-    boolean isSynced = context.topology().getView() != null;
+
     for (int partitionIndex : context.getOwnedPartitions()) {
       if (!synced.get(partitionIndex)) {
-        isSynced = false;
+
         updatePartition(partitionIndex);
       }
     }
-    if (isSynced) {
-      lossDetector.recordRecovery();
-    }
+    finishRecoveryIfSynced();
   }
 
   private void updatePartition(int partitionIndex) {
@@ -250,17 +286,24 @@ public final class CatchUp {
       // removals that had finished before its loss.
       if (!replica.equals(context.node().selfId())
           && !sources.contains(replica)
-          && !(context.topology().isReplayingViews() && attempt.syncedSources.isEmpty())) {
+          && !isRestored(partitionIndex)
+          && !(context.topology().isReplayingViews() && attempt.syncStartTimesNanos.isEmpty())) {
         lossDetector.recordLostReplica(partitionIndex, replica);
       }
     }
-    if (attempt.syncedSources.containsAll(sources)) {
+    sources.removeIf(
+        source -> {
+          Long startNanos = attempt.syncStartTimesNanos.get(source);
+          return startNanos != null && followsEarlierWrites(partitionIndex, startNanos);
+        });
+    if (sources.isEmpty()) {
       markCaughtUp(partitionIndex);
       return;
     }
     for (NodeId source : sources) {
       if (diskCheck.hasClaimAt(source)
-          && !attempt.syncedSources.contains(source)
+          && (!attempt.syncStartTimesNanos.containsKey(source)
+              || followsEarlierWrites(partitionIndex, loop.getNanos()))
           && attempt.busySources.add(source)) {
         startSync(partitionIndex, source, attempt);
       }
@@ -301,8 +344,7 @@ public final class CatchUp {
     long placementEpoch = context.getPlacement(partitionIndex).epoch();
     Attempt attempt = attempts.get(partitionIndex);
     if (attempt == null || attempt.placementEpoch != placementEpoch) {
-      long lossNanos = dataLossTimesNanos.getOrDefault(partitionIndex, loop.getStartNanos());
-      attempt = new Attempt(placementEpoch, lossNanos + IN_FLIGHT_NANOS);
+      attempt = new Attempt(placementEpoch);
       attempts.put(partitionIndex, attempt);
     }
     return attempt;
@@ -343,18 +385,12 @@ public final class CatchUp {
                 return MAX_RETRY_DELAY_MS;
               }
               if (result.wasSourceCopyLost()
+                  && !isRestored(partitionIndex)
                   && context.getPlacement(partitionIndex).isReplica(source)) {
                 lossDetector.recordLostReplica(partitionIndex, source);
               }
-              if (result.startNanos() - attempt.earliestStartNanos >= 0
-                  || hasNoEarlierWrites(partitionIndex)) {
-                attempt.syncedSources.add(source);
-                return 0L;
-              }
-              // Until the peers have answered, a first start looks like a lost disk.
-              return diskCheck.isFirstStart(List.of())
-                  ? MIN_RETRY_DELAY_MS
-                  : Math.max(0, attempt.earliestStartNanos - loop.getNanos()) / 1_000_000 + 1;
+              attempt.syncStartTimesNanos.put(source, result.startNanos());
+              return 0L;
             });
   }
 
@@ -363,9 +399,22 @@ public final class CatchUp {
     return result.sourcePlacementEpoch() == attempt.placementEpoch;
   }
 
-  private boolean hasNoEarlierWrites(int partitionIndex) {
-    return !dataLossTimesNanos.containsKey(partitionIndex)
-        && diskCheck.isFirstStart(context.getOtherReplicas(partitionIndex));
+  /**
+   * Returns whether a sync from {@code startNanos} finds all writes that this copy may have lost.
+   */
+  private boolean followsEarlierWrites(int partitionIndex, long startNanos) {
+    List<NodeId> replicas = context.getOtherReplicas(partitionIndex);
+    Long lossNanos = dataLossTimesNanos.get(partitionIndex);
+    if (lossNanos != null && startNanos - lossNanos < IN_FLIGHT_NANOS) {
+      return false;
+    }
+    return isCaughtUp(partitionIndex)
+        || diskCheck.isFirstStart(replicas)
+        || replicas.stream()
+            .allMatch(
+                replica ->
+                    diskCheck.hasClaimAt(replica)
+                        && startNanos - diskCheck.getClaimNanos(replica) >= IN_FLIGHT_NANOS);
   }
 
   @SuppressWarnings("ReferenceEquality") // Each attempt is its own identity.

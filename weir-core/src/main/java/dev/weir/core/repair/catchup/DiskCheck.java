@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,13 @@ final class DiskCheck {
   private static final long REPORT_INTERVAL_MS = 1_000;
   private static final long REPORT_TIMEOUT_MS = 1_000;
 
+  /**
+   * For this long after a report, its answer rules out that another process counts in this name.
+   */
+  static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long LEASE_RENEWAL_NANOS = LEASE_NANOS / 2;
+
   /** {@code uncheckedPositions} is null once all peers have answered. */
   record Saved(@Nullable RecoveredPositions uncheckedPositions) {}
 
@@ -39,6 +48,8 @@ final class DiskCheck {
   private final BlobWriter<Saved> blob;
   private final List<Runnable> rollbackListeners = new ArrayList<>();
   private final Map<NodeId, Reply> replies = new HashMap<>();
+  private final Map<NodeId, Long> firstReplyTimesNanos = new HashMap<>();
+  private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private boolean isRolledBack;
   private boolean isChecked;
@@ -83,9 +94,11 @@ final class DiskCheck {
             });
   }
 
-  /** Reports to the peers that have not answered this process yet. */
-  void reportToNewPeers() {
-    context.getPeers().stream().filter(peer -> !hasClaimAt(peer)).forEach(this::reportPosition);
+  /** Reports to the peers that have not answered this process recently. */
+  void reportToSilentPeers() {
+    context.getPeers().stream()
+        .filter(peer -> !hasAnswerWithin(peer, LEASE_RENEWAL_NANOS))
+        .forEach(this::reportPosition);
     finishCheckIfAnswered();
   }
 
@@ -102,6 +115,20 @@ final class DiskCheck {
   /** Returns whether {@code peer} has durably recorded this process's lineage. */
   boolean hasClaimAt(NodeId peer) {
     return replies.containsKey(peer);
+  }
+
+  /** Requires {@link #hasClaimAt}. */
+  long getClaimNanos(NodeId peer) {
+    return Objects.requireNonNull(firstReplyTimesNanos.get(peer));
+  }
+
+  boolean hasLeaseFrom(NodeId peer) {
+    return hasAnswerWithin(peer, LEASE_NANOS);
+  }
+
+  private boolean hasAnswerWithin(NodeId peer, long maxAgeNanos) {
+    Long startNanos = leaseStartTimesNanos.get(peer);
+    return startNanos != null && context.loop().getNanos() - startNanos < maxAgeNanos;
   }
 
   /** Returns whether {@code peer} has had no other lineage's claim since {@code incarnation}. */
@@ -167,6 +194,8 @@ final class DiskCheck {
       suspensionListener.accept(peer);
     }
     Reply previous = replies.put(peer, reply);
+    firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
+    leaseStartTimesNanos.put(peer, sentNanos);
     boolean showsRollback =
         previous == null
             ? isAheadOfRecoveredPosition(reply.position())
