@@ -149,7 +149,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * @return this object if there are none
    */
   public KeyState collect(long watermarkMs) {
-    return getCollectionTimeMs() < watermarkMs
+    return StateCollector.hasPassedEntry(this, watermarkMs)
         ? StateCollector.collectState(applyFloors(vector.floors), watermarkMs)
         : this;
   }
@@ -189,7 +189,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return false;
   }
 
-  /** Returns the watermark above which {@link #collect} has work, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns the watermark above which a store calls {@link #collect}, or {@link Long#MAX_VALUE}.
+   */
   public long getCollectionTimeMs() {
     return StateCollector.getCollectionTimeMs(this);
   }

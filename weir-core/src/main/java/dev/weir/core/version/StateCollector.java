@@ -75,6 +75,14 @@ final class StateCollector {
     return new Floors(floors.generatedMs(), floors.writerMs(), boundMs);
   }
 
+  /** The collection time, which is stored, omits the other versions of the last version's actor. */
+  static boolean hasPassedEntry(KeyState state, long watermarkMs) {
+    return getCollectionTimeMs(state) < watermarkMs
+        || (state.versions().size() > 1
+            && state.versions().stream()
+                .anyMatch(it -> getBoundMs(state.vector(), it) < watermarkMs));
+  }
+
   /** Returns the least bound apart from the last version's, or else that one. */
   static long getCollectionTimeMs(KeyState state) {
     VersionVector vector = state.vector();

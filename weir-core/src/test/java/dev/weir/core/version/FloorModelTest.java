@@ -114,6 +114,9 @@ class FloorModelTest {
         KeyState third = pickItem(copies);
         assertThat(first.merge(first)).as("seed=%d", seed).isSameAs(first);
         assertThat(first.merge(second)).as("seed=%d", seed).isEqualTo(second.merge(first));
+        assertThat(first.collect(random.nextLong(nowMs)).collect(nowMs).versions())
+            .as("seed=%d, state=%s", seed, first)
+            .isEqualTo(first.collect(nowMs).versions());
         List<KeyState> operands = List.of(first, second, third);
         KeyState left = first.merge(second).merge(third);
         KeyState right = first.merge(second.merge(third));

@@ -333,6 +333,22 @@ class KeyStateTest {
     }
   }
 
+  /** Replicas collect at different watermarks, and {@code repair verify} compares the results. */
+  @Test
+  void earlierCollectionDoesNotChangeWhichDeleteIsKept() {
+    KeyState state =
+        createWriterWrite("truck", 1, "permanent", 100).merge(createExpiringWrite(2, 100, 200));
+    long earlierMs = state.getCollectionTimeMs() + 1;
+    VersionVector context = state.vector();
+    for (int i = 0; i < 2; i++) {
+      Version delete = Version.ofTombstone(generator.generateDot(KEY, 0, 0).dot(), 100_000);
+      state = state.merge(KeyState.ofWrite(delete, context));
+    }
+
+    assertThat(state.collect(earlierMs).collect(FAR_FUTURE_MS))
+        .isEqualTo(state.collect(FAR_FUTURE_MS));
+  }
+
   @Test
   void discardedVersionReplacesNothingAndItsSiblingStays() {
     KeyState seen = createWriterWrite("truck", 1, "seen", 100);
