@@ -19,3 +19,6 @@ expiring traffic a full catch-up, and the upgrade from 0.1.0 a false `DATA_LOSS`
 **Tests.** `CorruptionTest.acceptsRemovalOfExpiredSegmentWhenWallClockIsSlow` failed before the fix. `slow_clock_restart_destroys_siblings.py` passes.
 
 **Cost.** One directory sync for each expired segment, off the write path. The checkpoint manifest has a new field (format 3).
+
+**A bug of the fix.** The independent tester of the fix (a model) showed that one failed sync of a marker kept 100 MiB of expired segments until the next start. A failed removal is now repeated.
+`CorruptionTest.retriesRemovalOfExpiredSegmentsAfterFailedSync` failed before that, and the script is `failed_sync_keeps_expired_segments.py`.

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
+  private static final long REMOVAL_RETRY_DELAY_MS = 5_000;
   private static final long MAX_RESERVE_GROWTH_BYTES = 8 << 20;
 
   private record Measurement(long freeBytes, long reserveBytes, DiskUsage indexUsage) {}
@@ -354,6 +355,11 @@ final class DiskSpace {
 
   private CompletableFuture<Void> removeSegments(List<Segment> segments, FileRemoval removal) {
     segments.forEach(segment -> resources.segments.removeSegment(segment.id()));
+    return removeFiles(segments, removal);
+  }
+
+  /** Completes after the first attempt. A failed one is repeated. */
+  private CompletableFuture<Void> removeFiles(List<Segment> segments, FileRemoval removal) {
     boolean mayRecycle = !isLow();
     long minSpareBytes = resources.segments.getSegmentBytes() * 3L / 4;
     return resources
@@ -377,7 +383,9 @@ final class DiskSpace {
             })
         .exceptionally(
             failure -> {
-              LOG.warn("cannot remove a segment before the next start: {}", failure.getMessage());
+              LOG.warn("cannot remove a segment, and will retry: {}", failure.getMessage());
+              resources.loop.scheduleMillis(
+                  REMOVAL_RETRY_DELAY_MS, () -> removeFiles(segments, removal));
               return null;
             });
   }

@@ -425,4 +425,20 @@ class CorruptionTest extends StoreTestBase {
     assertThat(segment).doesNotExist();
     fixture.verifyKeys(2, 6, StoreTestBase::createFirstPut);
   }
+
+  @Test
+  void retriesRemovalOfExpiredSegmentsAfterFailedSync() throws IOException {
+    long expiresAtMs = Writes.START_MS + 60_000;
+    Path first = writeExpiringSegments(expiresAtMs);
+    List<Path> segments = fixture.listSegments(".values");
+    Path marker = Path.of(first.toString().replace(".values", ".expired"));
+    fixture.disk.isDirectorySyncFailing = true;
+    fixture.advanceExpiryTime(expiresAtMs);
+    StoreFixture.waitUntil(() -> fixture.disk.failedDirectorySyncCount.get() > 0);
+
+    fixture.disk.isDirectorySyncFailing = false;
+
+    StoreFixture.waitUntil(
+        () -> segments.stream().noneMatch(Files::exists) && marker.toFile().length() == 0);
+  }
 }

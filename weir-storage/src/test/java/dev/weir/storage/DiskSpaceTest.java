@@ -108,7 +108,7 @@ class DiskSpaceTest extends StoreTestBase {
   void acceptsDeleteTwoMeasurementsAfterAnotherProcessStopsTakingEveryFreeByte(
       Origin origin, int fillCount) {
     fixture.writeKeys(0, 1000, number -> PUT);
-    awaitFileThreads();
+    stopBackgroundWork();
     measureDisk(2);
     for (int i = 0; i < fillCount; i++) {
       fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
@@ -119,8 +119,17 @@ class DiskSpaceTest extends StoreTestBase {
     assertThat(isAccepted(0, DELETE, origin)).isTrue();
   }
 
-  /** A spare segment that is still being written would overfill the volume. */
-  private void awaitFileThreads() {
+  /**
+   * The store's tick would add measurements to those that a test counts, and a spare segment that
+   * is still being written would overfill the volume.
+   */
+  private void stopBackgroundWork() {
+    fixture.loop.call(
+        () -> {
+          CompletableFuture<Void> afterLastTick = fixture.loop.delayMillis(1_001);
+          fixture.loop.dropsTimers = true;
+          return afterLastTick.thenRun(() -> fixture.loop.dropsTimers = false);
+        });
     var threadBarrier = new Phaser(2);
     IoExecutor fileThreads = fixture.store.resources.fileThread;
     fixture.loop.call(
@@ -133,7 +142,7 @@ class DiskSpaceTest extends StoreTestBase {
   @Test
   void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() {
     fixture.writeKeys(0, 1000, number -> PUT);
-    awaitFileThreads();
+    stopBackgroundWork();
     measureDisk(2);
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     for (int i = 0; i < 2; i++) {

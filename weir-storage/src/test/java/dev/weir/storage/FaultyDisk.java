@@ -40,6 +40,7 @@ final class FaultyDisk implements ChannelOpener {
   volatile boolean isReadFailing;
   final AtomicLong readBytes = new AtomicLong();
   volatile boolean isDirectorySyncFailing;
+  final AtomicLong failedDirectorySyncCount = new AtomicLong();
 
   /** The offset of a sector in each file that no read can pass. */
   final Map<Path, Integer> badSectorOffsets = new ConcurrentHashMap<>();
@@ -157,6 +158,7 @@ final class FaultyDisk implements ChannelOpener {
       syncedEntries.addAll(DurableFiles.listFiles(directory));
       return;
     }
+    failedDirectorySyncCount.incrementAndGet();
     for (Path file : DurableFiles.listFiles(directory)) {
       if (!syncedEntries.contains(file)) {
         droppedEntries.put(

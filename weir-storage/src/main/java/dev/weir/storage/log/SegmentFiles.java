@@ -361,7 +361,7 @@ public final class SegmentFiles implements AutoCloseable {
   public void removeExpiredSegment(int segmentId, boolean shouldRecycle) throws IOException {
     Path marker = getPath(segmentId, EXPIRY_MARKER_EXTENSION);
     if (shouldRecycle || Files.notExists(getPath(segmentId))) {
-      Files.write(marker, new byte[0]);
+      Files.write(marker, new byte[0], CREATE);
     } else {
       Files.move(getPath(segmentId), marker, ATOMIC_MOVE); // A full disk may have no free inode.
     }
