@@ -19,4 +19,7 @@ The key also remembers its sequence, which outlasts a delete that replaced it.
 `supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites` is expected to fail: an old disk can hold that copy for ever, so its marker must stay.
 The oracle no longer excuses a refusal that rests on an unacknowledged write. `superseded_write_appears_after_disk_loss.py` passes.
 
-**Cost.** A late write on which the reachable replicas disagree gets `UNAVAILABLE`, and can wait for a silent replica until its deadline.
+**Cost.** A late write on which the reachable replicas disagree gets `UNAVAILABLE`.
+
+**A bug of the fix.** Such a write first waited for a cooled replica until its deadline. The independent tester of the fix (a model) showed that one stalled disk and 1% of reordered reports then cut a
+pipelining gateway from 3,949 to 388 writes/s. It now waits only for usable nodes. `RefusedWriteTest.disputedWriteDoesNotWaitForAStalledReplica` failed before that, and the script is `reordered_reports_stall_pipeline.py`.

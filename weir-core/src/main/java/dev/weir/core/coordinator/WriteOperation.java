@@ -348,11 +348,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (refusal != null && !hasQuorum()) {
       boolean mayStillSucceed =
           expectsQuorum(startNanos) && nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS;
-      // A skipped replica can still complete a quorum, of either copies or refusals.
+      // A skipped replica can still complete a quorum, of either copies or refusals. A wait for a
+      // cooled one would delay every later reply of the client's pipeline.
       if (!mayStillSucceed
           && (isRefusalFinal()
-              || (!hasPendingAttempt()
-                  && !sendToFirst(placement.replicas(), Peer::isReachable, false, nowNanos)))) {
+              || (attempts.stream().noneMatch(each -> each.isPending() && each.peer.isUsable())
+                  && !sendToFirst(placement.replicas(), Peer::isUsable, false, nowNanos)))) {
         expire();
       }
       return;

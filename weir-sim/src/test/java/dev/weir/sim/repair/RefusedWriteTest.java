@@ -8,6 +8,7 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,18 @@ class RefusedWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:9");
+  }
+
+  @Test
+  void disputedWriteDoesNotWaitForAStalledReplica() {
+    third.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    fixture.runSeconds(4);
+    fixture.storeState(KEY, createWrite("writer", 10, fixture.getNowMs()), first);
+    long startMs = fixture.getNowMs();
+
+    assertThat(putSequence(second, 9, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    assertThat(fixture.getNowMs() - startMs).as("simulated milliseconds").isLessThan(50);
   }
 
   @Test
