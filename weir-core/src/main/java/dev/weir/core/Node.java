@@ -110,8 +110,8 @@ public final class Node {
         .start();
     topology.start();
     operations.start();
-    scheduler.start(this::getQuorumRole);
-    health.start(() -> repair.isFarBehind() && health.areOtherReplicasUsable());
+    scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
+    health.start();
     var clockSampler = new ClockSampler(context, topology);
     clockSampler.start();
     repair.start(lastCopies::collectDiskLosses);
@@ -135,7 +135,9 @@ public final class Node {
     }
     boolean isFilling =
         repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget();
-    return isFilling && health.areOtherReplicasUsable() ? QuorumRole.FILLING : QuorumRole.REDUNDANT;
+    return isFilling && health.isUsable(context.selfId()) && health.areOtherReplicasUsable()
+        ? QuorumRole.FILLING
+        : QuorumRole.REDUNDANT;
   }
 
   public NodeContext getContext() {

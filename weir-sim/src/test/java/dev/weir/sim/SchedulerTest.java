@@ -419,7 +419,7 @@ class SchedulerTest {
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false),
                 KeyLimits.DEFAULT));
-    scheduler.start(() -> role);
+    scheduler.start(() -> role, () -> 0);
   }
 
   /** Returns a store with the only two methods that the scheduler calls. */

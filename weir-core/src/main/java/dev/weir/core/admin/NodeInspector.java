@@ -2,7 +2,6 @@ package dev.weir.core.admin;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
-import dev.weir.core.health.CoolDownReason;
 import dev.weir.core.health.PeerHealth;
 import dev.weir.core.health.PeerState;
 import dev.weir.core.hint.Handoff;
@@ -73,7 +72,6 @@ final class NodeInspector {
     List<String> cooledPeers =
         health.getStatus().peers().stream()
             .filter(peer -> peer.state() == PeerState.COOLING)
-            .filter(peer -> peer.reason() != CoolDownReason.FAR_BEHIND)
             .filter(peer -> !peer.node().equals(context.selfId()))
             .map(peer -> peer.node().name())
             .toList();

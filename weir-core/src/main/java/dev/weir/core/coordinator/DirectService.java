@@ -93,7 +93,7 @@ public final class DirectService {
     try {
       start = admitRequest(request.key(), writeAdmission, receivedNanos, metered);
       if (isCooledDown()) {
-        throw createRefusal("its disk is slow, or it is far behind");
+        throw createRefusal("its disk is slow");
       }
       DeltaFactory.validateRequest(request);
       delta = coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, acceptTime(time));

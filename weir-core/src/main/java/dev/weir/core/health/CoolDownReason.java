@@ -6,8 +6,6 @@ public enum CoolDownReason {
   SLOW,
   /** It sends heartbeats, but a request or a sync has been pending for too long. */
   STALLED,
-  /** It reports a large backlog. It can pull writes in bulk at half the CPU time of single ones. */
-  FAR_BEHIND,
   /** It reports that its appends fail. */
   DISK_ERROR,
   /** Its connection failed or it has gone silent. */
@@ -15,6 +13,6 @@ public enum CoolDownReason {
 
   /** Returns whether only a third of the peers may be cooled down for such reasons. */
   boolean isCapped() {
-    return this != FAR_BEHIND && this != UNREACHABLE;
+    return this != UNREACHABLE;
   }
 }

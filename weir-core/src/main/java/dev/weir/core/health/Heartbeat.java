@@ -5,7 +5,7 @@ import dev.weir.core.net.MessageType;
 import dev.weir.core.net.TrafficClass;
 
 /** A node's report on itself, sent to its replication peers. */
-record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, boolean isFarBehind) {
+record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError) {
   static final MessageType<Heartbeat> TYPE =
       new MessageType<>(
           6,
@@ -15,6 +15,11 @@ record Heartbeat(long oldestPendingSyncMs, boolean hasDiskError, boolean isFarBe
                   output
                       .writeLong(heartbeat.oldestPendingSyncMs)
                       .writeBoolean(heartbeat.hasDiskError)
-                      .writeBoolean(heartbeat.isFarBehind),
-              input -> new Heartbeat(input.readLong(), input.readBoolean(), input.readBoolean())));
+                      .writeBoolean(false),
+              input -> {
+                var heartbeat = new Heartbeat(input.readLong(), input.readBoolean());
+                input.skipBytes(
+                    1); // With it, release 0.2.0 asks for a cool-down because of a backlog.
+                return heartbeat;
+              }));
 }

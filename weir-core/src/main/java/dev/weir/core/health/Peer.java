@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Peer {
   /** One pause spoils at most two consecutive intervals, so three indicate a slow disk. */
-  private static final int SLOW_INTERVAL_LIMIT = 3;
+  static final int SLOW_INTERVAL_LIMIT = 3;
 
   private static final int REQUIRED_FAST_PROBE_COUNT = 3;
   private static final long MIN_COOLING_NANOS = MILLISECONDS.toNanos(250);
@@ -155,9 +155,10 @@ public final class Peer {
     lastSampleNanos = nowNanos;
   }
 
-  /** Ends a measurement interval. One without samples changes nothing. */
-  void closeInterval(long slowLimitNanos) {
-    if (intervalSampleCount > 0) {
+  /** Ends a measurement interval. Returns false, and changes nothing, if it has no samples. */
+  boolean closeInterval(long slowLimitNanos) {
+    boolean hasSamples = intervalSampleCount > 0;
+    if (hasSamples) {
       meanLatencyNanos = intervalSumNanos / intervalSampleCount;
       intervalSumNanos = 0;
       intervalSampleCount = 0;
@@ -165,6 +166,7 @@ public final class Peer {
       intervalMinLatencyNanos = NO_SAMPLE;
       slowIntervalCount = latencyNanos > slowLimitNanos ? slowIntervalCount + 1 : 0;
     }
+    return hasSamples;
   }
 
   /** Returns the lowest durable-write latency of the last interval with samples, or 0. */

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +81,7 @@ public final class PeerHealth {
   private final long windowBytes;
   private final Map<NodeId, Peer> peers = new LinkedHashMap<>();
   private Set<NodeId> replicationPeers = new LinkedHashSet<>();
-  private BooleanSupplier isFarBehind = () -> false;
+  private int slowLocalIntervalCount;
   private long medianLatencyNanos;
   private long lastTickNanos;
   private int skippedHeartbeatCount;
@@ -98,9 +97,7 @@ public final class PeerHealth {
     windowBytes = context.settings().get(WINDOW_BYTES);
   }
 
-  /** {@code isFarBehind} tells whether this node should be cooled down for its backlog. */
-  public void start(BooleanSupplier isFarBehind) {
-    this.isFarBehind = isFarBehind;
+  public void start() {
     context.messenger().register(Heartbeat.TYPE, this::handleHeartbeat);
     context.messenger().addPeerUnreachableListener(this::handleUnreachable);
     context.rpc().register(PROBE, (sender, unused) -> context.store().sync().thenApply(x -> true));
@@ -178,9 +175,29 @@ public final class PeerHealth {
             .anyMatch(replica -> !replica.equals(context.selfId()) && !isUsable(replica));
   }
 
+  /** It holds also while so many disks are slow that this node is not cooled down. */
   public boolean isLocalDiskSlow() {
-    return !isUsable(context.selfId())
-        && getPeer(context.selfId()).getReason() != CoolDownReason.FAR_BEHIND;
+    return !isUsable(context.selfId()) || slowLocalIntervalCount >= Peer.SLOW_INTERVAL_LIMIT;
+  }
+
+  /** Returns the durable-write latency above which a node is slow among its peers. */
+  public long getSlowLatencyNanos() {
+    return computeSlowLimitNanos(medianLatencyNanos);
+  }
+
+  private long computeSlowLimitNanos(long referenceNanos) {
+    return Math.max(minSlowNanos, 3 * referenceNanos);
+  }
+
+  private void compareWithFastestPeer(Peer self) {
+    long fastestNanos =
+        replicationPeers.stream()
+            .mapToLong(node -> getPeer(node).getMeanLatencyNanos())
+            .filter(latencyNanos -> latencyNanos > 0)
+            .min()
+            .orElse(self.getLatencyNanos());
+    boolean isSlow = self.getLatencyNanos() > computeSlowLimitNanos(fastestNanos);
+    slowLocalIntervalCount = isSlow ? slowLocalIntervalCount + 1 : 0;
   }
 
   /** Returns the median of the peers' mean durable-write latencies, or 0 before any sample. */
@@ -242,7 +259,9 @@ public final class PeerHealth {
         hasDirectWrites ? MILLISECONDS.toNanos(INTERVAL_MS / 2) : IDLE_PROBE_NANOS;
     hasDirectWrites = false;
     for (Peer peer : List.copyOf(peers.values())) {
-      peer.closeInterval(Math.max(minSlowNanos, 3 * medianLatencyNanos));
+      if (peer.closeInterval(getSlowLatencyNanos()) && peer.getId().equals(context.selfId())) {
+        compareWithFastestPeer(peer);
+      }
       if (!wasPaused) {
         evaluatePeer(peer, nowNanos);
       }
@@ -260,9 +279,7 @@ public final class PeerHealth {
 
   private void sendHeartbeats() {
     StoreStatus store = context.store().getStatus();
-    var heartbeat =
-        new Heartbeat(
-            store.oldestPendingSyncMs(), store.error() != null, isFarBehind.getAsBoolean());
+    var heartbeat = new Heartbeat(store.oldestPendingSyncMs(), store.error() != null);
     Peer self = getPeer(context.selfId());
     if (!isHealthy(heartbeat)
         || !isHealthy(self.lastHeartbeat)
@@ -280,7 +297,6 @@ public final class PeerHealth {
   private static boolean isHealthy(@Nullable Heartbeat heartbeat) {
     return heartbeat != null
         && !heartbeat.hasDiskError()
-        && !heartbeat.isFarBehind()
         && MILLISECONDS.toNanos(heartbeat.oldestPendingSyncMs()) <= MIN_STALL_NANOS;
   }
 
@@ -320,9 +336,6 @@ public final class PeerHealth {
     }
     if (waitNanos > Math.max(MIN_STALL_NANOS, 8 * medianLatencyNanos)) {
       return CoolDownReason.STALLED;
-    }
-    if (isEnabled && heartbeat != null && heartbeat.isFarBehind()) {
-      return CoolDownReason.FAR_BEHIND;
     }
     return peer.isSlow() ? CoolDownReason.SLOW : null;
   }

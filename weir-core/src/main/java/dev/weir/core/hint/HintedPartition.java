@@ -25,8 +25,8 @@ final class HintedPartition {
   /** Beyond this a scan is cheaper than the list, and the list would be unbounded. */
   private static final int MAX_NEW_KEY_COUNT = 4096;
 
-  /** Hints hold back the watermark, so they do not wait for the refill of an empty node. */
-  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(2);
+  /** Half of the time in which replicas must converge. Some hints are on no replica. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   final int index;
   final long epoch;

@@ -94,13 +94,18 @@ final class RateController {
     };
   }
 
-  /** A mean delay counts only if two intervals in a row have it, so a short pause does not. */
-  void closeInterval(Interval interval, QuorumRole role) {
+  /**
+   * A mean delay counts only if two intervals in a row have it, so a short pause does not. A disk
+   * is slow only above {@code slowLatencyNanos} too, which follows the disks of its peers.
+   */
+  void closeInterval(Interval interval, QuorumRole role, long slowLatencyNanos) {
     meanUsedBytesPerSecond += MEAN_WEIGHT * (interval.usedBytesPerSecond - meanUsedBytesPerSecond);
     meanClientBytesPerSecond +=
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
     double delayNanos = Math.min(interval.getDelayNanos(), last.getDelayNanos());
-    isDiskSlow = Math.min(interval.getDiskNanos(), last.getDiskNanos()) > limitNanos;
+    isDiskSlow =
+        Math.min(interval.getDiskNanos(), last.getDiskNanos())
+            > Math.max(limitNanos, (double) slowLatencyNanos);
     last = interval;
     boolean isIdle = interval.clientBytesPerSecond == 0;
     boolean isOverLimit = delayNanos > limitNanos;

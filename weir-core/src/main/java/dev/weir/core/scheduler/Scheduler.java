@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,7 @@ public final class Scheduler {
   private final List<ClassQueue> queues;
 
   private Supplier<QuorumRole> roleSupplier = () -> QuorumRole.REDUNDANT;
+  private LongSupplier slowLatencyNanos = () -> 0;
   private long runningBytes;
   private long maxRunningBytes = MAX_RUNNING_BYTES;
   private boolean isDispatchQueued;
@@ -130,7 +132,8 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  public void start(Supplier<QuorumRole> roleSupplier) {
+  public void start(Supplier<QuorumRole> roleSupplier, LongSupplier slowLatencySupplier) {
+    slowLatencyNanos = slowLatencySupplier;
     this.roleSupplier = roleSupplier;
     startInterval();
     loop.scheduleMillis(MAINTENANCE_POLL_MS, this::runMaintenance);
@@ -349,7 +352,8 @@ public final class Scheduler {
             Math.max(writeNanos.getAverage(), storeStatus.oldestPendingSyncMs() * 1e6),
             Math.max(0, writeNanos.getMax()),
             lagNanos.getAverage()),
-        role);
+        role,
+        slowLatencyNanos.getAsLong());
     startInterval();
   }
 

@@ -18,18 +18,31 @@ class FarBehindTest {
   private final SimulatedHost returning = fixture.third;
 
   @Test
-  void getsNoClientWritesUntilItHasPulledItsBacklog() {
+  void getsClientWritesWhileItPullsItsBacklog() {
+    restartWithBacklog(3_000);
+    assertThat(returning.getNode().getRepair().isFarBehind()).isTrue();
+
+    assertThat(cluster.writeValue(fixture.first, "key", "value")).isEqualTo(WriteOutcome.OK);
+    fixture.runSeconds(0.1);
+
+    assertThat(returning.getNode().getReplica().getStatus().writeCount()).isOne();
+    cluster.getNetwork().heal();
+    fixture.waitUntil(
+        () -> RepairFixture.getStatus(returning).keysRepaired() >= 3_000, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void isReportedAsSlowWhileItsDiskIs() {
     restartWithBacklog(3_000);
 
-    assertThat(getState(fixture.first)).isEqualTo(PeerState.COOLING);
-    assertThat(getState(returning)).isEqualTo(PeerState.COOLING);
-    assertThat(cluster.writeValue(fixture.first, "key", "value")).isEqualTo(WriteOutcome.OK);
-    assertThat(returning.getNode().getReplica().getStatus().writeCount()).isZero();
+    returning.getDisk().setSyncLatency(Duration.ofMillis(50));
+    for (int index = 0; index < 8; index++) {
+      cluster.submitWrite(returning, "key" + index, "value");
+      fixture.runSeconds(0.1);
+    }
 
-    cluster.getNetwork().heal();
-    fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(10));
-    fixture.waitUntil(() -> !fixture.getValues(returning, "key").isEmpty(), Duration.ofSeconds(10));
-    assertThat(RepairFixture.getStatus(returning).keysRepaired()).isGreaterThanOrEqualTo(3_001);
+    assertThat(returning.getNode().getRepair().isFarBehind()).isTrue();
+    assertThat(returning.getNode().getAdmin().getNodeReport().diskSlow()).isTrue();
   }
 
   @Test

@@ -108,6 +108,21 @@ class PartitionRepairTest {
   }
 
   @Test
+  void pendingRoutinePullGivesItsPartitionNoPrecedenceInRecovery() {
+    startCluster(16);
+    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.DESCRIBE_MESSAGE_ID, 300);
+    addGoal(15, fixture.second, ROUTINE.withLeafComparison());
+    fixture.runSeconds(0.1);
+
+    List<CompletableFuture<SyncResult>> goals = new ArrayList<>();
+    for (int partitionIndex = 0; partitionIndex < 16; partitionIndex++) {
+      goals.add(addGoal(partitionIndex, fixture.first, RECOVERY));
+    }
+
+    assertThat(goals.stream().map(goal -> waitForResult(goal).startNanos())).isSorted();
+  }
+
+  @Test
   void suspendsRoutinePullDuringRecovery() {
     startCluster(1);
     var routine = addGoal(0, fixture.first, ROUTINE.withLeafComparison());

@@ -6,6 +6,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,10 @@ final class PartitionRepair {
 
   private final RepairContext context;
   private final int partitionIndex;
-  private final long creationNanos;
+
+  /** For each priority with a pull at the last tick, since when it has had one at every tick. */
+  private final Map<Integer, Long> busySinceNanos = new TreeMap<>();
+
   private long slowDiskUntilNanos;
   private final Runnable interruptionListener;
   private final List<Pull> pulls = new ArrayList<>();
@@ -55,8 +59,7 @@ final class PartitionRepair {
     this.interruptionListener = interruptionListener;
     this.context = context;
     this.partitionIndex = partitionIndex;
-    this.creationNanos = context.loop().getNanos();
-    this.slowDiskUntilNanos = creationNanos;
+    this.slowDiskUntilNanos = context.loop().getNanos();
   }
 
   /** The result completes when {@code goal} is satisfied, and fails if its own pull does. */
@@ -79,6 +82,7 @@ final class PartitionRepair {
 
   /** Applies what changes without an event: latencies, the sources' health and cancellations. */
   void runTick(long oldestPendingSyncMs) {
+    busySinceNanos.keySet().retainAll(pulls.stream().map(pull -> pull.goal.getPriority()).toList());
     if (oldestPendingSyncMs > SLOW_LOCAL_SYNC_MS) {
       slowDiskUntilNanos = context.loop().getNanos() + SLOW_LOCAL_DISK_NANOS;
     }
@@ -174,7 +178,8 @@ final class PartitionRepair {
       this.slotRequest =
           slots.createRequest(
               (int) usableCopyCount,
-              creationNanos,
+              busySinceNanos.computeIfAbsent(
+                  goal.getPriority(), unused -> context.loop().getNanos()),
               this::run,
               this::getSessionLatencyNanos,
               () -> session == null ? 0 : session.getRemainingKeyCount());
