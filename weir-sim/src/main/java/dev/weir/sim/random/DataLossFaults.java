@@ -53,6 +53,10 @@ final class DataLossFaults {
     cluster.getHosts().forEach(this::takeBackup);
   }
 
+  boolean hasLostDisk() {
+    return affectedHost != null || !allowsFurtherLoss;
+  }
+
   void takeBackup(SimulatedHost host) {
     backups.computeIfAbsent(host, unused -> new ArrayList<>()).add(createBackup(host));
   }
@@ -214,7 +218,7 @@ final class DataLossFaults {
     replaceDisk(host, backup.image().copy());
   }
 
-  private void replaceDisk(SimulatedHost host, DiskImage image) {
+  void replaceDisk(SimulatedHost host, DiskImage image) {
     dataLosses.recordLoss(host, cluster.getSimulator().getNanos());
     if (random.nextInt(4) == 0) {
       host.cutPower();

@@ -9,6 +9,7 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.ring.TransferState;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import dev.weir.sim.runtime.Simulator;
@@ -21,7 +22,7 @@ import java.util.SplittableRandom;
 
 /**
  * Injects overlapping faults, and undoes each after a random time. It stays within the promises'
- * one assumption: between two convergences, one node at most loses data.
+ * one assumption: until status is healthy again, one node at most loses data.
  */
 final class FaultInjector {
   static final int MAX_HOST_COUNT = 8;
@@ -101,6 +102,20 @@ final class FaultInjector {
           }
         });
     operator.finishOperations();
+  }
+
+  /** After a round with a loss, erases one more disk at the instant that status allows it. */
+  void loseAnotherDiskOnceHealthy() {
+    if (!dataLossFaults.hasLostDisk() || random.nextBoolean()) {
+      return;
+    }
+    SimulatedHost host = pickRandom(random, operator.waitUntilHealthy());
+    simulator.trace(() -> "status is healthy; erase " + host);
+    faults.counters().increment("disk loss after HEALTHY");
+    dataLossFaults.replaceDisk(host, new DiskImage());
+    recordState();
+    host.start();
+    recordState();
   }
 
   void stopRemovedNodes() {

@@ -1,14 +1,18 @@
 package dev.weir.sim.random;
 
 import dev.weir.core.Node;
+import dev.weir.core.admin.ClusterStatus.HealthCheck;
+import dev.weir.core.admin.HealthCode;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.Simulator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -17,6 +21,14 @@ import java.util.function.Function;
 /** Issues operator commands through random nodes, and repeats those that must take effect. */
 final class Operator {
   private static final long RETRY_INTERVAL_MS = 1_000;
+
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /**
+   * These outlast a fault by a fixed time, and would hide a check of the copies that ends too soon.
+   */
+  private static final Set<HealthCode> IGNORED_CODES =
+      Set.of(HealthCode.WRITES_FAILING, HealthCode.READS_FAILING, HealthCode.CLOCK_SKEW);
 
   private record Goal(String description, BooleanSupplier isReached) {}
 
@@ -105,6 +117,35 @@ final class Operator {
       }
     }
     goals.clear();
+  }
+
+  /**
+   * Polls status until it reports no failed check that concerns copies, and returns the members.
+   */
+  List<SimulatedHost> waitUntilHealthy() {
+    long deadlineNanos = simulator.getNanos() + SimulatedCluster.CONVERGENCE_TIMEOUT.toNanos();
+    while (true) {
+      List<SimulatedHost> members =
+          cluster.getView().getMemberList().getSortedUnbannedIds().stream()
+              .map(cluster::getHost)
+              .toList();
+      List<HealthCheck> checks =
+          cluster
+              .callNode(
+                  RandomChoices.pickRandom(random, members),
+                  node -> node.getAdmin().getClusterStatus())
+              .health()
+              .stream()
+              .filter(check -> !IGNORED_CODES.contains(check.code()))
+              .toList();
+      if (checks.isEmpty()) {
+        return members;
+      }
+      if (simulator.getNanos() > deadlineNanos) {
+        throw new AssertionError("status is not healthy 60 s after healing: " + checks);
+      }
+      cluster.runFor(STATUS_POLL_INTERVAL);
+    }
   }
 
   /** Runs throughout, because a delayed hang command can arrive after a heal command. */

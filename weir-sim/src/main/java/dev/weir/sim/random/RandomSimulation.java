@@ -121,6 +121,7 @@ public final class RandomSimulation {
         Duration.ofSeconds(hasLongRounds ? random.nextLong(15, 40) : random.nextLong(2, 16)),
         hasLongRounds ? random.nextLong(1_000, 6_000) : random.nextLong(100, 1_500),
         workload::readRecentKeys);
+    injector.loseAnotherDiskOnceHealthy();
     workload.stop();
     healingWorkload.start(100);
     // Requests and delayed frames from before the healing may still change the keys.
