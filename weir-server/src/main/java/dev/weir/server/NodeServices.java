@@ -78,7 +78,7 @@ final class NodeServices {
         .addRoute(
             "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()))
         .addRoute("GET", "/healthz", Access.PUBLIC, call -> replyStatus("alive"))
-        .addRoute("GET", "/readyz", Access.PUBLIC, call -> checkReadiness());
+        .addRoute("GET", "/readyz", Access.PUBLIC, call -> checkReadiness(network));
   }
 
   private boolean isUsable(NodeId id) {
@@ -96,7 +96,7 @@ final class NodeServices {
                 && context.store().getPartitionsWithData().isEmpty()));
   }
 
-  private CompletableFuture<HttpReply> checkReadiness() {
+  private CompletableFuture<HttpReply> checkReadiness(PeerNetwork network) {
     ClusterView view = node.getTopology().getView();
     if (service.isDraining()) {
       throw new HttpError(503, "UNAVAILABLE", "this node is shutting down");
@@ -104,7 +104,18 @@ final class NodeServices {
     if (view == null || hasDeparted()) {
       throw new HttpError(503, "UNAVAILABLE", "this node is not a member of a cluster");
     }
+    if (node.getTopology().isSurroundedByForeignNodes()
+        || (network.hasRecentRefusal() && !isAnyPeerReachable(view))) {
+      throw new HttpError(
+          503,
+          "UNAVAILABLE",
+          "other nodes refuse this one, and it reaches no peer; their logs have the cause");
+    }
     return replyStatus("ready");
+  }
+
+  private boolean isAnyPeerReachable(ClusterView view) {
+    return view.getPeers(context.selfId()).stream().anyMatch(node.getHealth()::isReachable);
   }
 
   private static CompletableFuture<HttpReply> replyStatus(String status) {

@@ -131,6 +131,46 @@ class LifecycleTest {
     }
   }
 
+  @Test
+  void processWhoseNameIsInUseElsewhereIsNotReady() throws Exception {
+    try (var cluster = new TestCluster(directory, Map.of())) {
+      cluster.formRing();
+      cluster.stopNode(2);
+      ServerOptions options =
+          TestCluster.createOptions(directory.resolve("successor"), "n2", port, List.of())
+              .seeds(List.of("127.0.0.1:" + cluster.getPort(0)))
+              .build();
+      try (WeirServer successor = WeirServer.start(options)) {
+        WeirServer first = cluster.getServer(0);
+        TestSupport.waitUntil(
+            "the successor is discovered",
+            () ->
+                !first
+                    .queryNode(node -> node.getOperations().listDiscoveredNodes())
+                    .join()
+                    .isEmpty());
+        first
+            .queryNode(
+                node -> node.getOperations().replaceNode(new NodeId("n2"), null, true, false))
+            .join();
+        TestSupport.waitUntil(
+            "the successor has caught up",
+            () -> successor.queryNode(node -> node.getRepair().getCatchUp().isCaughtUp(0)));
+
+        cluster.restartNode(2);
+
+        TestSupport.waitUntil(
+            "the replaced process is not ready",
+            () -> getReadinessStatus(cluster.getPort(2)) == 503);
+        assertThat(getReadinessStatus(port)).isEqualTo(200);
+      }
+    }
+  }
+
+  private static int getReadinessStatus(int clientPort) throws Exception {
+    return new HttpTestClient(clientPort).get("/readyz").status();
+  }
+
   private static List<Long> listPrimaryPorts(RespTestClient client) throws IOException {
     return client.callForList("CLUSTER", "SLOTS").stream()
         .map(range -> (Long) asList(asList(range).get(2)).get(1))

@@ -154,7 +154,7 @@ public final class Membership implements Topology {
   }
 
   /** It proves no wrong directory: the seeds may be outdated, and the own cluster still down. */
-  private boolean isSurroundedByForeignNodes() {
+  public boolean isSurroundedByForeignNodes() {
     return !foreignNodes.isEmpty() && !gossip.hasHeardFromCluster();
   }
 

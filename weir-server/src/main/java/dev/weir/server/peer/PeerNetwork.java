@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -50,6 +51,9 @@ public final class PeerNetwork implements Network {
 
   private static final int NONCE_BYTES = 16;
   private static final long SEED_RETRY_MS = 250;
+
+  /** Longer than the interval between two dials of one peer. */
+  private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Totals since the process started, except {@code connectionCount} and {@code pendingBytes}. */
   public record Status(
@@ -91,6 +95,7 @@ public final class PeerNetwork implements Network {
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private final Supplier<Secret> secret;
   private @Nullable Messenger messenger;
+  private @Nullable Long lastRefusalNanos;
   private final EvictingChannelSet unauthenticatedChannels =
       new EvictingChannelSet(DescriptorLimits.ofProcess().getReserveCount());
 
@@ -197,7 +202,7 @@ public final class PeerNetwork implements Network {
           validateHello(remote);
         };
     handleOutcome(
-        connector.dial(address, trafficClass, validator),
+        dialAddress(address, trafficClass, validator),
         unused -> link.finishDial(),
         reason -> {
           link.finishDial();
@@ -259,6 +264,32 @@ public final class PeerNetwork implements Network {
             }
           });
     }
+  }
+
+  private CompletableFuture<Handshake.Result> dialAddress(
+      HostPort address, TrafficClass trafficClass, Consumer<Hello> validator) {
+    var hasReachedNode = new AtomicBoolean();
+    var handshake =
+        connector.dial(
+            address,
+            trafficClass,
+            remote -> {
+              hasReachedNode.set(remote.processId() != processId);
+              validator.accept(remote);
+            });
+    handshake.exceptionally(
+        cause -> {
+          if (hasReachedNode.get()) {
+            lastRefusalNanos = loop.getNanos();
+          }
+          return null;
+        });
+    return handshake;
+  }
+
+  /** Returns whether a recent dial reached another node, and failed in the handshake. */
+  public boolean hasRecentRefusal() {
+    return lastRefusalNanos != null && loop.getNanos() - lastRefusalNanos < REFUSAL_EXPIRY_NANOS;
   }
 
   private void handleOutcome(
