@@ -83,6 +83,12 @@ byte syncedSources;
 /* Whether the target process that requested or confirmed the newest fence still has its disk. */
 bool isFenceRequesterIntact;
 
+/* The FENCED views whose target has kept its disk since before the fence. It counts in that view. */
+byte witnessedFences;
+#define isCounted(node) \
+  (contains(caughtUpNodes, node) || \
+   (contains(witnessedFences, durableView[node]) && contains(getTarget(durableView[node]), node)))
+
 #ifdef MUTANT_SYNC_FROM_ONE_REPLICA
 #define isFinalSyncComplete (syncedSources != 0)
 #else
@@ -113,7 +119,7 @@ bool isReadDirect;
 #ifdef MUTANT_COUNT_WRITE_BEFORE_CATCH_UP
 #define isWriteCounted(node, view) isEpochCounted(node, view)
 #else
-#define isWriteCounted(node, view) (isEpochCounted(node, view) && contains(caughtUpNodes, node))
+#define isWriteCounted(node, view) (isEpochCounted(node, view) && isCounted(node))
 #endif
 
 #ifdef MUTANT_VOLATILE_FENCE
@@ -152,6 +158,7 @@ inline clearFinalSync() {
 /* Safety does not depend on the bulk copy, so a transfer is fenced with nothing copied. */
 inline fenceTransfer() {
   startedTransferCount++;
+  witnessedFences = witnessedFences | toSet(newestView + 1);
   isFenceRequesterIntact = true;
 #ifdef MUTANT_SKIP_FENCE
   appendView(FENCED, 0, views[newestView].replicas, ALL_NODES & ~toSet(node))
@@ -305,6 +312,10 @@ inline deleteHint() {
 
 inline loseDisk() {
   diskLossCount++;
+  for (loopView : 0 .. newestView) {
+    witnessedFences = witnessedFences & ~(contains(getTarget(loopView), node) -> toSet(loopView) : 0)
+  }
+  loopView = 0;
   durableView[node] = view;
   holders = holders & ~toSet(node);
   caughtUpNodes = caughtUpNodes & ~toSet(node);
@@ -367,7 +378,7 @@ inline storeWrite(coordinatorView) {
 
 #define canReplyWithoutWrite \
   (writeState == OK && !isReadDirect && (readView == NO_VIEW || readView == view) && \
-   contains(getOwners(view) & caughtUpNodes & ~holders & ~staleReplies, node) && isEpochCounted(node, view))
+   contains(getOwners(view) & ~holders & ~staleReplies, node) && isCounted(node) && isEpochCounted(node, view))
 
 inline replyWithoutWrite() {
   readView = view;

@@ -146,6 +146,9 @@ final class TransferAttempt {
   }
 
   void start() {
+    if (cancelled) {
+      return;
+    }
     if (task.transfer().state() == TransferState.COPYING) {
       task.sources().forEach(source -> copyPartition(source, 0));
       confirmState(
@@ -155,6 +158,7 @@ final class TransferAttempt {
           },
           0);
     } else if (history.precedesFence) {
+      repair.getCatchUp().markFenceWitnessed(task.partitionIndex(), task.placementEpoch());
       startFinalSyncs();
     } else {
       // An earlier process may have acknowledged writes under this fence, or have committed and

@@ -212,6 +212,23 @@ class FenceTest {
   }
 
   @Test
+  void keyStaysReadableWithOneReplicaDownDuringTheFinalSync() {
+    cluster.writeValue(source, key, "value");
+    keptReplicas.get(1).crash();
+    int describeMessageId = 50;
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !(sender.equals(target.getId()) && id == describeMessageId && isFenced()));
+    runUntilFenced();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.readValues(source, key)).containsExactly("value");
+    assertThat(isTargetCaughtUp()).isFalse();
+  }
+
+  @Test
   void targetPersistsItsOwnFenceBeforeItCatchesUpOrCommits() {
     target.getDisk().setStalledBlobPrefix("ring");
     runUntilFenced();

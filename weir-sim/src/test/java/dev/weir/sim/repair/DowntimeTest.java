@@ -101,6 +101,13 @@ class DowntimeTest {
 
       cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
 
+      // The catch-up ends within the TTL that a revived value would have.
+      cluster.runUntil(
+          () ->
+              cluster.getReplicas(KEY).stream()
+                  .allMatch(host -> host.getNode().getRepair().getCatchUp().isCaughtUp(0)),
+          Duration.ofMillis(1_800));
+
       assertThat(readValues()).as("delaySeconds=%d", delaySeconds).isEmpty();
     }
   }

@@ -93,6 +93,9 @@ public final class CatchUp {
   /** What earlier processes of this lineage saved, and no other replica has confirmed yet. */
   private final Map<Integer, Long> inheritedIncarnations = new TreeMap<>();
 
+  /** By partition: the placement epoch of {@link #markFenceWitnessed}. */
+  private final Map<Integer, Long> witnessedFenceEpochs = new HashMap<>();
+
   private final Map<Integer, Attempt> attempts = new TreeMap<>();
   private final Map<Integer, Long> dataLossTimesNanos = new HashMap<>();
 
@@ -127,7 +130,7 @@ public final class CatchUp {
    * process has claimed this node's name.
    */
   public boolean countsForQuorum(int partitionIndex) {
-    if (isCaughtUp(partitionIndex)) {
+    if (isCaughtUp(partitionIndex) || hasWitnessedFence(partitionIndex)) {
       List<NodeId> replicas = context.getPlacement(partitionIndex).replicas();
       for (int index = 0; index < replicas.size(); index++) {
         if (diskCheck.hasLeaseFrom(replicas.get(index))) {
@@ -201,6 +204,22 @@ public final class CatchUp {
     }
   }
 
+  /**
+   * Lets a transfer target count before its final syncs, if it has lost nothing since before the
+   * fence. A fenced quorum has every write on its 2 old replicas, and needs the target only to rule
+   * out a commit.
+   */
+  public void markFenceWitnessed(int partitionIndex, long placementEpoch) {
+    witnessedFenceEpochs.put(partitionIndex, placementEpoch);
+  }
+
+  private boolean hasWitnessedFence(int partitionIndex) {
+    Long epoch = witnessedFenceEpochs.get(partitionIndex);
+    return epoch != null
+        && epoch == context.getPlacement(partitionIndex).epoch()
+        && isPlacementDurable(partitionIndex);
+  }
+
   private void setCaughtUp(int partitionIndex) {
     caughtUp.set(partitionIndex);
     inheritedIncarnations.remove(partitionIndex);
@@ -227,6 +246,7 @@ public final class CatchUp {
     if (inheritedIncarnations.remove(partitionIndex) != null || caughtUp.get(partitionIndex)) {
       blob.requestWrite();
     }
+    witnessedFenceEpochs.remove(partitionIndex);
     synced.clear(partitionIndex);
     caughtUp.clear(partitionIndex);
     attempts.remove(partitionIndex);
@@ -250,6 +270,7 @@ public final class CatchUp {
 
   /** The writes that another process acknowledged under this node's name are not on this disk. */
   private void resetAllPartitions() {
+    witnessedFenceEpochs.clear();
     for (int partitionIndex : context.getOwnedPartitions()) {
       dataLossTimesNanos.put(partitionIndex, loop.getNanos());
       resetPartition(partitionIndex);
