@@ -196,7 +196,7 @@ final class ClientWrites {
 
   private void mergeBatch(List<PartitionKey> keys, List<KeyState> states, long generation) {
     for (int i = 0; i < keys.size(); i++) {
-      if (!index.cache.isReadCurrent(generation)) {
+      if (i == states.size() || !index.cache.isReadCurrent(generation)) {
         lookUpKeys(keys.subList(i, keys.size()));
         break;
       }

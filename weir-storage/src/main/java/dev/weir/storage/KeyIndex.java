@@ -4,6 +4,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class KeyIndex {
   /** Splits a batch over the reader threads, since a cold lookup waits for the disk. */
   private static final int KEYS_PER_TASK = 64;
+
+  private static final int MAX_VISITED_KEY_COUNT = 16 * KEYS_PER_TASK;
 
   private static final long SUMMARY_ROW_BYTES = HashTree.LEAF_COUNT * Long.BYTES + 2048;
 
@@ -192,12 +195,16 @@ final class KeyIndex {
     }
   }
 
-  /** Returns the states of {@code keys}, current in the task that completes the future. */
+  /**
+   * Returns the states of {@code keys} up to the {@link MetadataLimit}, current in the task that
+   * completes the future.
+   */
   CompletableFuture<List<KeyState>> loadStates(List<PartitionKey> keys, IoExecutor readers) {
     var states = new ArrayList<KeyState>(keys.size());
     var missingKeys = new ArrayList<PartitionKey>();
     var missingIndexes = new IntArrayList();
-    for (int i = 0; i < keys.size(); i++) {
+    var limit = new MetadataLimit();
+    for (int i = 0; i < keys.size() && !limit.isReached(); i++) {
       if (i % StateCache.PREFETCH_COUNT == 0) {
         cache.prefetchEntries(keys, i);
       }
@@ -208,12 +215,14 @@ final class KeyIndex {
         missingIndexes.add(states.size());
       }
       states.add(Objects.requireNonNullElse(state, KeyState.EMPTY));
+      limit.addState(states.get(i));
     }
     if (missingKeys.isEmpty()) {
       return CompletableFuture.completedFuture(states);
     }
     long generation = cache.getDurableGeneration();
     var lookups = new ArrayList<CompletableFuture<Void>>();
+    int[] loadedCount = {states.size()};
     for (int first = 0; first < missingKeys.size(); first += KEYS_PER_TASK) {
       int end = Math.min(missingKeys.size(), first + KEYS_PER_TASK);
       List<PartitionKey> part = missingKeys.subList(first, end);
@@ -226,6 +235,9 @@ final class KeyIndex {
                     for (int i = 0; i < stored.size(); i++) {
                       states.set(indexes.getInt(i), stored.get(i));
                     }
+                    if (stored.size() < part.size()) {
+                      loadedCount[0] = Math.min(loadedCount[0], indexes.getInt(stored.size()));
+                    }
                   }));
     }
     return Futures.awaitAll(lookups)
@@ -235,25 +247,42 @@ final class KeyIndex {
                 return loadStates(keys, readers);
               }
 
+              states.subList(loadedCount[0], states.size()).clear();
               for (int i = 0; i < states.size(); i++) {
                 if (i % StateCache.PREFETCH_COUNT == 0) {
                   cache.prefetchEntries(keys, i);
                 }
                 states.set(i, getCurrentState(keys.get(i), states.get(i)));
               }
-              return CompletableFuture.completedFuture(states);
+              return CompletableFuture.completedFuture(MetadataLimit.selectPrefix(states));
             });
   }
 
-  /** Visits the current states of {@code keys}, in order and in one task, as background work. */
+  /** Visits the current states of {@code keys}, in order, as background work. */
   CompletableFuture<Void> visitStates(List<PartitionKey> keys, StateVisitor visitor) {
-    return loadStates(keys, resources.backgroundReaders)
-        .thenAccept(
+    return visitStates(keys, 0, MAX_VISITED_KEY_COUNT, visitor);
+  }
+
+  private CompletableFuture<Void> visitStates(
+      List<PartitionKey> keys, int first, int maxCount, StateVisitor visitor) {
+    return loadStates(
+            keys.subList(first, Math.min(keys.size(), first + maxCount)),
+            resources.backgroundReaders)
+        .thenCompose(
             states -> {
-              for (int i = 0; i < keys.size(); i++) {
+              for (int i = 0; i < states.size(); i++) {
                 // The visitor may have changed an earlier occurrence of this key.
-                visitor.visit(i, getCurrentState(keys.get(i), states.get(i)));
+                visitor.visit(first + i, getCurrentState(keys.get(first + i), states.get(i)));
               }
+              int count = states.size();
+              return first + count == keys.size()
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.completedFuture(first + count)
+                      .thenComposeAsync(
+                          next ->
+                              visitStates(
+                                  keys, next, Math.min(MAX_VISITED_KEY_COUNT, 2 * count), visitor),
+                          resources.loop::executeBackground);
             });
   }
 

@@ -18,10 +18,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,10 +38,28 @@ final class KeyScanner {
   private static final byte DIRTY_KEYS = 1;
   private static final byte LISTED_KEYS = 2;
 
+  /** A row key follows, and then the index in that row of the first key to list. */
+  private static final byte LISTED_KEYS_WITHIN_ROW = 3;
+
+  private record RowPosition(byte[] rowKey, int keyIndex) {
+    static RowPosition fromCursor(byte[] cursor) {
+      int end = cursor.length - (cursor[0] == LISTED_KEYS ? 0 : Integer.BYTES);
+      return new RowPosition(
+          Arrays.copyOfRange(cursor, 1, end),
+          end == cursor.length ? 0 : ByteBuffer.wrap(cursor).getInt(end));
+    }
+
+    byte[] toCursor() {
+      return encodeCursor(
+          LISTED_KEYS_WITHIN_ROW,
+          ByteBuffer.allocate(rowKey.length + Integer.BYTES).put(rowKey).putInt(keyIndex).array());
+    }
+  }
+
   private record StoredStates(NavigableMap<Key, KeyState> states, @Nullable Key lastKey) {}
 
   private static final class ListedKeys {
-    final Set<Key> keys = new LinkedHashSet<>();
+    final Map<Key, RowPosition> positions = new LinkedHashMap<>();
     int listingCount;
     byte[] nextRowKey;
 
@@ -170,11 +189,12 @@ final class KeyScanner {
     }
     byte[] firstRowKey = Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, Rows.getBucket(fromMs));
     boolean mayHaveRows = fromMs < summary.getCheckpointedEndMs();
-    if (cursor != null && cursor[0] == LISTED_KEYS) {
-      if (cursor.length <= firstRowKey.length) {
+    var start = new RowPosition(firstRowKey, 0);
+    if (cursor != null && (cursor[0] == LISTED_KEYS || cursor[0] == LISTED_KEYS_WITHIN_ROW)) {
+      if (cursor.length <= firstRowKey.length + (cursor[0] == LISTED_KEYS ? 0 : Integer.BYTES)) {
         throw createCursorError(cursor);
       }
-      firstRowKey = Arrays.copyOfRange(cursor, 1, cursor.length);
+      start = RowPosition.fromCursor(cursor);
     } else if (index.cache.mayHaveDirtyTimestamps(partitionIndex, fromMs, toMs)) {
       KeyPage page =
           addDirtyStates(
@@ -195,8 +215,8 @@ final class KeyScanner {
     }
     long[] buckets =
         summary.listLiveBuckets(
-            Rows.decodePosition(firstRowKey), Rows.getBucket(toMs - 1), MAX_BUCKETS_PER_PAGE);
-    return scanListedKeys(partitionIndex, firstRowKey, buckets, limit, filter);
+            Rows.decodePosition(start.rowKey()), Rows.getBucket(toMs - 1), MAX_BUCKETS_PER_PAGE);
+    return scanListedKeys(partitionIndex, start, buckets, limit, filter);
   }
 
   /** A frozen generation lists a key whose later state is outside the scanned time range. */
@@ -208,25 +228,30 @@ final class KeyScanner {
 
   private CompletableFuture<ScanPage> scanListedKeys(
       int partitionIndex,
-      byte[] firstRowKey,
+      RowPosition start,
       long[] buckets,
       int limit,
       Predicate<KeyState> filter) {
     return resources
         .backgroundReaders
-        .call(() -> readListedKeys(partitionIndex, firstRowKey, buckets, limit))
+        .call(() -> readListedKeys(partitionIndex, start, buckets, limit))
         .thenCompose(
             listed -> {
               boolean isLast = listed.listingCount < limit && buckets.length < MAX_BUCKETS_PER_PAGE;
-              List<Key> keys = List.copyOf(listed.keys);
+              List<Key> keys = List.copyOf(listed.positions.keySet());
               return index
                   .loadStates(
                       KeyIndex.toPartitionKeys(partitionIndex, keys), resources.backgroundReaders)
                   .thenApply(
                       states -> {
                         var entries = new ArrayList<KeyEntry>();
-                        for (int i = 0; i < keys.size(); i++) {
+                        for (int i = 0; i < states.size(); i++) {
                           entries.add(new KeyEntry(keys.get(i), states.get(i)));
+                        }
+                        if (states.size() < keys.size()) {
+                          RowPosition next = listed.positions.get(keys.get(states.size()));
+                          return toScanPage(
+                              entries, filter, Objects.requireNonNull(next).toCursor());
                         }
                         return toScanPage(
                             entries,
@@ -237,8 +262,8 @@ final class KeyScanner {
   }
 
   private ListedKeys readListedKeys(
-      int partitionIndex, byte[] firstRowKey, long[] buckets, int limit) throws IOException {
-    var listed = new ListedKeys(firstRowKey);
+      int partitionIndex, RowPosition start, long[] buckets, int limit) throws IOException {
+    var listed = new ListedKeys(start.rowKey());
     for (long bucket : buckets) {
       if (bucket > Rows.decodePosition(listed.nextRowKey)) {
         listed.nextRowKey = Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, bucket);
@@ -249,7 +274,11 @@ final class KeyScanner {
           endKey,
           row -> {
             List<Key> keys = Rows.decodeKeyList(row.value());
-            listed.keys.addAll(keys);
+            int first =
+                Arrays.equals(row.key(), start.rowKey()) ? Math.max(0, start.keyIndex()) : 0;
+            for (int i = first; i < keys.size(); i++) {
+              listed.positions.putIfAbsent(keys.get(i), new RowPosition(row.key(), i));
+            }
             listed.listingCount += keys.size();
             listed.nextRowKey = Rows.getSuccessor(row.key());
             return listed.listingCount < limit;

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -165,12 +166,14 @@ final class Scrubber {
                     .readStates(keys, selector, ValueReader.Purpose.SCRUB, reservation)
                     .thenCompose(
                         loaded ->
-                            index.visitStates(
-                                keys,
-                                (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i)))))
+                            index
+                                .visitStates(
+                                    keys.subList(0, loaded.size()),
+                                    (i, state) -> relocateSwept(keys.get(i), state, loaded.get(i)))
+                                .thenApply(unused -> Set.copyOf(keys.subList(0, loaded.size())))))
         .thenApply(
-            unused -> {
-              batch.clear();
+            movedKeys -> {
+              batch.removeIf(listed -> movedKeys.contains(listed.key()));
               return stepBytes;
             });
   }

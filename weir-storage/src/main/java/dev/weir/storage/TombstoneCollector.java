@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -53,6 +54,7 @@ final class TombstoneCollector {
    */
   private static final class Slice {
     final Map<Key, KeyState> states = new HashMap<>();
+    final MetadataLimit metadata = new MetadataLimit();
     long rowCount;
     @Nullable Key lastKey;
   }
@@ -158,8 +160,11 @@ final class TombstoneCollector {
           KeyState state = Rows.decodeState(row.value());
           if (state.getCollectionTimeMs() < watermarkMs) {
             slice.states.put(Rows.decodeStateKey(row.key()), state);
+            slice.metadata.addState(state);
           }
-          if (slice.rowCount >= maxRowCount || slice.states.size() >= keyLimit) {
+          if (slice.rowCount >= maxRowCount
+              || slice.states.size() >= keyLimit
+              || slice.metadata.isReached()) {
             slice.lastKey = Rows.decodeStateKey(row.key());
           }
           return slice.lastKey == null;

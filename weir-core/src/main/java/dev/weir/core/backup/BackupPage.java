@@ -5,6 +5,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Network;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
@@ -30,7 +31,7 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   /** A page of one key with many large siblings must still fit a peer frame. */
   public static final int MAX_ENCODED_BYTES = Network.MAX_FRAME_BYTES - (1 << 20);
 
-  /** The scheduler's cost of one key, beyond its bytes. */
+  /** The scheduler's cost of one key beyond its bytes, and of one entry of large metadata. */
   static final long KEY_COST_BYTES = 128;
 
   /** Exceeds every clock, and leaves room for sums of times. */
@@ -135,7 +136,9 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   }
 
   private static long computeCostBytes(KeyEntry entry) {
-    return KEY_COST_BYTES + entry.key().getBytes().length + entry.state().getValueBytes();
+    return KEY_COST_BYTES * (1 + MetadataLimit.countEntries(entry.state()))
+        + entry.key().getBytes().length
+        + entry.state().getValueBytes();
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -26,6 +26,9 @@ final class LocalSequenceReader {
   /** Bounds the lookups that a stalled disk holds, also after their requests have timed out. */
   private static final int MAX_PENDING_KEY_COUNT = 32_768;
 
+  /** Bounds the decoded states of one request. */
+  private static final int MAX_PARALLEL_LOOKUP_COUNT = 32;
+
   private final NodeContext context;
   private int pendingKeyCount;
 
@@ -55,23 +58,25 @@ final class LocalSequenceReader {
           .add(keyIndex);
     }
     long[] sequences = new long[keys.size()];
-    List<CompletableFuture<Void>> lookups = new ArrayList<>();
-    keyIndexesByPartition.forEach(
-        (partitionIndex, keyIndexes) ->
-            lookups.add(readPartition(partitionIndex, keys, keyIndexes, sequences)));
+    CompletableFuture<Void> lookups =
+        Futures.forEachItem(
+            context.loop(),
+            List.copyOf(keyIndexesByPartition.entrySet()),
+            MAX_PARALLEL_LOOKUP_COUNT,
+            entry ->
+                Futures.runQuery(
+                    context.loop(),
+                    "local sequence read",
+                    () -> readPartition(entry.getKey(), keys, entry.getValue(), sequences)));
     pendingKeyCount += keys.size();
     var hasSucceeded = new CompletableFuture<Boolean>();
     Cancellable timeout = context.loop().schedule(timeoutNanos, () -> hasSucceeded.complete(false));
-    Futures.awaitAll(lookups)
-        .whenComplete(
-            (result, failure) -> {
-              pendingKeyCount -= keys.size();
-              timeout.cancel();
-              if (failure != null) {
-                context.loop().reportIfUnexpected("local sequence read", failure);
-              }
-              hasSucceeded.complete(failure == null);
-            });
+    lookups.whenComplete(
+        (result, failure) -> {
+          pendingKeyCount -= keys.size();
+          timeout.cancel();
+          hasSucceeded.complete(failure == null);
+        });
     Futures.detachFuture(
         context.loop(),
         hasSucceeded.thenAccept(
@@ -89,14 +94,13 @@ final class LocalSequenceReader {
       int partitionIndex, List<Key> keys, List<Integer> keyIndexes, long[] sequences) {
     return context
         .store()
-        .readMetadata(partitionIndex, keyIndexes.stream().map(keys::get).toList())
-        .thenAccept(
-            states -> {
-              ReadTime time = context.stamps().getReadTime();
-              for (int i = 0; i < states.size(); i++) {
-                sequences[keyIndexes.get(i)] = findHighestSequence(states.get(i), time);
-              }
-            });
+        .visitMetadata(
+            context.loop(),
+            partitionIndex,
+            keyIndexes.stream().map(keys::get).toList(),
+            (state, i) ->
+                sequences[keyIndexes.get(i)] =
+                    findHighestSequence(state, context.stamps().getReadTime()));
   }
 
   private static long findHighestSequence(KeyState state, ReadTime time) {

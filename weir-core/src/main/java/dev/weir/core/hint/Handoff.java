@@ -209,6 +209,7 @@ public final class Handoff {
     }
     partition.isOfferingNewKeys = true;
     List<Key> keys = partition.takeNewKeys(BATCH_KEY_COUNT);
+    boolean[] hasFullBatch = {keys.size() == BATCH_KEY_COUNT};
     List<NodeId> targets = partition.owners.stream().filter(this::isResponsive).toList();
     scheduler
         .submit(
@@ -216,11 +217,14 @@ public final class Handoff {
             keys.size() * KEY_COST_BYTES,
             () -> store.readMetadata(partition.index, keys))
         .thenApply(
-            states ->
-                IntStream.range(0, keys.size())
-                    .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
-                    .filter(entry -> !entry.state().isEmpty())
-                    .toList())
+            states -> {
+              keys.subList(states.size(), keys.size()).forEach(partition::addNewKey);
+              hasFullBatch[0] |= states.size() < keys.size();
+              return IntStream.range(0, states.size())
+                  .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
+                  .filter(entry -> !entry.state().isEmpty())
+                  .toList();
+            })
         .thenCompose(
             entries ->
                 deliverOffer(
@@ -234,7 +238,7 @@ public final class Handoff {
               partition.owners.stream()
                   .filter(owner -> !confirmedOwners.contains(owner))
                   .forEach(partition.laggingOwners::add);
-              if (keys.size() == BATCH_KEY_COUNT) {
+              if (hasFullBatch[0]) {
                 offerNewKeys(partition);
               }
             })

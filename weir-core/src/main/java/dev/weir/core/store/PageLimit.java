@@ -10,7 +10,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a page with the key that reaches any of three limits, so a page has room for at least one.
+ * Ends a page with the key that reaches any of three limits or the {@link MetadataLimit}, so a page
+ * has room for at least one.
  *
  * @param keyCount counts deleted and expired keys too
  * @param liveKeyCount counts the keys that have a live value at {@code time}
@@ -36,6 +37,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
   /** The size of a page that is being filled. */
   public static final class Counter {
     private final PageLimit limit;
+    private final MetadataLimit metadata = new MetadataLimit();
     private int keyCount;
     private int liveKeyCount;
     private long byteCount;
@@ -46,6 +48,7 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
 
     public void addKey(Key key, KeyState state) {
       keyCount++;
+      metadata.addState(state);
       liveKeyCount += limit.time.hasLiveVersion(state) ? 1 : 0;
       byteCount +=
           key.getBytes().length
@@ -58,7 +61,8 @@ public record PageLimit(int keyCount, int liveKeyCount, int byteCount, ReadTime 
       return keyCount > 0
           && (keyCount >= limit.keyCount
               || liveKeyCount >= limit.liveKeyCount
-              || byteCount >= limit.byteCount);
+              || byteCount >= limit.byteCount
+              || metadata.isReached());
     }
   }
 

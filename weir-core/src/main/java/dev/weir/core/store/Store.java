@@ -1,5 +1,7 @@
 package dev.weir.core.store;
 
+import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +104,7 @@ public interface Store {
   CompletableFuture<KeyPage> readRange(int partitionIndex, KeyRange range, PageLimit limit);
 
   /**
-   * Loads values without delaying client reads.
+   * Loads values without delaying client reads, for {@code keys} up to the {@link MetadataLimit}.
    *
    * @param selector gets the current states of {@code keys}, as {@link #read} finds them but
    *     without values, and returns a prefix of them, whole or in part, for the result. It may run
@@ -134,6 +137,25 @@ public interface Store {
 
   /** As {@link #readStates}, without loading the values. */
   CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys);
+
+  /**
+   * Passes the metadata of all {@code keys} to {@code visitor}, in order and with their indexes.
+   */
+  default CompletableFuture<Void> visitMetadata(
+      EventLoop loop, int partitionIndex, List<Key> keys, ObjIntConsumer<KeyState> visitor) {
+    int[] next = {0};
+    return Futures.repeatUntilDone(
+        loop,
+        () ->
+            readMetadata(
+                    partitionIndex,
+                    keys.subList(next[0], Math.min(keys.size(), next[0] + REPAIR_PAGE_KEY_COUNT)))
+                .thenApply(
+                    states -> {
+                      states.forEach(state -> visitor.accept(state, next[0]++));
+                      return next[0] == keys.size();
+                    }));
+  }
 
   /**
    * Announces that repair will bring the partition to about {@code keyCount} keys, and its

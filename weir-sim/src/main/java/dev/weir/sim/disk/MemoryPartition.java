@@ -3,6 +3,7 @@ package dev.weir.sim.disk;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.tree.HashTree;
@@ -50,12 +51,14 @@ final class MemoryPartition {
   ScanPage scanEntries(
       byte @Nullable [] cursor, int limit, boolean isShortPage, BiPredicate<Key, KeyState> filter) {
     List<KeyEntry> entries = new ArrayList<>();
+    var metadata = new MetadataLimit();
     Map<Key, KeyState> remaining = cursor == null ? states : states.tailMap(new Key(cursor), false);
     for (Map.Entry<Key, KeyState> entry : remaining.entrySet()) {
       if (filter.test(entry.getKey(), entry.getValue())) {
         entries.add(new KeyEntry(entry.getKey(), entry.getValue().toMetadata()));
+        metadata.addState(entry.getValue());
       }
-      if (isShortPage || entries.size() == limit) {
+      if (isShortPage || entries.size() == limit || metadata.isReached()) {
         return new ScanPage(entries, entry.getKey().getBytes());
       }
     }

@@ -7,6 +7,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.LogPosition;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.ScanPage;
@@ -202,7 +203,10 @@ public final class MemoryStore implements Store {
   }
 
   private CompletableFuture<List<KeyState>> readStoredStates(int partitionIndex, List<Key> keys) {
-    return readKeys(() -> keys.stream().map(getPartition(partitionIndex)::getState).toList());
+    return readKeys(
+        () ->
+            MetadataLimit.selectPrefix(
+                keys.stream().map(getPartition(partitionIndex)::getState).toList()));
   }
 
   /** Misses a sixteenth of them, as a key filter's false positives do. */

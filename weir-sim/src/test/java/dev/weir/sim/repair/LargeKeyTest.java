@@ -260,4 +260,31 @@ class LargeKeyTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(replicas.get(0).isRunning()).isTrue();
   }
+
+  @Test
+  void handsOffMoreKeysWithManySiblingsThanOneBatchHolds() {
+    replicas.forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+    for (int i = 0; i < 40 * 64; i++) {
+      var write =
+          new WriteRequest(
+              Key.of("{" + KEY + "}" + i % 40),
+              new byte[1],
+              new byte[] {(byte) (i / 40)},
+              1,
+              null,
+              0);
+      cluster.waitForResponse(cluster.submitWrite(coordinator, write)).getResult();
+    }
+    replicas.forEach(SimulatedHost::start);
+    cluster.waitUntilConverged();
+    assertThat(
+            replicas
+                .get(0)
+                .getStore()
+                .getStates(cluster.getPlacement(KEY).partitionIndex())
+                .values())
+        .hasSize(40)
+        .allMatch(state -> state.versions().size() == 64);
+  }
 }

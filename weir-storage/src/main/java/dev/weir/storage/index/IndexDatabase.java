@@ -1,6 +1,7 @@
 package dev.weir.storage.index;
 
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.Rows.LazyRow;
 import dev.weir.storage.index.Rows.Row;
@@ -255,13 +256,22 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
-  /** Returns the stored state of each key, which is empty for an absent one. */
+  /**
+   * Returns the stored states of {@code keys} up to the {@link MetadataLimit}. That of an absent
+   * key is empty.
+   */
   public List<KeyState> readStates(List<PartitionKey> keys) throws IOException {
+    var limit = new MetadataLimit();
     var states = new ArrayList<KeyState>(keys.size());
     // Not multiGetAsList: it is faster, but reports a key in a corrupt block as absent.
     for (PartitionKey key : keys) {
       byte[] value = readValue(Rows.encodeStateKey(key.partitionIndex(), key.key()));
-      states.add(value == null ? KeyState.EMPTY : Rows.decodeState(value));
+      KeyState state = value == null ? KeyState.EMPTY : Rows.decodeState(value);
+      states.add(state);
+      limit.addState(state);
+      if (limit.isReached()) {
+        break;
+      }
     }
     return states;
   }

@@ -69,17 +69,23 @@ final class EntryFetcher {
         .thenCompose(missing -> fetchEntries(target, missing));
   }
 
-  /** Reads the local metadata of one page of entries. */
-  CompletableFuture<List<KeyState>> readLocalStates(Target target, List<KeyEntry> entries) {
+  /** Passes each of one page of entries to {@code visitor}, with the local metadata of its key. */
+  CompletableFuture<Void> visitLocalStates(
+      Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> visitor) {
     if (entries.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+      return CompletableFuture.completedFuture(null);
     }
     return context
         .scheduler()
         .submit(
             target.workClass(),
             entries.size() * METADATA_COST_BYTES,
-            () -> store.readMetadata(target.partitionIndex(), listKeys(entries)));
+            () ->
+                store.visitMetadata(
+                    context.loop(),
+                    target.partitionIndex(),
+                    listKeys(entries),
+                    (local, i) -> visitor.accept(entries.get(i), local)));
   }
 
   /** Completes when all the deltas are durable. */
@@ -118,19 +124,17 @@ final class EntryFetcher {
 
   private CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
-    return readLocalStates(target, entries)
-        .thenApply(
-            localStates -> {
-              List<KeyEntry> missing = new ArrayList<>();
-              for (int i = 0; i < entries.size(); i++) {
-                KeyState local = localStates.get(i);
-                observer.accept(entries.get(i), local);
-                if (isMissing(target, entries.get(i), local)) {
-                  missing.add(entries.get(i));
-                }
+    List<KeyEntry> missing = new ArrayList<>();
+    return visitLocalStates(
+            target,
+            entries,
+            (entry, local) -> {
+              observer.accept(entry, local);
+              if (isMissing(target, entry, local)) {
+                missing.add(entry);
               }
-              return missing;
-            });
+            })
+        .thenApply(visited -> missing);
   }
 
   /** Returns whether {@code entry} adds to the {@code local} state. */
@@ -221,7 +225,8 @@ final class EntryFetcher {
     return Futures.repeatUntilDone(
             context.loop(),
             () ->
-                readLocalStates(target, List.of(entry))
+                store
+                    .readMetadata(target.partitionIndex(), List.of(entry.key()))
                     .thenCompose(local -> fetchPart(target, transfer, local.get(0)))
                     .thenApply(durable -> transfer.isComplete()))
         .thenApply(unused -> 1);

@@ -84,16 +84,13 @@ final class PagePuller {
         unknown.add(entries.get(i));
       }
     }
+    var others = new Comparison(unloaded);
     return CompletableFuture.allOf(
         fetcher.applyEntries(target, absent.loaded),
         fetcher
-            .readLocalStates(target, unknown)
+            .visitLocalStates(target, unknown, others::compareEntry)
             .thenCompose(
-                localStates -> {
-                  var others = new Comparison(unloaded);
-                  for (int i = 0; i < unknown.size(); i++) {
-                    others.compareEntry(unknown.get(i), localStates.get(i));
-                  }
+                visited -> {
                   predictMissingKeys(
                       entries, Math.min(absent.oldestPresentMs, others.oldestPresentMs));
                   return fetcher.applyEntries(target, others.loaded);

@@ -73,7 +73,7 @@ final class SourceClient {
         new KeysRequest(partitionIndex, workClass, costBytes, keys),
         costBytes,
         response -> {
-          checkStateCount(response.keyStates().size(), keys.size(), keys.size());
+          checkStateCount(response.keyStates().size(), 1, keys.size());
           return CompletableFuture.completedFuture(response);
         });
   }

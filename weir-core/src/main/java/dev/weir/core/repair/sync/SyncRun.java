@@ -34,6 +34,8 @@ import java.util.function.BiConsumer;
 final class SyncRun {
   private static final int MAX_TIME_PASS_COUNT = 4;
 
+  private static final int MAX_VERSIONS_PER_KEY = 4;
+
   private final SyncSession session;
   private final EntryFetcher fetcher;
   private final RepairContext context;
@@ -167,14 +169,25 @@ final class SyncRun {
         .thenApply(this::dropOverwriteDifferences)
         .thenCompose(
             differences ->
-                session
-                    .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
-                    .thenCompose(result -> session.finishPass(description.mark()))
-                    .thenApply(
-                        response ->
-                            differences.isEmpty()
-                                ? new FinishResponse(response.state(), List.of())
-                                : response))
+                hasManyVersionsPerKey(differences, description.keyCount())
+                    ? runHashPass()
+                    : pullBuckets(description, differences, fromMs, passNumber));
+  }
+
+  /** A pass by time lists a key for each period with a version, and one by leaves lists it once. */
+  private static boolean hasManyVersionsPerKey(List<BucketDifference> differences, long keyCount) {
+    return differences.stream().mapToLong(difference -> difference.remote().versionCount()).sum()
+        > Math.max(ScanRange.MAX_PAGE_KEY_COUNT, MAX_VERSIONS_PER_KEY * keyCount);
+  }
+
+  private CompletableFuture<Void> pullBuckets(
+      Description description, List<BucketDifference> differences, long fromMs, int passNumber) {
+    return session
+        .pullRanges(ScanRange.coverBuckets(differences, fromMs), createPuller())
+        .thenCompose(result -> session.finishPass(description.mark()))
+        .thenApply(
+            response ->
+                differences.isEmpty() ? new FinishResponse(response.state(), List.of()) : response)
         .thenCompose(
             response -> {
               List<Key> overwrittenKeys = response.overwrittenKeys();
@@ -221,10 +234,16 @@ final class SyncRun {
             response -> {
               session.checkSourceState(response.state());
               List<KeyEntry> entries = new ArrayList<>();
-              for (int i = 0; i < keys.size(); i++) {
+              for (int i = 0; i < response.keyStates().size(); i++) {
                 entries.add(new KeyEntry(keys.get(i), response.keyStates().get(i)));
               }
-              return fetchMissing(entries);
+              List<Key> remaining = keys.subList(entries.size(), keys.size());
+              return fetchMissing(entries)
+                  .thenCompose(
+                      fetched ->
+                          remaining.isEmpty()
+                              ? CompletableFuture.completedFuture(null)
+                              : fetchKeys(remaining));
             });
   }
 

@@ -79,7 +79,7 @@ public final class SyncSource {
                 .checkPartition(request.partitionIndex(), sender)
                 .thenCompose(checked -> scanRange(request)));
     rpc.register(SyncProtocol.FINISH, (sender, request) -> finishPass(request));
-    rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(request));
+    rpc.registerQuery(SyncProtocol.LOOKUP, (sender, request) -> lookUpKeys(sender, request));
     rpc.registerQuery(
         SyncProtocol.FETCH,
         (sender, request) ->
@@ -208,24 +208,43 @@ public final class SyncSource {
             });
   }
 
-  private CompletableFuture<LookupResponse> lookUpKeys(KeysRequest request) {
+  private CompletableFuture<LookupResponse> lookUpKeys(NodeId sender, KeysRequest request) {
     int partitionIndex = request.partitionIndex();
     return submitStep(
             request.workClass(),
             request.costBytes(),
-            () -> store.readMetadata(partitionIndex, request.keys()))
+            () ->
+                acceptsParts(sender)
+                    ? store.readMetadata(partitionIndex, request.keys())
+                    : readAllMetadata(request))
         .thenApply(states -> new LookupResponse(getState(partitionIndex), states));
+  }
+
+  /** An older puller takes only whole keys, and the metadata of all the keys that it looks up. */
+  private boolean acceptsParts(NodeId puller) {
+    return context.node().messenger().getProtocolVersion(puller)
+        >= PartRequest.MIN_PROTOCOL_VERSION;
+  }
+
+  private CompletableFuture<List<KeyState>> readAllMetadata(KeysRequest request) {
+    List<KeyState> states = new ArrayList<>();
+    return store
+        .visitMetadata(
+            context.loop(),
+            request.partitionIndex(),
+            request.keys(),
+            (state, i) -> states.add(state))
+        .thenApply(visited -> states);
   }
 
   /** Serves any partition, because a holder of hints is a source too. */
   private CompletableFuture<List<KeyState>> fetchKeys(NodeId sender, KeysRequest request) {
-    boolean acceptsParts =
-        context.node().messenger().getProtocolVersion(sender) >= PartRequest.MIN_PROTOCOL_VERSION;
     UnaryOperator<List<KeyState>> selector =
         states -> {
           List<KeyState> prefix = selectPrefix(request.keys(), states, request.costBytes());
           return prefix.isEmpty()
-                  && (!acceptsParts || states.get(0).getValueBytes() <= ValueBudget.MAX_PART_BYTES)
+                  && (!acceptsParts(sender)
+                      || states.get(0).getValueBytes() <= ValueBudget.MAX_PART_BYTES)
               ? states.subList(0, 1)
               : prefix;
         };

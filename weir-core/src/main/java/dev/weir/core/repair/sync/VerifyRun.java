@@ -73,20 +73,17 @@ final class VerifyRun {
   }
 
   private CompletableFuture<List<KeyEntry>> findMissing(List<KeyEntry> entries) {
+    List<KeyEntry> missing = new ArrayList<>();
     return fetcher
-        .readLocalStates(session.target, entries)
-        .thenApply(
-            localStates -> {
-              List<KeyEntry> missing = new ArrayList<>();
-              for (int i = 0; i < entries.size(); i++) {
-                KeyState local = localStates.get(i);
-                KeyState merged =
-                    fetcher.collectState(session.target, local.merge(entries.get(i).state()));
-                if (fetcher.collectState(session.target, local).lacksWritesOf(merged)) {
-                  missing.add(entries.get(i));
-                }
+        .visitLocalStates(
+            session.target,
+            entries,
+            (entry, local) -> {
+              KeyState merged = fetcher.collectState(session.target, local.merge(entry.state()));
+              if (fetcher.collectState(session.target, local).lacksWritesOf(merged)) {
+                missing.add(entry);
               }
-              return missing;
-            });
+            })
+        .thenApply(visited -> missing);
   }
 }
