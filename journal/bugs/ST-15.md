@@ -12,6 +12,8 @@ The second case has another cause: a deleted key keeps its index row, which is l
 **Fix.** Invariant: no checkpoint starts while its room is still in the reserve file. The deleted test and the three deleted cases are back, and the checkpoint thread is no longer blocked in them.
 
 The restored test first passed in 4 of 4 single runs, which looked like a fault of the old simulated volume. That guess was wrong: repeated in one warm JVM, it failed 96 and 91 of 100 times. With the fix it failed 0 of 100.
+The restored cases then still failed about 1 run in 50. The first guess was a race with the store's tick, which the tests now stop; the failure stayed. A trace showed the cause: when a spare segment existed, the space
+of its deletion passed for a trial that nobody had taken. The release now precedes that deletion, and the tests always have a spare.
 
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 

@@ -281,10 +281,11 @@ final class DiskSpace {
             .fileThread
             .call(
                 () -> {
+                  // First, or the space of a spare would pass for a trial that nobody took.
+                  resources.reserve.topUpFreeSpace(headroomBytes, loggedBytes);
                   if (resources.files.getFreeBytes() < lowBytes) {
                     resources.files.deleteSpares();
                   }
-                  resources.reserve.topUpFreeSpace(headroomBytes, loggedBytes);
                   resources.reserve.claimSpace(
                       ReserveFile.START_BYTES + reserveBytes, growthHeadroomBytes);
                   resources.database.adjustCompactionRate();

@@ -128,6 +128,7 @@ class DiskSpaceTest extends StoreTestBase {
         () -> {
           CompletableFuture<Void> afterLastTick = fixture.loop.delayMillis(1_001);
           fixture.loop.dropsTimers = true;
+          fixture.store.diskSpace.prepareSpare();
           return afterLastTick.thenRun(() -> fixture.loop.dropsTimers = false);
         });
     var threadBarrier = new Phaser(2);
