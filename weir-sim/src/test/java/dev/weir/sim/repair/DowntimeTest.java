@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.sim.ConvergenceChecker;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -101,12 +102,14 @@ class DowntimeTest {
 
       cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
 
-      // The catch-up ends within the TTL that a revived value would have.
-      cluster.runUntil(
-          () ->
-              cluster.getReplicas(KEY).stream()
-                  .allMatch(host -> host.getNode().getRepair().getCatchUp().isCaughtUp(0)),
-          Duration.ofMillis(1_800));
+      // A revived value would expire again before the replicas count for quorum reads.
+      for (SimulatedHost host : cluster.getReplicas(KEY)) {
+        assertThat(
+                ConvergenceChecker.getLiveVersions(host, host.getStore().getState(0, Key.of(KEY))))
+            .as("delaySeconds=%d", delaySeconds)
+            .isEmpty();
+      }
+      cluster.waitUntilConverged();
 
       assertThat(readValues()).as("delaySeconds=%d", delaySeconds).isEmpty();
     }

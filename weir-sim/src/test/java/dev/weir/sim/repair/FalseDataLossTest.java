@@ -16,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FalseDataLossTest {
   private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
   private static final int RING_PULL_MESSAGE_ID = 21;
+  private static final int POSITION_MESSAGE_ID = 60;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).build();
 
@@ -121,6 +122,30 @@ class FalseDataLossTest {
 
     rebooted.cutPower();
     restored.replaceDisk(backup);
+    startHostsAndConverge();
+
+    assertNoLossIsReported();
+  }
+
+  @Test
+  void rebootOfANewMemberThatOnePeerHasNeverAnsweredIsNoLoss() {
+    SimulatedHost added = cluster.addHost();
+    NodeId silent = cluster.getHost(2).getId();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                !(sender.equals(added.getId())
+                    && receiver.equals(silent)
+                    && id == POSITION_MESSAGE_ID));
+    cluster.callNode(
+        cluster.getHost(0), node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    cluster.runFor(Duration.ofSeconds(10));
+
+    added.cutPower();
+    cluster.getHost(1).replaceDisk(new DiskImage());
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.getNetwork().heal();
     startHostsAndConverge();
 
     assertNoLossIsReported();

@@ -3,6 +3,7 @@ package dev.weir.core.repair.catchup;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.store.LogPosition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class DataLossDetector {
   /** Whether this directory started empty, and has not been found rolled back. */
   private boolean isDiskUnverified;
 
+  /** A later process tells other replicas only of a verified loss, since it may be a new member. */
+  private final boolean isFirstProcess;
+
   /** From a rollback until every partition is caught up, across restarts. */
   private boolean isDiskLost;
 
@@ -43,6 +47,7 @@ public final class DataLossDetector {
   DataLossDetector(NodeContext context, RecoveredPositions positions) {
     this.context = context;
     this.isDiskUnverified = positions.hasStartedEmpty();
+    this.isFirstProcess = positions.latest().equals(LogPosition.EMPTY);
     this.blob =
         new BlobWriter<>(
             context, "repair-data-loss", Saved.class, () -> new Saved(isDiskLost, listLosses()));
@@ -74,7 +79,9 @@ public final class DataLossDetector {
 
   /** For a partition that is not caught up: returns whether data may be missing from the disk. */
   boolean mayHaveLostCopy(int partitionIndex) {
-    return isDiskLost || isDiskUnverified || corruptPartitions.get(partitionIndex);
+    return isDiskLost
+        || (isDiskUnverified && isFirstProcess)
+        || corruptPartitions.get(partitionIndex);
   }
 
   void recordCorruption(int partitionIndex) {
