@@ -3,6 +3,7 @@ package dev.weir.storage;
 import dev.weir.core.context.StampClock;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.ExpiryTime;
@@ -219,6 +220,27 @@ public final class LogStore implements Store, AutoCloseable {
     return future;
   }
 
+  /**
+   * All replicas hold the same states, so an exception about one of them must not stop the node.
+   */
+  private <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+    return Futures.startAction(read)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = OperationException.unwrap(failure);
+              if (cause instanceof RuntimeException && !(cause instanceof OperationException)) {
+                resources.loop.reportRequestFailure("store read", cause);
+                cause = new StoreException("internal error in a store read; see the node's log");
+              }
+              return CompletableFuture.failedFuture(cause);
+            });
+  }
+
+  /** As {@link #runQuery}, for a query that changes no state. */
+  private <T> CompletableFuture<T> runReadQuery(Supplier<CompletableFuture<T>> query) {
+    return runQuery(() -> runRead(query));
+  }
+
   /** Runs {@code query} once the index shows every removal, and completes in a background task. */
   private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
     clientWrites.applyQueuedWrites();
@@ -266,7 +288,7 @@ public final class LogStore implements Store, AutoCloseable {
     pendingReadCount++;
     Reservation reservation = getValueBudget().createReservation(ValueBudget.Use.CLIENT_LOAD);
     var owner = new PartitionKey(partitionIndex, key);
-    Futures.startAction(() -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
+    runRead(() -> reader.readForClient(owner, maxValueBytes, isSelected, reservation))
         .whenComplete(
             (states, failure) -> {
               pendingReadCount--;
@@ -290,7 +312,10 @@ public final class LogStore implements Store, AutoCloseable {
             reservation ->
                 runAfter(
                     COMPLETED,
-                    () -> rangeReader.readRange(partitionIndex, range, limit, reservation)));
+                    () ->
+                        runRead(
+                            () ->
+                                rangeReader.readRange(partitionIndex, range, limit, reservation))));
   }
 
   @Override
@@ -301,7 +326,7 @@ public final class LogStore implements Store, AutoCloseable {
         .runWithReservation(
             ValueBudget.Use.BACKGROUND_LOAD,
             reservation ->
-                runQuery(
+                runReadQuery(
                     () ->
                         reader.readStates(
                             owners, selector, ValueReader.Purpose.REPAIR, reservation)));
@@ -314,14 +339,14 @@ public final class LogStore implements Store, AutoCloseable {
         .runWithReservation(
             ValueBudget.Use.BACKGROUND_LOAD,
             reservation ->
-                runQuery(
+                runReadQuery(
                     () -> reader.loadListedValues(partitionIndex, entries, selector, reservation)));
   }
 
   @Override
   public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
     List<PartitionKey> owners = KeyIndex.toPartitionKeys(partitionIndex, keys);
-    return runQuery(
+    return runReadQuery(
         () ->
             index
                 .loadStates(owners, resources.backgroundReaders)
@@ -361,14 +386,14 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public CompletableFuture<ScanPage> scanByHash(
       int partitionIndex, long firstHash, long lastHash, byte @Nullable [] cursor, int limit) {
-    return runQuery(
+    return runReadQuery(
         () -> scanner.scanByHash(partitionIndex, firstHash, lastHash, cursor, Math.max(1, limit)));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanByTime(
       int partitionIndex, long fromMs, long toMs, byte @Nullable [] cursor, int limit) {
-    return runQuery(
+    return runReadQuery(
         () -> scanner.scanByTime(partitionIndex, fromMs, toMs, cursor, Math.max(1, limit)));
   }
 

@@ -266,6 +266,12 @@ final class ValueReader {
                 dataLoss.dropVersion(retryKeys.get(i), current, corrupt);
               }
             })
-        .thenApply(unused -> Optional.empty());
+        .handle(
+            (unused, failure) -> {
+              if (failure != null) { // Unlike the read itself, this step changes the index.
+                throw resources.translateFailure(failure);
+              }
+              return Optional.empty();
+            });
   }
 }

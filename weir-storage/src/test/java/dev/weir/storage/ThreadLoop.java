@@ -22,6 +22,7 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   volatile boolean dropsTimers;
 
   volatile long passIntervalNanos;
+  volatile boolean toleratesRequestFailures;
 
   ThreadLoop() {
     thread.setRemoveOnCancelPolicy(true);
@@ -94,6 +95,13 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   @Override
   public void fail(Throwable cause) {
     failure.complete(cause);
+  }
+
+  @Override
+  public void reportRequestFailure(String step, Throwable cause) {
+    if (!toleratesRequestFailures) {
+      fail(cause);
+    }
   }
 
   @Override

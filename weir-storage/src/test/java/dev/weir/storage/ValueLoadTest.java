@@ -2,7 +2,9 @@ package dev.weir.storage;
 
 import static dev.weir.storage.StoreFixture.getKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -104,5 +106,29 @@ class ValueLoadTest extends StoreTestBase {
 
   private List<Long> listLocations() {
     return fixture.scanPartition(0).get(KEY).versions().stream().map(Version::location).toList();
+  }
+
+  @Test
+  void exceptionInOneReadFailsThatReadAlone() {
+    fixture.apply(KEY, createFirstPut(0));
+    fixture.loop.toleratesRequestFailures = true;
+    var read = new CompletableFuture<KeyState>();
+    fixture.loop.execute(
+        () ->
+            fixture.store.read(
+                0,
+                KEY,
+                VALUE_BYTES,
+                version -> {
+                  throw new IllegalStateException("injected");
+                },
+                read::complete));
+    assertThat(fixture.loop.await(read)).isNull();
+    assertThatThrownBy(
+            () ->
+                fixture.loop.call(
+                    () -> fixture.store.readStates(0, List.of(KEY), all -> all.subList(0, 2))))
+        .hasCauseInstanceOf(StoreException.class);
+    assertThat(fixture.read(0, KEY)).isEqualTo(createFirstPut(0));
   }
 }

@@ -41,12 +41,19 @@ public final class Replica {
   /** Counts since the process started. */
   public record Status(long writeCount, long hintWriteCount, long readCount) {}
 
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final long HEAP_BYTES_PER_ENTRY = 256;
+
   private final NodeContext context;
   private final Topology topology;
   private final Scheduler scheduler;
   private final Handoff handoff;
   private final IntPredicate isCaughtUp;
   private final ReadProgressReporter readProgress;
+
+  /** The heap of the writes that wait for a save of the clock. */
+  private long waitingBytes;
+
   private long writeCount;
   private long hintWriteCount;
   private long readCount;
@@ -148,10 +155,17 @@ public final class Replica {
     CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
     if (clockSave == null) {
       storeWrite(placement, key, delta, isSpare, callback);
+    } else if (waitingBytes >= MAX_WAITING_BYTES) {
+      context.loop().execute(() -> callback.accept(ApplyResult.FAILED));
     } else {
+      long heapBytes =
+          key.getBytes().length
+              + delta.getValueBytes()
+              + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
+      waitingBytes += heapBytes;
       Futures.handleOutcome(
           context.loop(),
-          clockSave,
+          clockSave.whenComplete((saved, failure) -> waitingBytes -= heapBytes),
           saved -> storeWrite(placement, key, delta, isSpare, callback),
           failure -> callback.accept(ApplyResult.FAILED));
     }

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.version.Actor;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -81,6 +88,34 @@ class LaggingStampTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 1, TTL_SECONDS).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(putSequence(first, 2, 0).isSuccess()).isTrue();
+  }
+
+  @Test
+  void stalledSaveHoldsBoundedBytesOfWrites() {
+    restartInIsolation(pair, 0);
+    second.getDisk().setStalledBlobPrefix("stamp-clock");
+    List<ApplyResult> results = new ArrayList<>();
+    byte[] value = new byte[1 << 20];
+    second
+        .getLoop()
+        .execute(
+            () -> {
+              long stampMs = getStamps(second).getMillis();
+              for (int sequence = 1; sequence <= 100; sequence++) {
+                var dot = new Dot(new Actor(true, new byte[1]), sequence, 0);
+                KeyState write =
+                    KeyState.ofWrite(
+                        Version.ofValue(dot, stampMs, stampMs + 60_000, value),
+                        VersionVector.EMPTY);
+                second
+                    .getNode()
+                    .getReplica()
+                    .applyWrite(cluster.getPlacement(KEY), Key.of(KEY), write, false, results::add);
+              }
+            });
+    fixture.runSeconds(1);
+
+    assertThat(results).hasSizeBetween(80, 99).containsOnly(ApplyResult.FAILED);
   }
 
   /** Two copies of one write merge to the lower stamp. */

@@ -14,19 +14,31 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredPageReaderTest {
   private static final int KEY_COUNT = 300_000;
   private static final List<Integer> LIVE_NUMBERS = List.of(9, 100_000, 100_001, 250_000);
 
-  private static Key getKey(int number) {
-    return Key.of("vehicle:{17}:" + (1_800_000_000_000L + 137L * number));
+  @Test
+  void pagesThroughLongRunsOfDeletedRows(@TempDir Path directory) throws IOException {
+    assertPagesAreShort(directory, "vehicle:{17}:%d");
   }
 
   @Test
-  void pagesThroughLongRunsOfDeletedRows(@TempDir Path directory) throws IOException {
+  @ExpectedToFail("ST-16: a page ends within deleted rows only if the keys vary after their tag")
+  void pagesThroughDeletedRowsOfKeysThatEndWithTheirTag(@TempDir Path directory)
+      throws IOException {
+    assertPagesAreShort(directory, "%d:vehicle:{17}");
+  }
+
+  private static void assertPagesAreShort(Path directory, String keyFormat) throws IOException {
+    IntFunction<Key> keyFactory =
+        number ->
+            Key.of(keyFormat.replace("%d", Long.toString(1_800_000_000_000L + 137L * number)));
     byte[] state = KeyStateCodec.WITH_LOCATIONS.toBytes(Writes.createPut("writer", 1));
     try (var database =
         new IndexDatabase(directory.resolve("index"), 1 << 20, new ReadErrors(() -> true))) {
@@ -34,7 +46,7 @@ class StoredPageReaderTest {
         database.ingestRows(
             writer -> {
               for (int number = 0; number < KEY_COUNT; number++) {
-                byte[] rowKey = Rows.encodeStateKey(0, getKey(number));
+                byte[] rowKey = Rows.encodeStateKey(0, keyFactory.apply(number));
                 if (!deletes) {
                   writer.put(rowKey, state);
                 } else if (!LIVE_NUMBERS.contains(number)) {
@@ -45,7 +57,8 @@ class StoredPageReaderTest {
             () -> {});
       }
       for (boolean isReversed : List.of(false, true)) {
-        KeyRange range = KeyRange.ofPrefix(getKey(0).getOrderHash(), new byte[0], isReversed);
+        KeyRange range =
+            KeyRange.ofPrefix(keyFactory.apply(0).getOrderHash(), new byte[0], isReversed);
         var keys = new ArrayList<Key>();
         Key lastKey = null;
         int pageCount = 0;
@@ -59,10 +72,7 @@ class StoredPageReaderTest {
         } while (lastKey != null);
         assertThat(keys)
             .isEqualTo(
-                LIVE_NUMBERS.stream()
-                    .map(StoredPageReaderTest::getKey)
-                    .sorted(range.getScanOrder())
-                    .toList());
+                LIVE_NUMBERS.stream().map(keyFactory::apply).sorted(range.getScanOrder()).toList());
         assertThat(pageCount).isBetween(3, 10);
       }
     }

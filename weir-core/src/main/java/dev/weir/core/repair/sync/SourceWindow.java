@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * <p>The limit halves when a request is slow, so a slow disk on either side receives little, and
  * queues stay well below the request timeout. It also shrinks while the local store is behind, so
  * that the windows of many sources do not all wait on the heap. One request is always admitted,
- * whatever its size, because a key's state cannot be split.
+ * whatever its size, because a value cannot be split.
  *
  * <p>Thread ownership: the event loop.
  */
