@@ -11,6 +11,7 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
@@ -44,6 +45,7 @@ public final class SimulatedCluster {
     private long seed = 1;
     private int nodeCount = 5;
     private int partitionCount = 8;
+    private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
     public Builder seed(long value) {
@@ -61,6 +63,11 @@ public final class SimulatedCluster {
       return this;
     }
 
+    public Builder keyLimits(KeyLimits value) {
+      keyLimits = value;
+      return this;
+    }
+
     public Builder setting(String name, String value) {
       settings.put(name, value);
       return this;
@@ -73,7 +80,7 @@ public final class SimulatedCluster {
 
     /** Returns started nodes that have not formed a cluster. */
     public SimulatedCluster buildUninitialized() {
-      var cluster = new SimulatedCluster(seed, new Settings(settings));
+      var cluster = new SimulatedCluster(seed, new Settings(settings), keyLimits);
       if (traceOutput != null) {
         cluster.simulator.setTraceOutput(traceOutput);
       }
@@ -103,6 +110,7 @@ public final class SimulatedCluster {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final Settings settings;
+  private final KeyLimits keyLimits;
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedHost> clones = new ArrayList<>();
   private final OwnershipChecker ownershipChecker = new OwnershipChecker();
@@ -110,7 +118,8 @@ public final class SimulatedCluster {
   private @Nullable ClusterView latestView;
   private long nextSequence;
 
-  private SimulatedCluster(long seed, Settings settings) {
+  private SimulatedCluster(long seed, Settings settings, KeyLimits keyLimits) {
+    this.keyLimits = keyLimits;
     settings.validate(Node.SETTINGS);
     this.simulator = new Simulator(seed);
     this.network = new SimulatedNetwork(simulator);
@@ -119,6 +128,10 @@ public final class SimulatedCluster {
 
   public static Builder builder() {
     return new Builder();
+  }
+
+  public KeyLimits getKeyLimits() {
+    return keyLimits;
   }
 
   public Simulator getSimulator() {

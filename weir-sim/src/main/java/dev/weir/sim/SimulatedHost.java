@@ -21,6 +21,11 @@ public final class SimulatedHost {
   private final SimulatedDisk disk;
   private @Nullable SimulatedLoop previousLoop;
   private long clockSkewMs;
+
+  /** The highest skew under which an earlier process may have saved its stamp clock. */
+  private long maxClockSkewMs;
+
+  private int clockLossCount;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
 
@@ -29,6 +34,7 @@ public final class SimulatedHost {
     this.descriptor = descriptor;
     this.settings = settings;
     this.disk = new SimulatedDisk(cluster.getSimulator().getRandom().split());
+    disk.setKeyLimits(cluster.getKeyLimits());
   }
 
   /** Starts a process on whatever the disk holds, unless one is running. */
@@ -53,6 +59,10 @@ public final class SimulatedHost {
     process =
         SimulatedProcess.start(
             descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getNodeIds());
+    if (previousLoop != null
+        && (!process.context().lineage().isContinued() || maxClockSkewMs > clockSkewMs)) {
+      clockLossCount++;
+    }
     var started = new Node(process.context());
     node = started;
     started.getTopology().addListener(() -> cluster.checkView(this));
@@ -69,6 +79,7 @@ public final class SimulatedHost {
     crash();
     if (previousLoop != null) {
       previousLoop.resetClock();
+      clockLossCount++;
     }
   }
 
@@ -87,6 +98,7 @@ public final class SimulatedHost {
     if (process != null) {
       process.crash(isPowerLoss);
       previousLoop = isPowerLoss ? null : process.loop();
+      clockLossCount += isPowerLoss ? 1 : 0;
       process = null;
       node = null;
     }
@@ -94,6 +106,7 @@ public final class SimulatedHost {
 
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
+    maxClockSkewMs = Math.max(maxClockSkewMs, skewMs);
     if (process != null) {
       process.loop().setClockSkewMs(skewMs);
     }
@@ -115,6 +128,11 @@ public final class SimulatedHost {
 
   public NodeDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  /** Counts the stops whose length the next process cannot measure. */
+  public int getClockLossCount() {
+    return clockLossCount;
   }
 
   public long getClockSkewMs() {

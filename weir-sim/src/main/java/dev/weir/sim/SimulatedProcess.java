@@ -5,7 +5,6 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
-import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.disk.MemoryBlobStore;
 import dev.weir.sim.disk.MemoryStore;
 import dev.weir.sim.disk.SimulatedDisk;
@@ -43,7 +42,7 @@ public record SimulatedProcess(
             store,
             new MemoryBlobStore(loop, disk),
             lineage,
-            KeyLimits.DEFAULT);
+            disk.getKeyLimits());
     endpoint.open(context.messenger(), seeds);
     return new SimulatedProcess(loop, endpoint, disk, store, context);
   }

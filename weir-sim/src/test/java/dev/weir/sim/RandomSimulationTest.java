@@ -44,6 +44,17 @@ class RandomSimulationTest {
     }
   }
 
+  @Test
+  void keepsPromisesAtFloorsAndLimits() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(
+            RandomSimulation.FIRST_TINY_LIMITS_SEED, 60, null, Throwable::printStackTrace);
+
+    assertThat(summary.failures()).extracting(Throwable::getMessage).isEmpty();
+    assertThat(summary.counters().get("error SIBLINGS")).isPositive();
+    assertThat(summary.counters().get("copy with a writer floor")).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void replaysSeedExactly(long seed) {

@@ -336,9 +336,9 @@ class KeyStateTest {
   /** Replicas collect at different watermarks, and {@code repair verify} compares the results. */
   @Test
   void earlierCollectionDoesNotChangeWhichDeleteIsKept() {
-    KeyState state =
-        createWriterWrite("truck", 1, "permanent", 100).merge(createExpiringWrite(2, 100, 200));
-    long earlierMs = state.getCollectionTimeMs() + 1;
+    KeyState expiring = createExpiringWrite(2, 100, 200);
+    KeyState state = createWriterWrite("truck", 1, "permanent", 100).merge(expiring);
+    long earlierMs = expiring.getCollectionTimeMs() + 1;
     VersionVector context = state.vector();
     for (int i = 0; i < 2; i++) {
       Version delete = Version.ofTombstone(generator.generateDot(KEY, 0, 0).dot(), 100_000);

@@ -46,6 +46,7 @@ public final class KeyOracle {
   private record ShownWrite(WriteRecord write, RequestInterval read) {}
 
   private final long graceNanos;
+  private final int retainedWriterCount;
   private final List<ShownWrite> shownWrites = new ArrayList<>();
   private final List<WriteAttempt> attempts = new ArrayList<>();
   private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
@@ -53,7 +54,8 @@ public final class KeyOracle {
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-  public KeyOracle(Duration gracePeriod) {
+  public KeyOracle(Duration gracePeriod, int retainedWriterCount) {
+    this.retainedWriterCount = retainedWriterCount;
     this.graceNanos = gracePeriod.toNanos();
   }
 
@@ -248,7 +250,10 @@ public final class KeyOracle {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
-      if (violation.isPresent() && attempt.write.isPermanent() && required.contains(attempt)) {
+      if (violation.isPresent()
+          && attempt.write.isPermanent()
+          && !mayBeUnderFloor(attempt.write)
+          && required.contains(attempt)) {
         return violation;
       }
       hasLiveAttempt |= violation.isEmpty();
@@ -281,6 +286,9 @@ public final class KeyOracle {
   /** Returns whether {@code attempt} is within TTL plus grace of every attempt of {@code write}. */
   private boolean mustBeRemembered(WriteRecord write, WriteAttempt attempt, RequestInterval read) {
     long latestNanos = Math.min(attempt.interval.endNanos, read.endNanos) + CLOCK_TOLERANCE_NANOS;
+    if (mayBeUnderFloor(write)) {
+      return false;
+    }
     return write.isPermanent()
         || getAttempts(write.name()).stream()
             .allMatch(
@@ -290,6 +298,22 @@ public final class KeyOracle {
                                 ? 0
                                 : it.interval.startNanos)
                         <= getRetentionNanos(write));
+  }
+
+  /** A context forgets all but the latest writers, once the watermark has passed their writes. */
+  private boolean mayBeUnderFloor(WriteRecord write) {
+    long startNanos = getAttempts(write.name()).get(0).interval.startNanos;
+    return attempts.stream()
+                .map(it -> it.write.writer())
+                .filter(writer -> writer != null && !writer.equals(write.writer()))
+                .distinct()
+                .count()
+            >= retainedWriterCount
+        && attempts.stream()
+            .anyMatch(
+                it ->
+                    it.write.hasContext()
+                        && it.interval.startNanos - startNanos > CLOCK_TOLERANCE_NANOS);
   }
 
   /** An attempt also absorbs the retries of its own write, which keep its expiry time. */

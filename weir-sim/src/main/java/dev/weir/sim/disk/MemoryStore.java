@@ -132,7 +132,8 @@ public final class MemoryStore implements Store {
     }
     MemoryPartition partition = getPartition(partitionIndex);
     WriteRule.Decision decision =
-        WriteRule.decideWrite(partition.getState(key), delta, origin, partition.watermarkMs);
+        WriteRule.decideWrite(
+            partition.getState(key), delta, origin, partition.watermarkMs, disk.getKeyLimits());
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());

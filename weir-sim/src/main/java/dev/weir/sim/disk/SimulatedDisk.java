@@ -2,6 +2,7 @@ package dev.weir.sim.disk;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.version.KeyLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class SimulatedDisk {
   private final Set<Anomaly> forcedAnomalies = EnumSet.noneOf(Anomaly.class);
   private final SimulatedEvidence evidence = new SimulatedEvidence();
   private DiskImage image = new DiskImage();
+  private KeyLimits keyLimits = KeyLimits.DEFAULT;
   private @Nullable String stalledBlobPrefix;
   private Condition condition = Condition.HEALTHY;
   private long syncLatencyNanos = HEALTHY_SYNC_LATENCY.toNanos();
@@ -61,6 +63,15 @@ public final class SimulatedDisk {
   /** Returns the host's record of this disk, which is no part of an image. */
   public SimulatedEvidence getEvidence() {
     return evidence;
+  }
+
+  public KeyLimits getKeyLimits() {
+    return keyLimits;
+  }
+
+  /** Precedes the start of a process on this disk. */
+  public void setKeyLimits(KeyLimits limits) {
+    keyLimits = limits;
   }
 
   public DiskImage getImage() {

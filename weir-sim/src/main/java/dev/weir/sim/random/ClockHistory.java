@@ -42,6 +42,7 @@ final class ClockHistory {
   private final Set<SimulatedHost> unawareHosts = new HashSet<>();
 
   private final Set<SimulatedHost> knownHosts;
+  private final Map<SimulatedHost, Integer> clockLossCounts = new LinkedHashMap<>();
   private final Set<SimulatedHost> interruptedHosts = new HashSet<>();
 
   /** The hosts and clones that have started or resumed since the cluster was last healthy. */
@@ -94,18 +95,19 @@ final class ClockHistory {
 
   private void recordInterruption(SimulatedHost host) {
     boolean isSuspended = host.isRunning() && host.getLoop().isSuspended();
-    if (host.isRunning() && !isSuspended) {
-      if (interruptedHosts.remove(host)) {
-        resumedHosts.add(host);
-      }
-      return;
+    boolean hasLostClock = clockLossCounts.getOrDefault(host, 0) < host.getClockLossCount();
+    clockLossCounts.put(host, host.getClockLossCount());
+    if (isSuspended || hasLostClock || (!host.isRunning() && interruptedHosts.contains(host))) {
+      uninterruptedHosts.remove(host);
+      interruptedHosts.add(host);
+      // A suspended host later reads the frames that were sent meanwhile.
+      hadRepeatedInterruption |=
+          (isSuspended || resumedHosts.contains(host))
+              && resumedHosts.stream().anyMatch(other -> other != host);
     }
-    uninterruptedHosts.remove(host);
-    interruptedHosts.add(host);
-    // A suspended host later reads the frames that were sent meanwhile.
-    hadRepeatedInterruption |=
-        (isSuspended || resumedHosts.contains(host))
-            && resumedHosts.stream().anyMatch(other -> other != host);
+    if (host.isRunning() && !isSuspended && interruptedHosts.remove(host)) {
+      resumedHosts.add(host);
+    }
   }
 
   /** Records that the wall clock of {@code host} did not step forward at its resumption. */

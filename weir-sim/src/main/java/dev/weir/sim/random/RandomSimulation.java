@@ -1,6 +1,7 @@
 package dev.weir.sim.random;
 
 import dev.weir.core.repair.catchup.DataLoss;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.runtime.Simulator;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class RandomSimulation {
   /** Two runs of one seed have the same {@code traceHash}. */
   public record Result(long traceHash, Counters counters) {}
+
+  /** From this seed on, keys have {@link #TINY_LIMITS}. */
+  public static final long FIRST_TINY_LIMITS_SEED = 1_000_000_000;
+
+  /** A key has two writers, so the floor drops the older one. */
+  private static final KeyLimits TINY_LIMITS = new KeyLimits(1, 4, 12);
 
   private static final Duration DEFAULT_GRACE_PERIOD = Duration.ofMinutes(10);
 
@@ -58,6 +65,7 @@ public final class RandomSimulation {
             .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
             .setting("cool_down.far_behind_keys", seed % 3 == 0 ? "1" : "100000")
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
+            .keyLimits(seed >= FIRST_TINY_LIMITS_SEED ? TINY_LIMITS : KeyLimits.DEFAULT)
             .traceOutput(traceOutput)
             .build();
     cluster

@@ -7,6 +7,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
@@ -290,8 +291,11 @@ final class RequestSender {
     return response.getResult() instanceof ReadResult ? "read" : "write";
   }
 
-  private static boolean hasTooManySiblings(Response<?> response) {
-    return response.getErrorMessage().contains(Limits.MAX_SIBLING_COUNT + " siblings");
+  /** Only keys with tiny limits can have too many metadata entries. */
+  private boolean hasTooManySiblings(Response<?> response) {
+    return response.getErrorMessage().contains(Limits.MAX_SIBLING_COUNT + " siblings")
+        || (!cluster.getKeyLimits().equals(KeyLimits.DEFAULT)
+            && response.getErrorMessage().contains(Limits.MAX_METADATA_ENTRY_COUNT + " metadata"));
   }
 
   private static String describeResponse(Response<?> response) {

@@ -110,6 +110,9 @@ final class Workload {
       List<SimulatedHost> replicas = cluster.getReplicas(name);
       for (SimulatedHost replica : replicas) {
         KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
+        if (state.vector().hasWriterFloor()) {
+          faults.counters().increment("copy with a writer floor");
+        }
         checkConvergedValues(
             tracked,
             replica,
@@ -178,7 +181,7 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod));
+            new KeyOracle(gracePeriod, cluster.getKeyLimits().retainedWriterCount()));
     keys.add(tracked);
     return tracked;
   }
