@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Actor;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
@@ -38,6 +41,33 @@ class ContextTest {
     }
 
     assertThat(getState().countMetadataEntries()).isEqualTo(2);
+  }
+
+  @Test
+  void laterWriteDoesNotRemoveARefusedValueThatOneReplicaStored() {
+    replicas.subList(0, 2).forEach(this::storeSiblings);
+    assertThat(writeWithContext(coordinator, "refused", null).getErrorCode())
+        .isEqualTo(ErrorCode.SIBLINGS);
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(coordinator, KEY)).contains("refused");
+
+    writeWithContext(coordinator, "later", null);
+
+    assertThat(cluster.readValues(coordinator, KEY)).contains("refused");
+  }
+
+  @Test
+  void writeThatTheOnlyUsableReplicaRefusesReachesNoFallback() {
+    replicas.forEach(this::storeSiblings);
+    replicas.subList(1, 3).forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(writeWithContext(cluster.getFallbacks(KEY).get(0), "refused", null).getErrorCode())
+        .isEqualTo(ErrorCode.SIBLINGS);
+
+    cluster.runFor(Duration.ofMillis(5));
+    assertThat(cluster.getHosts())
+        .noneMatch(host -> cluster.getDurableValues(host, KEY).contains("refused"));
   }
 
   @Test
@@ -75,6 +105,17 @@ class ContextTest {
         .isEqualTo(ErrorCode.OVERLOADED);
     assertThat(writeWithContext(fallback, "third", signed).getResult())
         .isEqualTo(WriteOutcome.HINTED);
+  }
+
+  private void storeSiblings(SimulatedHost host) {
+    long stampMs = coordinator.getNode().getContext().stamps().getMillis();
+    int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
+    for (int counter = 0; counter < Limits.MAX_SIBLING_COUNT; counter++) {
+      var dot = new Dot(new Actor(false, new byte[1]), counter, 0);
+      Version value = Version.ofValue(dot, stampMs, Version.NEVER_EXPIRES, new byte[1]);
+      KeyState write = KeyState.ofWrite(value, VersionVector.EMPTY);
+      host.getStore().apply(partitionIndex, Key.of(KEY), write, Origin.REPAIR, result -> {});
+    }
   }
 
   private byte[] createUnsignedToken(KeyState state) {

@@ -234,6 +234,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (stamps != null
         || (status != ApplyResult.Status.DURABLE && status != ApplyResult.Status.FAILED)) {
       possibleCopyCount--;
+      if (possibleCopyCount == 0 && !isActive() && !delta.isEmpty()) {
+        deltaFactory.finishWrite(key, delta, DotGenerator.Outcome.REFUSED);
+      }
     }
     if (!isActive() || !attempts.contains(attempt)) {
       return;
@@ -374,6 +377,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
       }
       return;
     }
+    if (!reachedAllReplicas && isAwaitingFirstReplica(nowNanos)) {
+      return;
+    }
     while (countExpectedCopies(startNanos) < QUORUM_SIZE && sendToNextNode(nowNanos)) {}
     if (nowNanos - sentNanos >= dispatcher.fallbacks.getResponseTimeoutNanos()) {
       // Needs no hedge budget: it adds no attempt beyond two on responsive nodes.
@@ -392,6 +398,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
         sendWrite(next, false, nowNanos);
       }
     }
+  }
+
+  /** A fallback would store a write that the only usable replica is about to refuse. */
+  private boolean isAwaitingFirstReplica(long nowNanos) {
+    return nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS
+        && countExpectedCopies(startNanos) == 1
+        && attempts.stream()
+            .anyMatch(
+                it -> it.isPending() && it.peer.isUsable() && placement.isReplica(it.peer.getId()));
   }
 
   /** A spare copy skips the check of the watermark. */
@@ -466,16 +481,20 @@ final class WriteOperation extends Operation<WriteOutcome> {
     request = null;
     replaced = VersionVector.EMPTY;
     admission.release(sizeBytes);
-    delta = KeyState.EMPTY;
+    Version version = delta.versions().get(0);
+    // The outstanding replies can still show that no node has stored the generated dot.
+    delta =
+        version.dot().actor().isWriter() || getDotOutcome() != DotGenerator.Outcome.UNKNOWN
+            ? KeyState.EMPTY
+            : KeyState.ofWrite(version.withLocation(0), VersionVector.EMPTY);
   }
 
+  /** A later write covers a refused dot, so no node may hold it, whatever the client was told. */
   private DotGenerator.Outcome getDotOutcome() {
     if (hasTwoCopies()) {
       return DotGenerator.Outcome.STORED;
     }
-    return possibleCopyCount == 0 || (refusal != null && isRefusalFinal())
-        ? DotGenerator.Outcome.REFUSED
-        : DotGenerator.Outcome.UNKNOWN;
+    return possibleCopyCount == 0 ? DotGenerator.Outcome.REFUSED : DotGenerator.Outcome.UNKNOWN;
   }
 
   private boolean areAllAttemptsUsable() {
