@@ -38,6 +38,12 @@ final class Admission {
             : "the client reached maxPendingBytes=" + config.maxPendingBytes());
   }
 
+  /** Reserves room for an operation that continues an admitted one, whatever the limits. */
+  void reserveContinuation(int sizeBytes) {
+    pendingCount.incrementAndGet();
+    pendingBytes.addAndGet(sizeBytes);
+  }
+
   void release(int sizeBytes) {
     pendingBytes.addAndGet(-sizeBytes);
     pendingCount.decrementAndGet();

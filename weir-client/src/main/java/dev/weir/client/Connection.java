@@ -4,6 +4,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.ReplyDecoder;
 import dev.weir.protocol.RespProtocolException;
+import dev.weir.protocol.RetryAdvice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,10 +22,16 @@ import java.util.concurrent.TimeUnit;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Command<String> UNORDERED =
       QueryCommand.create(Replies::getText, "KV.UNORDERED");
+  private static final Command<String> RETRIES_KEYS =
+      QueryCommand.create(
+          Replies::getText, "CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
   private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
 
   /** A live server answers every request within 2 s. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A node that is only short of CPU time gives results more often than this. */
+  private static final long RESULT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Completes when the handshake has succeeded or the connection has closed. */
   final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
@@ -59,7 +66,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final WriteBatcher batcher;
   private final long openNanos;
   private long handshakeStartNanos;
-  private int handshakeReplyCount = 2;
+  private long lastResultNanos;
+  private int handshakeReplyCount = 3;
   private boolean pingPending;
   private boolean closed;
 
@@ -67,6 +75,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.node = node;
     this.dispatcher = dispatcher;
     openNanos = nowNanos;
+    lastResultNanos = nowNanos;
     clockPoller = new ClockPoller(nowNanos);
     window = new SendWindow(inFlight, nowNanos);
     unsentOperations = new SendQueue(window, nowNanos);
@@ -106,6 +115,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean isAwaitingReply() {
     int heldCount = dispatcher.congestion.delaysIdleConnections() ? batcher.getUnflushedCount() : 0;
     return !isReady() || inFlight.getOldestIndex() < inFlight.getNextIndex() - heldCount;
+  }
+
+  /** Returns whether the node has coordinated nothing for long, while it had this request. */
+  boolean isRequestLost(long index, long nowNanos) {
+    return Math.min(nowNanos - inFlight.getSendNanos(index), nowNanos - lastResultNanos)
+        >= RESULT_TIMEOUT_NANOS;
   }
 
   /** Returns whether a request was sent within {@code intervalNanos}. */
@@ -152,6 +167,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return result == DirectRouter.Result.STARTED;
     }
     operation.sentAttemptCount++;
+    operation.lastSendNanos = nowNanos;
     operation.possiblyStoredCount++;
     writeRequest(operation, mayDelayRequest() && operation.sentAttemptCount == 1, nowNanos);
     return true;
@@ -256,6 +272,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       handshakeReplyCount++;
     }
     ClusterIdentity.QUERY.encode(output);
+    RETRIES_KEYS.encode(output);
     UNORDERED.encode(output);
     context.writeAndFlush(output, context.voidPromise());
   }
@@ -319,6 +336,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     inFlight.remove(index.value());
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
+    if (request instanceof Operation<?> answered
+        && answered.slot != Operation.NO_SLOT
+        && !(reply instanceof Reply.SimpleError)) {
+      lastResultNanos = nowNanos;
+    }
     if (request instanceof DirectAttempt.Copy copy) {
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof Operation<?> operation)) {

@@ -20,6 +20,9 @@ final class DirectRouter {
   /** After a fallback, the cause usually lasts: a fenced transfer, a ban or a catch-up. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Long, because the requests of the first round trips after it may all be sent twice again. */
+  private static final long BUDGET_SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Copies pass a closed window up to this lag, half of that at which a node refuses them. */
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -48,6 +51,7 @@ final class DirectRouter {
   /** In the order of their start, until their quorum is late. */
   private final ArrayDeque<DirectAttempt<?>> attemptsWithFallback = new ArrayDeque<>();
 
+  private long budgetSuspensionEndNanos = System.nanoTime();
   private int sampleCount;
   private long smoothedLatencyNanos = MIN_LATE_NANOS;
   private long lateNanos = MAX_LATE_NANOS;
@@ -122,8 +126,8 @@ final class DirectRouter {
   /** In a sustained overload, copies that pass the windows would turn refusals into timeouts. */
   private boolean isEligible(Operation<?> operation, Node selected, long nowNanos) {
     return dispatcher.config.directRequests()
-        && operation.sentAttemptCount == 0
-        && !operation.hasDirectAttempt
+        && operation.getSendCount() == 0
+        && nowNanos - budgetSuspensionEndNanos >= 0
         && !selected.isOverloaded(nowNanos)
         && operation.command instanceof DirectCommand<?> command
         && command.allowsDirect()
@@ -219,6 +223,11 @@ final class DirectRouter {
     sampleCount = Math.min(sampleCount + 1, SMOOTHING_SAMPLE_COUNT);
     smoothedLatencyNanos +=
         (Math.min(latencyNanos, MAX_LATE_NANOS) - smoothedLatencyNanos) / sampleCount;
+  }
+
+  /** Stops all direct attempts, because their fallbacks exceed the resend budget. */
+  void suspendAllRanges(long nowNanos) {
+    budgetSuspensionEndNanos = nowNanos + BUDGET_SUSPENSION_NANOS;
   }
 
   /** A missing vote may also mean that the partition has moved. */

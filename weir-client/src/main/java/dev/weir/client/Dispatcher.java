@@ -1,7 +1,9 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.Slots;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.List;
@@ -16,14 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs operations on one event loop: first attempts, hedges, retries, failover and deadlines.
  *
- * <p>Invariants: an operation completes exactly once. One that is not idempotent is sent at most
- * once. One that fails with {@link RefusedException} had every sent attempt refused.
+ * <p>Invariants: an operation completes exactly once. One that is not idempotent is started by at
+ * most one node. One that fails with {@link RefusedException} had every sent attempt refused.
  *
  * <p>Thread ownership: {@link #submit}, {@link #installTopology} and {@link #startTimer} are
  * thread-safe; everything else runs on the event loop.
  */
 final class Dispatcher {
   private static final int MAX_SENT_ATTEMPT_COUNT = 4;
+  private static final long MAX_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(1);
   private final RefusedException fallBackRefusal =
       new RefusedException(
           ErrorCode.OVERLOADED, "the replicas gave no quorum, and no node accepts another attempt");
@@ -101,11 +104,15 @@ final class Dispatcher {
 
   private void startOperation(Operation<?> operation, long nowNanos) {
     pending.add(operation);
+    getBudget(operation).recordOperation(operation);
+    startFirstAttempt(operation, nowNanos);
+  }
+
+  private void startFirstAttempt(Operation<?> operation, long nowNanos) {
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
       return;
     }
-    getBudget(operation).addToken();
     Node node = router.selectNode(operation, nowNanos);
     if (node == null) {
       failOperation(operation, router.getRefusal(operation, nowNanos));
@@ -123,6 +130,11 @@ final class Dispatcher {
     node.ensureConnection(nowNanos).send(operation, nowNanos);
   }
 
+  private void startRetry(Operation<?> operation, Node node, long nowNanos) {
+    counters.retries.increment();
+    startAttempt(operation, node, nowNanos);
+  }
+
   /** Returns the node for another attempt, or null if none may or can be made. */
   private @Nullable Node selectNextNode(Operation<?> operation, long nowNanos) {
     int maxSentCount = operation.command.isIdempotent() ? MAX_SENT_ATTEMPT_COUNT : 1;
@@ -136,7 +148,7 @@ final class Dispatcher {
   <T> void handleReply(
       Operation<T> operation, Node node, Reply reply, long latencyNanos, long nowNanos) {
     operation.activeAttemptCount--;
-    if (collapseUnavailableKeys(reply) instanceof Reply.SimpleError error) {
+    if (reply instanceof Reply.SimpleError error) {
       handleError(operation, node, WeirException.fromReply(error), nowNanos);
       return;
     }
@@ -152,6 +164,14 @@ final class Dispatcher {
     }
     if (operation.command.isHedged()) {
       recordLatency(operation, node, latencyNanos, nowNanos);
+    }
+    boolean isResend =
+        operation.getSendCount() > 1 && (operation.hasDirectAttempt || node != operation.firstNode);
+    if (isResend && latencyNanos < hedgePolicy.getDelayNanos() + getTransferNanos(operation)) {
+      getBudget(operation).refundAttempt(operation);
+    }
+    if (result instanceof MultiGetBatch.Results results) {
+      results.retryFailedKeys((key, failure) -> retryKey(operation, key, failure, nowNanos));
     }
     finishOperation(operation);
     operation.future.complete(result);
@@ -170,9 +190,6 @@ final class Dispatcher {
   }
 
   private void recordLatency(Operation<?> operation, Node node, long latencyNanos, long nowNanos) {
-    if (node == operation.hedgeNode && latencyNanos < hedgePolicy.getDelayNanos()) {
-      hedgePolicy.refundAttempt();
-    }
     hedgePolicy.recordLatency(latencyNanos);
     Node firstNode = operation.firstNode;
     if (firstNode != null && firstNode != node) {
@@ -182,18 +199,26 @@ final class Dispatcher {
     }
   }
 
-  /** Turns a {@code KV.MGET} reply without any available key into one error, which is retried. */
-  private static Reply collapseUnavailableKeys(Reply reply) {
-    if (!(reply instanceof Reply.Array array) || array.elements().isEmpty()) {
-      return reply;
+  /** Reads one failed key of {@code batch} again, within the deadline of the batch. */
+  private CompletableFuture<ReadResult> retryKey(
+      Operation<?> batch, byte[] key, WeirException failure, long nowNanos) {
+    var read =
+        new Operation<>(
+            new GetCommand(key, /* allowsStale= */ false),
+            Slots.getSlot(key),
+            List.of(),
+            batch.startNanos);
+    if (!failure.isTemporary()
+        || !(hedgePolicy.tryReserveAttempt(read)
+            || failure.getCode() == ErrorCode.UNAVAILABLE
+            || failure.hasAdvice(RetryAdvice.READ_FEWER_KEYS))) {
+      return CompletableFuture.failedFuture(failure);
     }
-    for (Reply element : array.elements()) {
-      if (!(element instanceof Reply.SimpleError error
-          && error.text().startsWith(ErrorCode.UNAVAILABLE.name()))) {
-        return reply;
-      }
-    }
-    return array.elements().get(0);
+    counters.retries.increment();
+    admission.reserveContinuation(read.command.getSizeBytes());
+    pending.addAfter(batch, read);
+    startFirstAttempt(read, nowNanos);
+    return read.future;
   }
 
   private void handleError(
@@ -210,24 +235,45 @@ final class Dispatcher {
       handleConflict(operation, failure);
       return;
     }
+    if (failure.hasAdvice(RetryAdvice.USE_ANOTHER_NODE)) {
+      node.health.startCoolDown(nowNanos);
+      operation.sentAttemptCount--;
+      handleLostAttempt(operation, failure, nowNanos);
+      return;
+    }
+    if (failure.getCode() == ErrorCode.UNAVAILABLE && operation.command instanceof WriteCommand) {
+      refreshRequester.run(); // The node may be cut off from its peers.
+    }
     if (operation.activeAttemptCount > 0 && !(failure instanceof ConflictException)) {
       return;
     }
     Node next = failure.isTemporary() ? selectNextNode(operation, nowNanos) : null;
-    // If a replica is cut off from the other two, either of those has the quorum.
-    boolean isFailover =
-        failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
     if (next != null
         && next.health.getState() != NodeHealth.State.UNRESPONSIVE
-        && (isFailover || isHealthier(next, node) || getBudget(operation).tryReserveAttempt())) {
-      counters.retries.increment();
-      startAttempt(operation, next, nowNanos);
+        && tryReserveRetry(operation, failure, isHealthier(next, node))) {
+      startRetry(operation, next, nowNanos);
     } else {
       failOperation(operation, failure);
     }
   }
 
-  /** Moves every operation that may be sent again. These attempts replace load, so are free. */
+  private boolean tryReserveRetry(
+      Operation<?> operation, WeirException failure, boolean isNextNodeHealthier) {
+    // If a replica is cut off from the other two, either of those has the quorum.
+    boolean mayBeCutOff =
+        failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
+    HedgePolicy budget = getBudget(operation);
+    if (mayBeCutOff && !(operation.command instanceof WriteCommand)) {
+      // Reads of keys without any quorum must deny neither this retry nor the failover of writes.
+      budget.tryReserveAttempt(operation);
+      return true;
+    }
+    return (mayBeCutOff || isNextNodeHealthier)
+        ? budget.tryReserveFailover(operation)
+        : budget.tryReserveAttempt(operation);
+  }
+
+  /** Moves every operation that may be sent again. */
   void handleConnectionLoss(Connection connection, RefusedException failure, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
     for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
@@ -249,18 +295,23 @@ final class Dispatcher {
     }
   }
 
+  /** Replaces an attempt that can give no result, even if the budget is spent. */
   private void handleLostAttempt(
-      @Nullable Operation<?> operation, RefusedException failure, long nowNanos) {
+      @Nullable Operation<?> operation, WeirException failure, long nowNanos) {
     if (operation == null || operation.done || --operation.activeAttemptCount > 0) {
       return;
     }
     Node next = selectNextNode(operation, nowNanos);
     if (next == null) {
       failOperation(operation, failure);
-    } else {
-      counters.retries.increment();
-      startAttempt(operation, next, nowNanos);
+      return;
     }
+    if (operation.getSendCount() > 0
+        && !getBudget(operation).tryReserveFailover(operation)
+        && operation.sentAttemptCount == 0) {
+      directRouter.suspendAllRanges(nowNanos);
+    }
+    startRetry(operation, next, nowNanos);
   }
 
   void recordCoolDown() {
@@ -311,6 +362,7 @@ final class Dispatcher {
             ? directRouter.getHedgeDelayNanos()
             : hedgePolicy.getDelayNanos() + congestion.getFlushIntervalNanos();
     long index = Math.max(cursor, inFlight.getOldestIndex());
+    long firstDeferredIndex = Long.MAX_VALUE;
     for (;
         index < inFlight.getNextIndex() && nowNanos - inFlight.getSendNanos(index) >= delayNanos;
         index++) {
@@ -318,19 +370,34 @@ final class Dispatcher {
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
+      if (!isDirect && mayBeInTransit(operation, nowNanos)) {
+        firstDeferredIndex = Math.min(firstDeferredIndex, index);
+        continue;
+      }
       Node next = selectNextNode(operation, nowNanos);
       if (next != null
           && next.health.getState() == NodeHealth.State.HEALTHY
           && !next.isBacklogged()) {
-        if (!hedgePolicy.tryReserveAttempt()) {
+        if (!hedgePolicy.tryReserveAttempt(operation)) {
           break;
         }
         counters.hedges.increment();
-        operation.hedgeNode = next;
         startAttempt(operation, next, nowNanos);
       }
     }
-    return index;
+    return Math.min(index, firstDeferredIndex);
+  }
+
+  /** A node is silent while it receives a request, and a second copy would share the link. */
+  private boolean mayBeInTransit(Operation<?> operation, long nowNanos) {
+    return nowNanos - operation.lastSendNanos < getTransferNanos(operation);
+  }
+
+  /** Assumes the slowest link that carries the largest value twice within the timeout. */
+  private long getTransferNanos(Operation<?> operation) {
+    return Math.min(config.timeoutNanos() / 2, MAX_TRANSFER_NANOS)
+        * operation.weightBytes
+        / Limits.MAX_VALUE_BYTES;
   }
 
   private static @Nullable Operation<?> findOperation(
@@ -341,9 +408,11 @@ final class Dispatcher {
     return request instanceof Operation<?> operation ? operation : null;
   }
 
-  /** Sends a cooled node's operations to healthier nodes, outside the retry budget. */
+  /** Sends a cooled node's operations to healthier nodes. */
   private void failOver(Node node, Connection connection, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
+    long firstDeferredIndex = Long.MAX_VALUE;
+    boolean hasBudget = true;
     for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
         index < inFlight.getNextIndex();
         index++) {
@@ -351,15 +420,35 @@ final class Dispatcher {
         if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
           copy.abandonReply(nowNanos);
         }
-      } else if (inFlight.get(index) instanceof Operation<?> operation
+      } else if (hasBudget
+          && inFlight.get(index) instanceof Operation<?> operation
           && !operation.hasHealthyHedge()) {
-        tryMoveOperation(operation, node, nowNanos);
+        Node next = selectHealthierNode(operation, node, nowNanos);
+        if (next == null) {
+          continue;
+        }
+        boolean isDue = !mayBeInTransit(operation, nowNanos);
+        hasBudget =
+            !isDue
+                || getBudget(operation).tryReserveFailover(operation)
+                || connection.isRequestLost(index, nowNanos);
+        if (isDue && hasBudget) {
+          startRetry(operation, next, nowNanos);
+        } else {
+          firstDeferredIndex = Math.min(firstDeferredIndex, index);
+        }
       }
     }
-    connection.failoverCursor = inFlight.getNextIndex();
+    connection.failoverCursor = Math.min(firstDeferredIndex, inFlight.getNextIndex());
+    moveUnsentOperations(node, connection, nowNanos);
+  }
+
+  private void moveUnsentOperations(Node node, Connection connection, long nowNanos) {
     for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
       Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
-      if (tryMoveOperation(operation, node, nowNanos)) {
+      Node next = selectHealthierNode(operation, node, nowNanos);
+      if (next != null) {
+        startRetry(operation, next, nowNanos);
         operation.cancelAttempt(node);
       } else if (!operation.done) {
         connection.unsentOperations.add(operation, nowNanos);
@@ -367,14 +456,9 @@ final class Dispatcher {
     }
   }
 
-  private boolean tryMoveOperation(Operation<?> operation, Node node, long nowNanos) {
+  private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
     Node next = selectNextNode(operation, nowNanos);
-    if (next == null || !isHealthier(next, node)) {
-      return false;
-    }
-    counters.retries.increment();
-    startAttempt(operation, next, nowNanos);
-    return true;
+    return next != null && isHealthier(next, node) ? next : null;
   }
 
   private static boolean isHealthier(Node node, Node other) {

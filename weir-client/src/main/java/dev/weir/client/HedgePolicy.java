@@ -2,7 +2,7 @@ package dev.weir.client;
 
 import java.util.concurrent.TimeUnit;
 
-/** One event loop's hedge delay, and the token bucket that its hedges and retries share. */
+/** One event loop's hedge delay, and the token bucket that all its resends share. */
 final class HedgePolicy {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -12,28 +12,48 @@ final class HedgePolicy {
   /** An extra attempt costs the deposits of 20 operations, which caps the added load at 5%. */
   private static final int TOKENS_PER_ATTEMPT = 20;
 
+  /** A larger operation counts as several, so that the cap also holds for bytes. */
+  private static final int BYTES_PER_TOKEN = 4096;
+
   /** Covers the failures of one node between its first error and its cool-down. */
   static final int MAX_BURST_ATTEMPT_COUNT = 1000;
 
-  private int tokenCount = MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT;
+  /** A second burst, which hedges and plain retries leave to failover. */
+  private static final int RESERVED_TOKEN_COUNT = MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT;
+
+  private static final int MAX_TOKEN_COUNT = 2 * RESERVED_TOKEN_COUNT;
+
+  private int tokenCount = MAX_TOKEN_COUNT;
   private long smoothedLatencyNanos = MAX_DELAY_NANOS / LATENCY_MULTIPLE;
 
-  void addToken() {
-    tokenCount = Math.min(tokenCount + 1, MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT);
+  void recordOperation(Operation<?> operation) {
+    addTokens(getCost(operation) / TOKENS_PER_ATTEMPT);
   }
 
-  boolean tryReserveAttempt() {
-    if (tokenCount < TOKENS_PER_ATTEMPT) {
+  boolean tryReserveAttempt(Operation<?> operation) {
+    return tokenCount - getCost(operation) >= RESERVED_TOKEN_COUNT && tryReserveFailover(operation);
+  }
+
+  /** Like {@link #tryReserveAttempt}, but may spend the reserved tokens. */
+  boolean tryReserveFailover(Operation<?> operation) {
+    if (tokenCount < getCost(operation)) {
       return false;
     }
-    tokenCount -= TOKENS_PER_ATTEMPT;
+    tokenCount -= getCost(operation);
     return true;
   }
 
-  /** Returns the cost of a hedge that succeeded promptly, and so met no overload. */
-  void refundAttempt() {
-    tokenCount =
-        Math.min(tokenCount + TOKENS_PER_ATTEMPT, MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT);
+  /** Returns the cost of an extra attempt that succeeded promptly, and so met no overload. */
+  void refundAttempt(Operation<?> operation) {
+    addTokens(getCost(operation));
+  }
+
+  private void addTokens(int addedCount) {
+    tokenCount = Math.min(tokenCount + addedCount, MAX_TOKEN_COUNT);
+  }
+
+  private static int getCost(Operation<?> operation) {
+    return TOKENS_PER_ATTEMPT * (1 + operation.weightBytes / BYTES_PER_TOKEN);
   }
 
   void recordLatency(long latencyNanos) {

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.Reply;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one {@code KV.MGET} and their futures. Filled by one thread, then submitted. */
@@ -38,35 +41,57 @@ final class MultiGetBatch {
     return future;
   }
 
-  /** Returns the command, whose result has a {@link ReadResult} or a failure for each key. */
-  Command<List<Object>> createCommand() {
-    return new QueryCommand<>(arguments, this::parseReply);
+  Command<Results> createCommand() {
+    return new QueryCommand<>(arguments, Results::new);
   }
 
-  private List<Object> parseReply(Reply reply) {
-    List<Reply> elements = Replies.getElements(reply);
-    if (elements.size() != futures.size()) {
-      throw new IllegalArgumentException(
-          "expected " + futures.size() + " results, got " + elements.size());
-    }
-    List<Object> results = new ArrayList<>(elements.size());
-    for (Reply element : elements) {
-      results.add(
-          element instanceof Reply.SimpleError error
-              ? WeirException.fromReply(error)
-              : Replies.parseReadResult(element));
-    }
-    return results;
-  }
-
-  void completeFutures(List<Object> results, @Nullable Throwable failure) {
+  void completeFutures(Results results, @Nullable Throwable failure) {
     for (int index = 0; index < futures.size(); index++) {
-      Object result = failure == null ? results.get(index) : failure;
-      if (result instanceof ReadResult readResult) {
-        futures.get(index).complete(readResult);
+      CompletableFuture<ReadResult> future = futures.get(index);
+      if (failure != null) {
+        future.completeExceptionally(failure);
       } else {
-        futures.get(index).completeExceptionally((Throwable) result);
+        results
+            .reads
+            .get(index)
+            .whenComplete(
+                (result, keyFailure) -> {
+                  if (keyFailure == null) {
+                    future.complete(result);
+                  } else {
+                    future.completeExceptionally(keyFailure);
+                  }
+                });
       }
+    }
+  }
+
+  /** One reply, which has a result or a failure for each key. */
+  final class Results {
+    private final List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
+    private final Map<Integer, WeirException> failuresByIndex = new LinkedHashMap<>();
+
+    private Results(Reply reply) {
+      List<Reply> elements = Replies.getElements(reply);
+      if (elements.size() != futures.size()) {
+        throw new IllegalArgumentException(
+            "expected " + futures.size() + " results, got " + elements.size());
+      }
+      for (Reply element : elements) {
+        if (element instanceof Reply.SimpleError error) {
+          WeirException failure = WeirException.fromReply(error);
+          failuresByIndex.put(reads.size(), failure);
+          reads.add(CompletableFuture.failedFuture(failure));
+        } else {
+          reads.add(CompletableFuture.completedFuture(Replies.parseReadResult(element)));
+        }
+      }
+    }
+
+    /** Replaces each failure with the read that {@code retry} returns for its key. */
+    void retryFailedKeys(BiFunction<byte[], WeirException, CompletableFuture<ReadResult>> retry) {
+      failuresByIndex.forEach(
+          (index, failure) -> reads.set(index, retry.apply(arguments.get(index + 1), failure)));
     }
   }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <pre>
  * any          to UNRESPONSIVE  the connection is lost, or is silent even to a PING
- * HEALTHY      to COOLING       other nodes keep answering its operations first
+ * HEALTHY      to COOLING       other nodes keep answering its operations first, or it is leaving
  * UNRESPONSIVE to COOLING       any reply
  * COOLING      to HEALTHY       the cool-down has elapsed and a PING is answered in time
  * </pre>
@@ -119,7 +119,7 @@ final class NodeHealth {
     }
   }
 
-  private void startCoolDown(long nowNanos) {
+  void startCoolDown(long nowNanos) {
     if (state != State.HEALTHY) {
       return;
     }

@@ -21,7 +21,7 @@ final class Operation<T> implements OutboundRequest {
   /** With {@link #NO_SLOT}, the only nodes to try, in order. */
   final List<Endpoint> targets;
 
-  final long startNanos = System.nanoTime();
+  final long startNanos;
 
   /** Links of {@link PendingOperations}. */
   @Nullable Operation<?> previous;
@@ -45,13 +45,18 @@ final class Operation<T> implements OutboundRequest {
   /** Sent attempts and direct copies that may take effect, or may have done so. */
   int possiblyStoredCount;
 
-  /** The node of the latest hedge. */
-  @Nullable Node hedgeNode;
+  /** When the latest attempt was encoded for a coordinator. */
+  long lastSendNanos;
 
   @Nullable Node firstNode;
   private @Nullable List<Node> laterNodes;
 
   Operation(Command<T> command, int slot, List<Endpoint> targets) {
+    this(command, slot, targets, System.nanoTime());
+  }
+
+  Operation(Command<T> command, int slot, List<Endpoint> targets, long startNanos) {
+    this.startNanos = startNanos;
     this.command = command;
     this.slot = slot;
     weightBytes = command.getSizeBytes() + OVERHEAD_BYTES;
@@ -73,6 +78,11 @@ final class Operation<T> implements OutboundRequest {
     cancelAttempt(node);
     activeAttemptCount++;
     hasDirectAttempt = true;
+  }
+
+  /** Returns the number of sent attempts, including a direct one. */
+  int getSendCount() {
+    return sentAttemptCount + (hasDirectAttempt ? 1 : 0);
   }
 
   boolean hasTried(Node node) {

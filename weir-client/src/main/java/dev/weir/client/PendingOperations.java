@@ -24,6 +24,19 @@ final class PendingOperations {
     tail = operation;
   }
 
+  /** Adds an operation that has the deadline of {@code predecessor}. */
+  void addAfter(Operation<?> predecessor, Operation<?> operation) {
+    Operation<?> successor = predecessor.next;
+    if (successor == null) {
+      add(operation);
+      return;
+    }
+    operation.previous = predecessor;
+    operation.next = successor;
+    predecessor.next = operation;
+    successor.previous = operation;
+  }
+
   void remove(Operation<?> operation) {
     if (operation.previous == null) {
       head = operation.next;

@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.RetryAdvice;
 
 /** A failed operation. The subclass says whether a write can have taken effect. */
 public abstract sealed class WeirException extends RuntimeException
@@ -35,6 +36,11 @@ public abstract sealed class WeirException extends RuntimeException
   /** Returns whether another node, or a later attempt, may succeed. */
   boolean isTemporary() {
     return code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED;
+  }
+
+  /** {@code advice} is a constant of {@link RetryAdvice}. */
+  boolean hasAdvice(String advice) {
+    return code == ErrorCode.OVERLOADED && String.valueOf(getMessage()).endsWith(advice);
   }
 
   /** Returns the message without its leading code. */

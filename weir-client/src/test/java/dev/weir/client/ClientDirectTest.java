@@ -310,4 +310,20 @@ class ClientDirectTest extends ClientTestBase {
   private static long countDirectWrites(MockNode node) {
     return node.commands.stream().filter(command -> command.startsWith("DIRECT.WRITE")).count();
   }
+
+  /** Each replica refuses for another reason than overload, which alone stops no direct request. */
+  @Test
+  void stopsDirectAttemptsWhoseFallbacksExceedTheBudget() {
+    replicas.forEach(node -> node.directReply = "-SIBLINGS too many\r\n");
+    int initialCount = (int) countDirectWrites(firstNode);
+    for (int writeCount = 0; writeCount < 6000; writeCount += 3000) {
+      // Late replies of the coordinators refund nothing.
+      cluster.nodes.forEach(node -> node.replyDelayMs = 60);
+      assertThat(putMany(3000, WRITER))
+          .extracting(CompletableFuture::join)
+          .containsOnly(WriteOutcome.HINTED);
+    }
+
+    assertThat(countDirectWrites(firstNode) - initialCount).isLessThanOrEqualTo(3000);
+  }
 }

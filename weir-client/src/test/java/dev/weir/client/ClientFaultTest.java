@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -238,5 +241,81 @@ class ClientFaultTest extends ClientTestBase {
     firstNode.clusterInfo = "cluster_state:ok\r\n";
     connectClient();
     assertThat(client.getLocal(firstNode.address, key).join().source()).isEqualTo(ReadSource.LOCAL);
+  }
+
+  @Test
+  void movesWritesWithNoWriterThatALeavingNodeRefuses() {
+    connectClient();
+    firstNode.fixedReply = "-OVERLOADED this node is shutting down; use another\r\n";
+
+    assertAcknowledged(putMany(100, WriteOptions.NONE));
+    assertThat(getAllCommands().size() - firstNode.commands.size()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UNAVAILABLE no quorum", "OVERLOADED too large; read fewer keys at once"})
+  void retriesTheFailedKeysOfABatch(String error) {
+    connectClient(builder -> builder.directRequests(false));
+    firstNode.unavailableKey = key;
+    firstNode.multiGetError = error;
+    List<byte[]> keys = List.of(cluster.createKey(0, "other"), key);
+
+    assertThat(client.multiGet(keys))
+        .extracting(read -> read.join().siblings().get(0).value())
+        .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void movesMoreThanTheBudgetOffAFrozenNodeWhenTheOthersAreSlow() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    var replyGate = new CompletableFuture<Void>();
+    cluster.nodes.forEach(node -> node.replyGate = replyGate);
+    firstNode.dropFilter = arguments -> true;
+    List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>();
+    while (firstNode.commands.size() < BACKLOG_COUNT) {
+      futures.addAll(putMany(200, WriteOptions.ofWriter("w", futures.size())));
+      waitForTicks(1);
+    }
+    firstNode.setFrozen(true);
+
+    waitUntil(
+        () ->
+            cluster.nodes.stream()
+                    .skip(1)
+                    .flatMap(node -> node.commands.stream())
+                    .distinct()
+                    .count()
+                == futures.size());
+    replyGate.complete(null);
+    assertAcknowledged(futures);
+  }
+
+  /** Only the lower bound of the latency is asserted, which a slow machine cannot break. */
+  @Test
+  void resendsALargePutOnlyAfterItsTransferTime() {
+    connectClient();
+    var isFirstAttempt = new AtomicBoolean(true);
+    cluster.nodes.forEach(node -> node.dropFilter = arguments -> isFirstAttempt.getAndSet(false));
+    long startNanos = System.nanoTime();
+
+    assertAcknowledged(List.of(client.put(key, new byte[Limits.MAX_VALUE_BYTES], WRITER)));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(900));
+  }
+
+  @Test
+  void limitsRetriesOfWritesWhenEveryNodeMissesItsDeadline() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    cluster.nodes.forEach(node -> node.fixedReply = "-UNAVAILABLE no quorum\r\n");
+    int writeCount = 0;
+    for (; writeCount < 10_000; writeCount += 100) {
+      putMany(100, WRITER)
+          .forEach(
+              future ->
+                  assertFailure(future, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE));
+    }
+
+    assertThat(getAllCommands().size() - writeCount)
+        .isBetween(HedgePolicy.MAX_BURST_ATTEMPT_COUNT, 3000);
   }
 }

@@ -50,13 +50,16 @@ final class MockNode {
   /** Replies to data commands are held until this completes. */
   volatile CompletableFuture<Void> replyGate = CompletableFuture.completedFuture(null);
 
-  /** For benchmarks. Tests use {@link #replyGate}. */
+  /** A minimum delay of the replies to data commands. It replaces {@link #replyGate}. */
   volatile long replyDelayMs;
 
   final AtomicLong otherCommandCount = new AtomicLong();
 
   /** A key for which this node alone finds no quorum. */
   volatile byte[] unavailableKey;
+
+  /** The error for {@link #unavailableKey} in a {@code KV.MGET}. */
+  volatile String multiGetError = "UNAVAILABLE no quorum";
 
   /** If set, the raw reply to every data command. */
   volatile String fixedReply;
@@ -214,7 +217,13 @@ final class MockNode {
       case "KV.LOCAL" -> writeReadResult(output, arguments[1], "LOCAL");
       case "KV.MGET" -> {
         RespWriter.writeArrayHeader(output, arguments.length - 1);
-        Stream.of(arguments).skip(1).forEach(key -> writeReadResult(output, key, "QUORUM"));
+        for (byte[] key : Arrays.copyOfRange(arguments, 1, arguments.length)) {
+          if (Arrays.equals(key, unavailableKey)) {
+            RespWriter.writeError(output, multiGetError);
+          } else {
+            writeReadResult(output, key, "QUORUM");
+          }
+        }
       }
       default -> output.writeCharSequence(OK, UTF_8);
     }

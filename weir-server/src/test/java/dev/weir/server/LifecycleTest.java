@@ -127,6 +127,10 @@ class LifecycleTest {
             new RespTestClient(Integer.parseInt(redirect.substring(redirect.indexOf(':') + 1)))) {
           assertThat(redirected.call("GET", "key")).isEqualTo("value");
         }
+
+        client.call("KV.UNORDERED");
+        assertThat(client.callForList("KV.PUT", "key", "value").get(1))
+            .isEqualTo("-OVERLOADED this node has left the cluster; use another");
       }
     }
   }

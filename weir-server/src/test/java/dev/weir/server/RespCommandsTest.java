@@ -13,6 +13,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.RetryAdvice;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -325,5 +326,21 @@ class RespCommandsTest extends SharedCluster {
           .startsWith("-ERR");
     }
     assertThat(client.call("GET", "/browser")).isNull();
+  }
+
+  @Test
+  void endsALargeMultiGetEarlyOnlyForAClientThatRetriesKeys() throws IOException {
+    client.call("KV.PUT", "batched", "v".repeat(100_000));
+    String[] command = Collections.nCopies(201, "batched").toArray(String[]::new);
+    command[0] = "KV.MGET";
+    assertThat(client.callForList(command)).hasOnlyElementsOfType(List.class);
+
+    client.call("CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
+    List<?> replies = client.callForList(command);
+    assertThat(replies.get(0)).isInstanceOf(List.class);
+    assertThat(replies.get(199))
+        .isInstanceOf(String.class)
+        .asString()
+        .endsWith(RetryAdvice.READ_FEWER_KEYS);
   }
 }

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataBudgetTest extends StoreTestBase {
   private static final int WRITER_COUNT = Limits.MAX_METADATA_ENTRY_COUNT / 2;
@@ -76,6 +77,15 @@ class MetadataBudgetTest extends StoreTestBase {
 
     assertThat(fixture.read(0, KEY).countMetadataEntries())
         .isBetween(WRITER_COUNT, Limits.MAX_METADATA_ENTRY_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("CL-17: a flood on a key with 128 metadata entries is not metered")
+  void chargesWritesToAKeyWith128Entries() throws IOException {
+    awaitResults(startBurst(128 / 2, index -> createDelete(index, 0)));
+
+    assertThat(MetadataBudget.countChargedEntries(fixture.read(0, KEY), createDelete(0, 1)))
+        .isPositive();
   }
 
   /** Applies the writes in one task of the event loop. */

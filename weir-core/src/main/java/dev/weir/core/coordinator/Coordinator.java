@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.health.PeerHealth;
+import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Setting;
@@ -247,6 +248,11 @@ public final class Coordinator {
   /** Returns the number of unfinished writes and quorum reads. */
   public int getInFlightCount() {
     return writeAdmission.getActiveCount() + readResources.getInFlightCount();
+  }
+
+  /** Returns whether reads have stopped waiting for {@code node}. */
+  public boolean isPeerSilent(NodeId node) {
+    return dispatcher.health.getPeer(node).isSilent(dispatcher.context.loop().getNanos());
   }
 
   /** Returns the latencies by operation name. */

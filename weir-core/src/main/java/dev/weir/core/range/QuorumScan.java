@@ -34,7 +34,11 @@ final class QuorumScan {
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** What all scans of one node share. */
-  record Dependencies(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {}
+  record Dependencies(
+      NodeContext context,
+      Topology topology,
+      Predicate<NodeId> isUsable,
+      Predicate<NodeId> isSilent) {}
 
   /**
    * The merged page.
@@ -93,7 +97,10 @@ final class QuorumScan {
   }
 
   private void runHedge(long delayNanos) {
-    if (getRemainingNanos() == 0) {
+    Placement latest = getView().getPlacement(placement.partitionIndex());
+    // The first hedge has asked every owner, also a silent one.
+    boolean hasAskedAll = delayNanos > HEDGE_DELAY_NANOS && latest.epoch() == placement.epoch();
+    if (getRemainingNanos() == 0 || (hasAskedAll && !isQuorumPossible())) {
       result.completeExceptionally(
           new RangeException(
               ErrorCode.UNAVAILABLE,
@@ -101,7 +108,6 @@ final class QuorumScan {
                   .formatted(responses.size(), placement.replicas(), failures.values())));
       return;
     }
-    Placement latest = getView().getPlacement(placement.partitionIndex());
     if (latest.epoch() != placement.epoch()) {
       placement = latest;
       responses.clear();
@@ -111,6 +117,17 @@ final class QuorumScan {
     failedMask = 0;
     askOwners(true);
     scheduleHedge(2 * delayNanos);
+  }
+
+  /** An early failure leaves the client time to ask a node beyond a network partition. */
+  private boolean isQuorumPossible() {
+    int possibleMask = answeredMask;
+    for (NodeId owner : placement.listQuorumMembers()) {
+      if (!dependencies.isSilent().test(owner)) {
+        possibleMask |= placement.getOwnerBit(owner);
+      }
+    }
+    return placement.isQuorum(possibleMask);
   }
 
   private void askOwners(boolean asksAll) {

@@ -12,6 +12,7 @@ import dev.weir.core.range.RangeResult;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.loop.NettyEventLoop;
 import java.util.HashMap;
@@ -49,7 +50,8 @@ public final class DataService {
 
   public void checkNotDraining() {
     if (isDraining) {
-      throw new RequestException(ErrorCode.OVERLOADED, "this node is shutting down; use another");
+      throw new RequestException(
+          ErrorCode.OVERLOADED, "this node is shutting down" + RetryAdvice.USE_ANOTHER_NODE);
     }
   }
 

@@ -248,7 +248,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     turnArgumentCount += 1 + arguments.length;
     session.recordCommand(command, arguments.length);
-    if (command != null && command.isBarrier()) {
+    if (command != null && command.isBarrier(replies.isUnordered())) {
       waitingBarrier = request;
       reader.setCountedBytes(CommandDispatcher.estimateRequestBytes(command, arguments));
     } else if (accessesData && limits.isOverflowing(nowNanos)) {

@@ -9,9 +9,11 @@ import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.Slots;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -45,7 +47,8 @@ final class ClusterCommands {
       return getSlotMap().getSlotsReply();
     }
     if (matchesSubcommand(arguments, "SLOTTABLE", 0)) {
-      return getSlotMap().getTableReply();
+      // The Java client finds out by itself if the peers are down, but not if this node is cut off.
+      return getSlotMap(isIsolated() ? id -> !id.equals(selfId) : isUsable).getTableReply();
     }
     if (matchesSubcommand(arguments, "SHARDS", 0)) {
       return getSlotMap().createShardsReply(usesTls);
@@ -80,6 +83,13 @@ final class ClusterCommands {
     return (output, version) -> RespWriter.writeError(output, error);
   }
 
+  void checkNotDeparted() {
+    if (hasDeparted.getAsBoolean()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED, "this node has left the cluster" + RetryAdvice.USE_ANOTHER_NODE);
+    }
+  }
+
   ReplyWriter listReplicas(byte[] key) {
     int slot = Arguments.parseKey(key).getSlot();
     ClusterView view = requireView();
@@ -111,12 +121,21 @@ final class ClusterCommands {
             view == null ? 0 : view.getClusterId());
   }
 
+  private boolean isIsolated() {
+    List<NodeId> peers = requireView().getPeers(selfId);
+    return !peers.isEmpty() && peers.stream().noneMatch(isUsable);
+  }
+
   private SlotMap getSlotMap() {
+    return getSlotMap(isUsable);
+  }
+
+  private SlotMap getSlotMap(Predicate<NodeId> isPreferred) {
     ClusterView view = requireView();
     Set<NodeId> unusableIds =
         view.getMembers().stream()
             .map(Member::id)
-            .filter(id -> view.isBanned(id) || !isUsable.test(id))
+            .filter(id -> view.isBanned(id) || !isPreferred.test(id))
             .collect(Collectors.toSet());
     if (cachedSlotMap == null || !cachedSlotMap.matchesView(view, unusableIds)) {
       cachedSlotMap = new SlotMap(selfId, view, unusableIds);

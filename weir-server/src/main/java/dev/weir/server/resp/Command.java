@@ -95,8 +95,9 @@ enum Command {
     return kind == Kind.WRITE;
   }
 
-  boolean isBarrier() {
-    return kind == Kind.BARRIER;
+  /** An unordered {@code AUTH} need not wait, because a permission is checked at dispatch. */
+  boolean isBarrier(boolean isUnordered) {
+    return kind == Kind.BARRIER && !(this == AUTH && isUnordered);
   }
 
   boolean isAllowedBeforeAuthentication() {

@@ -98,7 +98,10 @@ record CommandDispatcher(
     if (command.isWrite() && session.permission != Permission.READ_WRITE) {
       throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
     }
-    // The Java client, which alone is unordered, refreshes its slot table by itself.
+    // The Java client, which alone is unordered, takes MOVED for an unknown outcome.
+    if (command.isWrite() && session.replies.isUnordered()) {
+      cluster.checkNotDeparted();
+    }
     ReplyWriter redirect =
         command.accessesData() && !session.replies.isUnordered()
             ? cluster.findRedirect(arguments[1])

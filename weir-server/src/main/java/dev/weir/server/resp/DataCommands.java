@@ -39,6 +39,11 @@ final class DataCommands {
 
   private static final long MAX_REQUEST_BYTES = 160 << 20;
 
+  /**
+   * A larger {@code KV.MGET} is slower than single reads, since it sends nothing before its end.
+   */
+  private static final long MAX_BATCH_RESULT_BYTES = 1 << 20;
+
   /** An upper estimate of the RESP framing and numbers of one sibling. */
   private static final int SIBLING_OVERHEAD_BYTES = 80;
 
@@ -213,7 +218,7 @@ final class DataCommands {
     private final Command command;
     private final Key key;
     private final boolean allowsStale;
-    private final Consumer<ReplyWriter> receiver;
+    final Consumer<ReplyWriter> receiver;
     long startedNanos;
 
     Read(
@@ -309,6 +314,11 @@ final class DataCommands {
 
     @Override
     void start() {
+      if (session.retriesKeys && call.reservedBytes > MAX_BATCH_RESULT_BYTES) {
+        receiver.accept(ReplyQueue.REPLIES_FULL);
+        session.sequencer.finishOperation(this);
+        return;
+      }
       readIndex = window.startRead();
       super.start();
     }

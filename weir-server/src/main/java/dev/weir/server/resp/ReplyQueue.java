@@ -4,6 +4,7 @@ import dev.weir.core.coordinator.ResultCallback;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.OutputBuffer;
 import dev.weir.server.resp.DeadlinePolicy.Receipt;
@@ -40,7 +41,7 @@ final class ReplyQueue {
 
   static final ReplyWriter REPLIES_FULL =
       ReplyWriter.ofError(
-          ErrorCode.OVERLOADED, "too many reply bytes are buffered; read fewer keys at once");
+          ErrorCode.OVERLOADED, "too many reply bytes are buffered" + RetryAdvice.READ_FEWER_KEYS);
 
   private static final ReplyWriter INTERNAL_ERROR =
       ReplyWriter.ofError(ErrorCode.UNAVAILABLE, ResultCallback.INTERNAL_ERROR_MESSAGE);

@@ -39,6 +39,9 @@ final class Session {
   /** A library reports the failure of {@code EXEC} for every command since {@code MULTI}. */
   boolean isInTransaction;
 
+  /** The client reads the keys again that a {@code KV.MGET} refuses for their size. */
+  boolean retriesKeys;
+
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
 

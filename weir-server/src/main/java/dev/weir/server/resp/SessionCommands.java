@@ -6,6 +6,7 @@ import static dev.weir.server.data.Arguments.quoteArgument;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.RetryAdvice;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Authenticator.Protocol;
 import dev.weir.server.config.Credentials.Permission;
@@ -99,6 +100,7 @@ record SessionCommands(Authenticator authenticator) {
       return ReplyWriter.ofInteger(session.id);
     }
     if (matchesSubcommand(arguments, "SETINFO", 2)) {
+      session.retriesKeys |= matchesKeyword(arguments[2], RetryAdvice.RETRIES_KEYS_FIELD);
       return ReplyWriter.OK;
     }
     throw createSubcommandError(arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value");

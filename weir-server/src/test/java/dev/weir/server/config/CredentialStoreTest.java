@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialStoreTest {
   private static TestCertificate first;
@@ -136,5 +137,17 @@ class CredentialStoreTest {
     installCertificate(first);
     assertThatThrownBy(() -> createStore("127.0.0.2"))
         .hasMessageContaining("No subject alternative names matching IP address 127.0.0.2");
+  }
+
+  @Test
+  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
+  void acceptsNoSecretThatStaysTruncated() throws IOException {
+    writeFile("auth.peer_secret_file", "old\n");
+    CredentialStore store = createStore("127.0.0.1");
+
+    writeFile("auth.peer_secret_file", "old\nne");
+    reloadFiles(store);
+
+    assertThat(store.getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
   }
 }

@@ -118,4 +118,13 @@ class SheddingTest extends ConnectionTestBase {
     runTickAndPassAfter(0);
     assertThat(readReplies(channel)).isEmpty();
   }
+
+  @Test
+  void unorderedAuthenticationWaitsForNoEarlierCommand() {
+    EmbeddedChannel channel = openConnection();
+    sendBytes(channel, "KV.UNORDERED\r\nINFO\r\nAUTH password\r\n" + PING);
+    runAllPasses();
+
+    assertThat(readReplies(channel)).endsWith(":2\r\n+PONG\r\n");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,17 +14,20 @@ import dev.weir.core.ring.MemberList;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.PlacementSolver;
+import dev.weir.core.ring.Topology;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.SlotTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlotMapTest {
   private static final NodeId SLOW_ID = new NodeId("n2");
@@ -47,10 +51,12 @@ final class SlotMapTest {
   }
 
   private List<List<NodeId>> listRoutes(Set<NodeId> unusableIds) {
+    return parseRoutes(new SlotMap(new NodeId("n0"), view, unusableIds).getTableReply());
+  }
+
+  private static List<List<NodeId>> parseRoutes(ReplyWriter table) {
     ByteBuf reply = Unpooled.buffer();
-    new SlotMap(new NodeId("n0"), view, unusableIds)
-        .getTableReply()
-        .writeTo(reply, RespVersion.RESP2);
+    table.writeTo(reply, RespVersion.RESP2);
     reply.skipBytes(reply.bytesBefore((byte) '\n') + 1).writerIndex(reply.writerIndex() - 2);
     return SlotTable.decode(ByteBufUtil.getBytes(reply)).ranges().stream()
         .map(range -> range.replicas().stream().map(InetSocketAddress::getHostString))
@@ -80,5 +86,32 @@ final class SlotMapTest {
         assertThat(route).startsWith(placement.replicas().get(0));
       }
     }
+  }
+
+  private ReplyWriter askIsolatedNode(String subcommand) {
+    // The commands call only getView.
+    var topology =
+        (Topology)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Topology.class},
+                (proxy, method, arguments) -> view);
+    return new ClusterCommands(SLOW_ID, topology, SLOW_ID::equals, () -> false, false)
+        .runSubcommand(new byte[][] {"CLUSTER".getBytes(UTF_8), subcommand.getBytes(UTF_8)});
+  }
+
+  @Test
+  void isolatedNodeSendsTheJavaClientToItsPeers() {
+    assertThat(parseRoutes(askIsolatedNode("SLOTTABLE")))
+        .noneMatch(route -> route.get(0).equals(SLOW_ID));
+  }
+
+  @Test
+  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
+  void isolatedNodeSendsStockClientsToItsPeers() {
+    ByteBuf reply = Unpooled.buffer();
+    askIsolatedNode("NODES").writeTo(reply, RespVersion.RESP2);
+
+    assertThat(reply.toString(UTF_8)).containsPattern("myself,master .* connected\n");
   }
 }

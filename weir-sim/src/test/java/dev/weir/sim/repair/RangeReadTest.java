@@ -307,4 +307,20 @@ class RangeReadTest {
     }
     throw new AssertionError("no success in 100 attempts");
   }
+
+  @Test
+  void failsLongBeforeItsDeadlineWhileTwoReplicasAreSilent() {
+    startCluster(configureThreeNodes());
+    NodeId isolatedId = fixture.first.getId();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) -> sender.equals(isolatedId) == receiver.equals(isolatedId));
+    fixture.runSeconds(3);
+
+    Response<RangeResult> read = submitFirstPage(TAG);
+    cluster.runUntil(read::isDone, Duration.ofMillis(100));
+
+    assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
 }
