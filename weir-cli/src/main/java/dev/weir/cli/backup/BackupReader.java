@@ -2,8 +2,10 @@ package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.KeyTransfer;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -112,19 +114,23 @@ public final class BackupReader {
   private static void restoreFile(
       PartitionFile file, PageClient cluster, Consumer<BackupPage> counter) {
     List<BackupPage> pages = new ArrayList<>();
-    file.readPages(
-        page -> {
+    file.readPagesWithSource(
+        body -> {
+          BackupPage page = body.page();
           pages.add(page);
           if (page.lastKey() == null
               || pages.stream().mapToLong(BackupPage::getCostBytes).sum() >= MAX_BUFFERED_BYTES) {
-            restorePages(pages, cluster, counter);
+            restorePages(pages, body.source(), cluster, counter);
             pages.clear();
           }
         });
   }
 
   private static void restorePages(
-      List<BackupPage> pages, PageClient cluster, Consumer<BackupPage> counter) {
+      List<BackupPage> pages,
+      BackupSource source,
+      PageClient cluster,
+      Consumer<BackupPage> counter) {
     Map<Integer, List<KeyEntry>> partitions = new TreeMap<>();
     for (BackupPage page : pages) {
       for (KeyEntry entry : page.entries()) {
@@ -138,7 +144,7 @@ public final class BackupReader {
             BackupPage request =
                 new BackupPage(entries.subList(sentCount, entries.size()), null)
                     .truncate(MAX_REQUEST_BYTES);
-            cluster.restorePage(partitionIndex, request);
+            cluster.restorePage(partitionIndex, new RestorePage(request, source));
             counter.accept(request);
             sentCount += request.entries().size();
           }

@@ -6,6 +6,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -95,7 +96,7 @@ public final class PageClient {
   }
 
   /** Returns once the entries are durable on a quorum. */
-  void restorePage(int partitionIndex, BackupPage page) {
+  void restorePage(int partitionIndex, RestorePage page) {
     byte[] bytes = page.toBytes();
     callWithRetries(
         partitionIndex,

@@ -9,6 +9,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.version.Key;
 import dev.weir.storage.io.DurableFiles;
 import java.io.BufferedInputStream;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A checksum is the XXH3 of the header and all pages so far, so a block that is lost or moved is
  * noticed too. Only the last page has no last key.
  */
-record PartitionFile(Path path, int partitionIndex, String header) {
+record PartitionFile(Path path, int partitionIndex, String header, Shard.Manifest manifest) {
   /** Returns the page that follows {@code afterKey}, or the first one. */
   interface PageSource {
     BackupPage readPage(@Nullable Key afterKey);
@@ -74,6 +75,11 @@ record PartitionFile(Path path, int partitionIndex, String header) {
 
   /** Passes on each page after its check. Throws {@link CommandException} at the first defect. */
   void readPages(Consumer<BackupPage> consumer) {
+    readPagesWithSource(body -> consumer.accept(body.page()));
+  }
+
+  /** As {@link #readPages}. */
+  void readPagesWithSource(Consumer<RestorePage> consumer) {
     try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
       HashStream64 checksum = startChecksum();
       long maxLength = Math.min(Files.size(path), BackupPage.MAX_ENCODED_BYTES);
@@ -81,6 +87,7 @@ record PartitionFile(Path path, int partitionIndex, String header) {
       requireValid(
           Arrays.equals(input.readNBytes(expectedHeader.length), expectedHeader),
           "its header does not match its name and the manifest");
+      boolean isFormat1 = false;
       BackupPage page;
       do {
         int length = input.readInt();
@@ -91,7 +98,8 @@ record PartitionFile(Path path, int partitionIndex, String header) {
         requireValid(
             input.readLong() == checksum.putByteArray(bytes).getAsLong(), "checksum mismatch");
         page = decodePage(bytes);
-        consumer.accept(page);
+        isFormat1 |= BackupPage.hasFormat1States(bytes);
+        consumer.accept(new RestorePage(page, manifest.toSource(isFormat1)));
       } while (page.lastKey() != null);
       requireValid(input.read() < 0, "bytes follow the last page");
     } catch (EOFException e) {

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.version.BackupSource;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
@@ -24,7 +26,9 @@ import java.util.Locale;
  * file repeats the manifest in its header, so neither can be exchanged or edited unnoticed.
  */
 record Shard(Path directory, Manifest manifest) {
-  static final int FORMAT_VERSION = 1;
+  /** Version 1 has states of either format, and each key in one entry. */
+  static final int FORMAT_VERSION = 2;
+
   static final String DIRECTORY_PREFIX = "slots-";
   static final String MANIFEST_NAME = "manifest.json";
   static final String INCOMPLETE_NAME = "incomplete.json";
@@ -44,6 +48,13 @@ record Shard(Path directory, Manifest manifest) {
       ClusterView.checkPartitionCount(partitionCount);
       slots.listPartitions(partitionCount);
     }
+
+    BackupSource toSource(boolean isFormat1) {
+      return new BackupSource(
+          HexFormat.fromHexDigitsToLong(clusterId),
+          Instant.parse(startedAt).toEpochMilli(),
+          isFormat1);
+    }
   }
 
   static Path getDirectory(Path backupDirectory, SlotRange slots) {
@@ -61,9 +72,10 @@ record Shard(Path directory, Manifest manifest) {
     Path file = directory.resolve(manifestName);
     try {
       JsonNode json = JSON.readTree(file.toFile());
-      if (json.path("format_version").asInt() != FORMAT_VERSION) {
+      int formatVersion = json.path("format_version").asInt();
+      if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
         throw new CommandException(
-            "%s has format_version=%s; this release reads version %d"
+            "%s has format_version=%s; this release reads versions 1 to %d"
                 .formatted(file, json.get("format_version"), FORMAT_VERSION));
       }
       var shard = new Shard(directory, JSON.treeToValue(json, Manifest.class));
@@ -94,12 +106,12 @@ record Shard(Path directory, Manifest manifest) {
         String.format(
             Locale.ROOT,
             "weir backup %d cluster=%s partition=%d/%d started=%s\n",
-            FORMAT_VERSION,
+            manifest.formatVersion(),
             manifest.clusterId(),
             partitionIndex,
             manifest.partitionCount(),
             manifest.startedAt());
     String name = String.format(Locale.ROOT, "partition-%05d.weir", partitionIndex);
-    return new PartitionFile(directory.resolve(name), partitionIndex, header);
+    return new PartitionFile(directory.resolve(name), partitionIndex, header, manifest);
   }
 }

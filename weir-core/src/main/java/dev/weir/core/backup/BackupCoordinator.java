@@ -3,14 +3,12 @@ package dev.weir.core.backup;
 import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
 import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
-import dev.weir.core.context.StampClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
@@ -18,6 +16,7 @@ import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -102,11 +101,11 @@ public final class BackupCoordinator {
   }
 
   /**
-   * Merges {@code entries}, which belong to the partition, into a quorum of its replicas. They get
-   * the present as their timestamp, so the watermark and repair treat them as retried writes.
+   * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
+   * replicas; see {@link RestoredState}.
    */
   public CompletableFuture<Void> restoreEntries(
-      ClusterView view, int partitionIndex, List<KeyEntry> entries) {
+      ClusterView view, int partitionIndex, RestorePage body) {
     Placement placement = view.getPlacement(partitionIndex);
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       return CompletableFuture.failedFuture(
@@ -115,16 +114,8 @@ public final class BackupCoordinator {
     WriteTime time = context.stamps().getWriteTime();
     // A restored value keeps its expiry time, which its new stamp does not show.
     context.stamps().recordImport();
-    long graceMs = context.settings().get(StampClock.GRACE);
-    List<KeyEntry> stamped =
-        entries.stream()
-            .map(
-                entry ->
-                    new KeyEntry(
-                        entry.key(), RestoredState.restampState(entry.state(), time, graceMs)))
-            .filter(entry -> !entry.state().isEmpty())
-            .toList();
-    var request = new WriteRequest(partitionIndex, time.horizonMs(), new BackupPage(stamped, null));
+    var request =
+        new RestoreRequest(partitionIndex, view.getClusterId(), time, body.source(), body.page());
     var quorum = new Quorum(placement);
     // A degraded replica is written only if the quorum needs it. Otherwise it pulls the keys later.
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
@@ -136,14 +127,23 @@ public final class BackupCoordinator {
         .thenRun(quorum::requireReached);
   }
 
+  private CompletableFuture<Long> sendPage(NodeId node, RestoreRequest request) {
+    if (context.messenger().getProtocolVersion(node) >= RestoreRequest.MIN_PROTOCOL_VERSION) {
+      return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
+    }
+    WriteRequest deltas =
+        request.createDeltas(
+            context, Collections.nCopies(request.page().entries().size(), KeyState.EMPTY));
+    return context.rpc().call(node, BackupProtocol.WRITE, deltas, BackupProtocol.TIMEOUT_MS);
+  }
+
   /** Waits for every node, which keeps the slowest replica's queue bounded. */
-  private CompletableFuture<Void> writeTo(List<NodeId> nodes, WriteRequest request, Quorum quorum) {
+  private CompletableFuture<Void> writeTo(
+      List<NodeId> nodes, RestoreRequest request, Quorum quorum) {
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (NodeId node : nodes) {
       calls.add(
-          context
-              .rpc()
-              .call(node, BackupProtocol.WRITE, request, BackupProtocol.TIMEOUT_MS)
+          sendPage(node, request)
               .thenAccept(
                   epoch -> {
                     if (epoch != quorum.getEpoch()) {

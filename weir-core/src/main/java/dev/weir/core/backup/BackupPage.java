@@ -6,6 +6,7 @@ import dev.weir.core.net.Network;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.MetadataLimit;
+import dev.weir.core.version.Format1;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
@@ -59,6 +60,16 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
     return page;
   }
 
+  /** Returns whether an intact page has states of release 0.1.0. No page mixes the formats. */
+  public static boolean hasFormat1States(byte[] bytes) {
+    ByteBuf input = Wire.wrapBytes(bytes);
+    if (Wire.readCount(input) == 0) {
+      return false;
+    }
+    Key.CODEC.decode(input);
+    return Format1.isFormatOf(input);
+  }
+
   /** Reverses {@link #encodeBody}, or throws {@link IllegalArgumentException}. */
   public static <T> T decodeBody(Codec<T> codec, byte[] bytes) {
     int length = bytes.length - Integer.BYTES;
@@ -107,7 +118,7 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
     return new KeyPage(entries, lastKey);
   }
 
-  private static void checkLimits(KeyEntry entry) {
+  static void checkLimits(KeyEntry entry) {
     checkLength("key", entry.key().getBytes().length, Limits.MAX_KEY_BYTES);
     for (Version version : entry.state().versions()) {
       checkLength("value", version.valueLength(), Limits.MAX_VALUE_BYTES);

@@ -38,7 +38,7 @@ final class BackupProtocol {
     }
   }
 
-  /** No version in {@code page} has a horizon below {@code horizonMs}. */
+  /** The versions in {@code page} were stamped when the cluster had {@code horizonMs}. */
   record WriteRequest(int partitionIndex, long horizonMs, BackupPage page) {}
 
   /** With {@code omitsLastKey}, the page has no entry for its last key, which needs parts. */
@@ -47,6 +47,9 @@ final class BackupProtocol {
   record ReadPartRequest(int partitionIndex, long placementEpoch, PartRequest part) {}
 
   private static final Codec<List<KeyEntry>> METADATA = Codec.listOf(KeyEntry.METADATA_CODEC);
+
+  private static final Codec<Long> EPOCH =
+      Codec.of((epoch, output) -> output.writeLong(epoch), input -> input.readLong());
 
   private static final Codec<ReadRequest> READ_REQUEST =
       Codec.of(
@@ -112,7 +115,11 @@ final class BackupProtocol {
               input ->
                   new WriteRequest(
                       Wire.readVarInt(input), input.readLong(), BackupPage.CODEC.decode(input))),
-          Codec.of((epoch, output) -> output.writeLong(epoch), input -> input.readLong()));
+          EPOCH);
+
+  /** As {@link #WRITE}, but the replica derives the deltas from its own states. */
+  static final RpcMethod<RestoreRequest, Long> RESTORE =
+      new RpcMethod<>(113, "backup.restore", TrafficClass.BACKGROUND, RestoreRequest.CODEC, EPOCH);
 
   private BackupProtocol() {}
 }

@@ -22,8 +22,10 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -52,6 +54,7 @@ public final class BackupReplica {
   /** A write that queues for longer may be refused for its horizon, after using up budget. */
   private final long writeTimeoutMs;
 
+  private final Map<Integer, CompletableFuture<?>> latestRestores = new HashMap<>();
   private int pendingStepCount;
 
   public BackupReplica(
@@ -83,7 +86,24 @@ public final class BackupReplica {
             BackupProtocol.READ_SMALL,
             (sender, request) -> readRange(sender, request, ValueBudget.MAX_PART_BYTES));
     context.rpc().registerQuery(BackupProtocol.READ_PART, this::readPart);
-    context.rpc().register(BackupProtocol.WRITE, this::writeEntries);
+    context
+        .rpc()
+        .register(
+            BackupProtocol.WRITE,
+            (sender, request) ->
+                submitStep(
+                    request.page().getCostBytes(),
+                    writeTimeoutMs,
+                    () -> writeEntries(sender, request)));
+    context
+        .rpc()
+        .register(
+            BackupProtocol.RESTORE,
+            (sender, request) ->
+                submitStep(
+                    request.page().getCostBytes(),
+                    writeTimeoutMs,
+                    () -> restorePage(sender, request)));
   }
 
   private CompletableFuture<KeyState> readPart(NodeId sender, ReadPartRequest request) {
@@ -205,25 +225,38 @@ public final class BackupReplica {
     guard.checkReadable(sender, request.partitionIndex(), request.placementEpoch());
   }
 
+  /**
+   * A page waits for its partition's previous one, so that one of two concurrent restores sees the
+   * other. Its frame has brought the record of the import, which must be durable before its values.
+   */
+  private CompletableFuture<Long> restorePage(NodeId sender, RestoreRequest request) {
+    int partitionIndex = request.partitionIndex();
+    guard.checkOwnership(sender, partitionIndex);
+    List<Key> keys = request.page().entries().stream().map(KeyEntry::key).toList();
+    CompletableFuture<?> previous =
+        latestRestores.getOrDefault(partitionIndex, CompletableFuture.completedFuture(null));
+    CompletableFuture<Long> restore =
+        CompletableFuture.allOf(previous, context.stamps().saveState())
+            .thenCompose(ready -> store.readMetadata(partitionIndex, keys))
+            .thenCompose(states -> writeEntries(sender, request.createDeltas(context, states)));
+    latestRestores.put(partitionIndex, restore.exceptionally(failure -> null));
+    return restore;
+  }
+
   private CompletableFuture<Long> writeEntries(NodeId sender, WriteRequest request) {
     int partitionIndex = request.partitionIndex();
-    return submitStep(
-            request.page().getCostBytes(),
-            writeTimeoutMs,
-            () -> {
-              guard.checkOwnership(sender, partitionIndex);
-              // As for a client's write. The watermark would not wait for it.
-              long floorMs = context.stamps().getState().horizonFloorMs();
-              if (request.horizonMs() < floorMs) {
-                throw new OperationException(
-                    "node %s refused horizonMs=%d below horizonFloorMs=%d"
-                        .formatted(context.selfId(), request.horizonMs(), floorMs));
-              }
-              return Futures.awaitAll(
-                  Futures.splitList(request.page().entries(), Store.REPAIR_PAGE_KEY_COUNT).stream()
-                      .map(entries -> applyEntries(partitionIndex, entries))
-                      .toList());
-            })
+    guard.checkOwnership(sender, partitionIndex);
+    // As for a client's write. The watermark would not wait for it.
+    long floorMs = context.stamps().getState().horizonFloorMs();
+    if (request.horizonMs() < floorMs) {
+      throw new OperationException(
+          "node %s refused horizonMs=%d below horizonFloorMs=%d"
+              .formatted(context.selfId(), request.horizonMs(), floorMs));
+    }
+    return Futures.awaitAll(
+            Futures.splitList(request.page().entries(), Store.REPAIR_PAGE_KEY_COUNT).stream()
+                .map(entries -> applyEntries(partitionIndex, entries))
+                .toList())
         .thenApply(durable -> replica.getQuorumEpoch(partitionIndex));
   }
 

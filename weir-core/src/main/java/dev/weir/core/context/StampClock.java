@@ -210,9 +210,15 @@ public final class StampClock {
         downtimes.mayHaveStopped());
   }
 
-  /** Returns the state if it must precede every message, because stamps may lag; or else null. */
+  /**
+   * Returns the state if it must precede every message, because stamps may lag or a member may not
+   * know of an import; or else null.
+   */
   @Nullable StampState getStateIfLagging() {
-    return isStarted() && (!lags.isConfirmed() || lags.getLag().lagMs() != 0) ? getState() : null;
+    boolean hasRecentImport = horizonMs < downtimes.getRecorded().importEndStampMs();
+    return isStarted() && (!lags.isConfirmed() || lags.getLag().lagMs() != 0 || hasRecentImport)
+        ? getState()
+        : null;
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's times if so. */

@@ -5,6 +5,7 @@ import static dev.weir.server.admin.OperatorRouter.requireNumber;
 import dev.weir.core.backup.BackupCoordinator;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.LargeKeyException;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
@@ -100,7 +101,8 @@ final class BackupRoutes {
   private CompletableFuture<HttpReply> restorePage(HttpCall call) {
     ClusterView view = requireCluster(call);
     int partitionIndex = getPartitionIndex(call, view);
-    List<KeyEntry> entries = parseInput("body", () -> BackupPage.fromBytes(call.body())).entries();
+    RestorePage body = parseInput("body", () -> RestorePage.fromBytes(call.body()));
+    List<KeyEntry> entries = body.page().entries();
     for (KeyEntry entry : entries) {
       if (view.getPartitionIndex(entry.key().getSlot()) != partitionIndex) {
         throw HttpError.createBadRequest(
@@ -109,7 +111,7 @@ final class BackupRoutes {
       }
     }
     return coordinator
-        .restoreEntries(view, partitionIndex, entries)
+        .restoreEntries(view, partitionIndex, body)
         .thenApply(durable -> HttpReply.ofJson(200, Map.of("key_count", entries.size())));
   }
 

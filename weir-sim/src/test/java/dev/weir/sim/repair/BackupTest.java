@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.Node;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -40,11 +42,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
   private static final int CLOCK_MESSAGE_ID = 19;
-  private static final int RESTORE_MESSAGE_ID = 111;
+  private static final int RESTORE_MESSAGE_ID = 113;
   private static final int RESTORE_BATCH_KEY_COUNT = 20;
   private static final int MAX_ATTEMPT_COUNT = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Describes the latest backup. */
+  private BackupSource backupSource = BackupSource.UNKNOWN;
 
   @Test
   void replicaRefusesRestoreBelowItsHorizonFloor() {
@@ -70,7 +75,8 @@ class BackupTest {
                     target.first,
                     node ->
                         node.getBackup()
-                            .restoreEntries(target.cluster.getView(), partitionIndex, entries)))
+                            .restoreEntries(
+                                target.cluster.getView(), partitionIndex, createBody(entries))))
         .hasMessageContaining("below horizonFloorMs");
   }
 
@@ -110,7 +116,9 @@ class BackupTest {
             () ->
                 cluster.callNode(
                     source.first,
-                    node -> node.getBackup().restoreEntries(cluster.getView(), 0, List.of())))
+                    node ->
+                        node.getBackup()
+                            .restoreEntries(cluster.getView(), 0, createBody(List.of()))))
         .hasMessageContaining("no quorum");
   }
 
@@ -177,6 +185,44 @@ class BackupTest {
   }
 
   @Test
+  void restoreUnderFastClocksEndsNoValue() {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "expiring", "value", "a", 1, 600).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(SingleKeyScenario.HOUR_MS));
+    target.runSeconds(3);
+    restoreBackup(target, backup, () -> {});
+    target.runSeconds(60);
+    target.cluster.getHosts().forEach(host -> host.setClockSkewMs(0));
+    target.runSeconds(30);
+
+    assertThat(target.cluster.readValues(target.first, "expiring")).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noNodeShowsValueThatExpiredBeforeItsRestore(boolean restartsNodes) {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "expiring", "value", "a", 1, 30).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    var target =
+        new RepairFixture(SimulatedCluster.builder().seed(2).nodeCount(5).partitionCount(4));
+    target.runSeconds(45);
+
+    restoreBackup(target, backup, () -> {});
+    if (restartsNodes) {
+      target.cluster.getHosts().forEach(SimulatedHost::crash);
+      target.cluster.getHosts().forEach(SimulatedHost::start);
+      target.runSeconds(5);
+    }
+
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      assertThat(target.cluster.readValues(host, "expiring")).as("on %s", host).isEmpty();
+    }
+  }
+
+  @Test
   void restoreRevivesNothingThatWasReplacedLongAgo() {
     var fixture = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
     submitWrite(fixture, "deleted", "value", "a", 1, 0).getResult();
@@ -240,7 +286,7 @@ class BackupTest {
                             .restoreEntries(
                                 cluster.getView(),
                                 target.getPartitionIndex("key"),
-                                List.of(entry))))
+                                createBody(List.of(entry)))))
         .hasMessageContaining("no peer whose clock");
   }
 
@@ -341,7 +387,13 @@ class BackupTest {
             });
   }
 
+  private RestorePage createBody(List<KeyEntry> entries) {
+    return new RestorePage(new BackupPage(entries, null), backupSource);
+  }
+
   private List<KeyEntry> readBackup(RepairFixture fixture, Runnable faults) {
+    backupSource =
+        new BackupSource(fixture.cluster.getView().getClusterId(), fixture.getNowMs(), false);
     List<KeyEntry> entries = new ArrayList<>();
     for (int index = 0; index < fixture.cluster.getView().getPartitionCount(); index++) {
       int partitionIndex = index;
@@ -374,7 +426,8 @@ class BackupTest {
             callWithRetries(
                 fixture,
                 faults,
-                (node, view) -> node.getBackup().restoreEntries(view, partitionIndex, batch));
+                (node, view) ->
+                    node.getBackup().restoreEntries(view, partitionIndex, createBody(batch)));
           }
         });
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Fuzzer;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
@@ -12,6 +13,7 @@ import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
@@ -88,7 +90,12 @@ class FrameFuzzTest {
             first, node -> node.getBackup().readPage(cluster.getView(), partitionIndex, null));
     cluster.callNode(
         first,
-        node -> node.getBackup().restoreEntries(cluster.getView(), partitionIndex, page.entries()));
+        node ->
+            node.getBackup()
+                .restoreEntries(
+                    cluster.getView(),
+                    partitionIndex,
+                    new RestorePage(page, BackupSource.UNKNOWN)));
     var range = new Response<RangeResult>();
     var query = new RangeQuery(Key.of("{key0}"), KeyRange.ALL, 3);
     first

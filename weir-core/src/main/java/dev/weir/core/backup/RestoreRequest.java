@@ -1,0 +1,60 @@
+package dev.weir.core.backup;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
+import dev.weir.core.health.Format1Guard;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.BackupSource;
+import dev.weir.core.version.Format1Conversion;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.RestoredState;
+import dev.weir.core.version.WriteTime;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A page for the replicas of one partition, with the times that they all give to it. */
+record RestoreRequest(
+    int partitionIndex, long clusterId, WriteTime time, BackupSource source, BackupPage page) {
+  /** An older replica gets the deltas for absent keys instead. */
+  static final int MIN_PROTOCOL_VERSION = 5;
+
+  static final Codec<RestoreRequest> CODEC =
+      Codec.of(
+          (request, output) -> {
+            WriteTime time = request.time;
+            output.writeInt(request.partitionIndex).writeLong(request.clusterId);
+            output.writeLong(time.stampMs()).writeLong(time.horizonMs()).writeLong(time.wallMs());
+            BackupSource.CODEC.encode(request.source, output);
+            BackupPage.CODEC.encode(request.page, output);
+          },
+          input ->
+              new RestoreRequest(
+                  input.readInt(),
+                  input.readLong(),
+                  new WriteTime(input.readLong(), input.readLong(), input.readLong()),
+                  BackupSource.CODEC.decode(input),
+                  BackupPage.CODEC.decode(input)));
+
+  /** {@code currentStates} has a replica's metadata for each entry of the page. */
+  BackupProtocol.WriteRequest createDeltas(NodeContext context, List<KeyState> currentStates) {
+    var conversion =
+        new Format1Conversion(
+            source.clusterId() == clusterId
+                ? Format1Guard.readClusterWatermarkMs(context.blobs())
+                : 0,
+            context.settings().get(StampClock.GRACE),
+            Long.MAX_VALUE);
+    List<KeyEntry> deltas = new ArrayList<>();
+    for (int i = 0; i < currentStates.size(); i++) {
+      KeyEntry entry = page.entries().get(i);
+      KeyState backup = source.isFormat1() ? conversion.convertState(entry.state()) : entry.state();
+      deltas.add(
+          new KeyEntry(
+              entry.key(),
+              RestoredState.createDelta(backup, currentStates.get(i), source, clusterId, time)));
+    }
+    return new BackupProtocol.WriteRequest(
+        partitionIndex, time.horizonMs(), new BackupPage(deltas, null));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.weir.core.version;
+
+import dev.weir.core.codec.Codec;
+
+/**
+ * What a restore knows about the backup that its states come from.
+ *
+ * @param startedAtMs wall time
+ * @param isFormat1 whether the states need a {@link Format1Conversion}
+ */
+public record BackupSource(long clusterId, long startedAtMs, boolean isFormat1) {
+  /** For a command that does not name the source. It counts as another cluster. */
+  public static final BackupSource UNKNOWN = new BackupSource(0, 0, false);
+
+  public static final Codec<BackupSource> CODEC =
+      Codec.of(
+          (source, output) ->
+              output
+                  .writeLong(source.clusterId)
+                  .writeLong(source.startedAtMs)
+                  .writeBoolean(source.isFormat1),
+          input -> new BackupSource(input.readLong(), input.readLong(), input.readBoolean()));
+}

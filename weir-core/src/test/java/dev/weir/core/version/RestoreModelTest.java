@@ -1,0 +1,267 @@
+package dev.weir.core.version;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs one key through random histories with backups. Whatever the order and number of restores, a
+ * cluster shows exactly the unexpired values that it has received, apart from those that a client
+ * replaced, either there or before a restored backup.
+ */
+class RestoreModelTest {
+  private static final long SEED_COUNT = Long.getLong("restore.seeds", 300);
+  private static final long GRACE_MS = 60_000;
+  private static final long HORIZON_LAG_MS = 3_000;
+  private static final long DAY_MS = 86_400_000;
+  private static final int STEP_COUNT = 30;
+  private static final KeyLimits LIMITS = new KeyLimits(2, 64, 1_024);
+
+  @Test
+  void restoreIntoItsOwnClusterChangesNoValue() {
+    runSeeds(
+        model -> {
+          for (int step = 0; step < STEP_COUNT; step++) {
+            model.advanceSource();
+            model.source.restoreBackups(model.selectBackup(), model.selectBackup());
+          }
+        });
+  }
+
+  @Test
+  void restoresAfterDataLossCommute() {
+    runSeeds(
+        model -> {
+          model.source.restartsBelowFloor = false;
+          for (int step = 0; step < STEP_COUNT; step++) {
+            model.advanceSource();
+          }
+          model.restoreAllAndContinue(model.new Cluster(model.source.id, model.source.offsetMs));
+        });
+  }
+
+  @Test
+  void restoresIntoAnotherClusterCommuteWithEachOtherAndWithItsWrites() {
+    runSeeds(
+        model -> {
+          Model.Cluster target = model.new Cluster(2, model.selectOffsetMs());
+          model.source.restartsBelowFloor = false;
+          target.hasHorizon = model.random.nextBoolean();
+          for (int step = 0; step < STEP_COUNT; step++) {
+            model.advanceSource();
+            target.writeRandomly(/* makesFloors= */ false);
+            if (model.random.nextInt(4) == 0) {
+              target.restoreBackups(model.selectBackup(), model.selectBackup());
+            }
+          }
+          model.restoreAllAndContinue(target);
+        });
+  }
+
+  /** Format 1 forgot its deletes, so its earlier backups can add values. */
+  @Test
+  void backupsOfFormat1RemoveNoValueAfterTheUpgrade() {
+    runSeeds(
+        model -> {
+          Model.Cluster cluster = model.new Cluster(1, 0);
+          model.source = cluster;
+          cluster.isFormat1 = true;
+          for (int step = 0; step < STEP_COUNT; step++) {
+            model.advanceSource();
+          }
+          cluster.isFormat1 = false;
+          Backup latest = model.backups.get(STEP_COUNT - 1);
+          model.new Cluster(2, model.selectOffsetMs()).restoreBackups(latest, latest);
+          for (int step = 0; step < STEP_COUNT; step++) {
+            cluster.restoreBackups(latest, latest);
+            assertThat(model.listLiveDots(cluster.mergeBackup(cluster.state, model.selectBackup())))
+                .containsAll(model.listLiveDots(cluster.state));
+            cluster.writeRandomly(/* makesFloors= */ true);
+          }
+        });
+  }
+
+  private static void runSeeds(Consumer<Model> scenario) {
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      var model = new Model(seed);
+      try {
+        scenario.accept(model);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed=" + seed, e);
+      }
+    }
+  }
+
+  private record Backup(BackupSource source, KeyState state, Set<Dot> replacedDots) {}
+
+  private static final class Model {
+    final Random random;
+    Cluster source;
+    final List<Backup> backups = new ArrayList<>();
+    long wallMs = 1_800_000_000_000L;
+    long writeCount;
+
+    Model(long seed) {
+      random = new Random(seed);
+      source = new Cluster(1, selectOffsetMs());
+    }
+
+    long selectOffsetMs() {
+      return random.nextInt(3) == 0 ? -DAY_MS : 0;
+    }
+
+    Backup selectBackup() {
+      return backups.get(random.nextInt(backups.size()));
+    }
+
+    void advanceSource() {
+      source.writeRandomly(!source.isFormat1);
+      backups.add(
+          new Backup(
+              new BackupSource(source.id, wallMs, source.isFormat1),
+              source.state,
+              Set.copyOf(source.replacedDots)));
+    }
+
+    /** A floor covers the older values that arrive after it, so the first restores precede it. */
+    void restoreAllAndContinue(Cluster target) {
+      Collections.shuffle(backups, random);
+      for (Backup backup : backups) {
+        target.restoreBackups(backup, selectBackup());
+        target.writeRandomly(/* makesFloors= */ false);
+      }
+      target.hasHorizon = true;
+      for (int step = 0; step < STEP_COUNT; step++) {
+        target.writeRandomly(/* makesFloors= */ true);
+        target.restoreBackups(selectBackup(), selectBackup());
+      }
+    }
+
+    List<Dot> listLiveDots(KeyState state) {
+      return state.versions().stream().filter(it -> it.isLive(wallMs)).map(Version::dot).toList();
+    }
+
+    final class Cluster {
+      final long id;
+      final long offsetMs;
+      final Map<Dot, Version> receivedVersions = new HashMap<>();
+      final Set<Dot> replacedDots = new HashSet<>();
+      KeyState state = KeyState.EMPTY;
+      boolean hasHorizon = true;
+      boolean hasHadWriterFloor;
+      boolean isFormat1;
+
+      /** An earlier backup has the marker that the floor drops; see RestoredStateTest. */
+      boolean restartsBelowFloor = true;
+
+      Cluster(long id, long offsetMs) {
+        this.id = id;
+        this.offsetMs = offsetMs;
+      }
+
+      WriteTime getTime() {
+        long stampMs = wallMs + offsetMs;
+        return new WriteTime(stampMs, hasHorizon ? stampMs - HORIZON_LAG_MS : 0, wallMs);
+      }
+
+      /** Sequences are random, so one restarts whenever the key has forgotten a higher one. */
+      void writeRandomly(boolean makesFloors) {
+        wallMs += 1 + random.nextInt(random.nextInt(4) == 0 ? 100_000 : 5_000);
+        WriteTime time = getTime();
+        if (isFormat1) {
+          state = StateCollector.dropPassedVersions(state, time.horizonMs());
+        }
+        if (isFormat1 || random.nextBoolean()) {
+          state = state.collect(time.horizonMs());
+        }
+        var actor =
+            new Actor(
+                random.nextBoolean(),
+                ((equals(source) ? "source:" : "target:") + random.nextInt(4)).getBytes(UTF_8));
+        writeCount++;
+        hasHadWriterFloor |= state.vector().hasWriterFloor();
+        long sequence =
+            hasHadWriterFloor && !restartsBelowFloor ? 6 + writeCount : random.nextInt(6);
+        Dot dot =
+            actor.isWriter() ? new Dot(actor, sequence, writeCount) : new Dot(actor, writeCount, 0);
+        long expiresAtMs =
+            random.nextBoolean() ? Version.NEVER_EXPIRES : wallMs + 1 + random.nextInt(200_000);
+        Version version =
+            (random.nextInt(4) == 0
+                    ? Version.ofTombstone(dot, wallMs)
+                    : Version.ofValue(dot, wallMs, expiresAtMs, new byte[1]))
+                .withStamp(time.stampMs(), time.horizonMs());
+        VersionVector context =
+            random.nextBoolean()
+                ? VersionVector.EMPTY
+                : ReadContext.createContext(
+                    state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), LIMITS);
+        KeyState write =
+            KeyState.ofWrite(
+                version, Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS), context);
+        if (write.versions().isEmpty()) {
+          return;
+        }
+        KeyState next =
+            WriteRule.decideWrite(state, write, Origin.CLIENT, time.horizonMs()).state();
+        listLiveDots(state).stream()
+            .filter(it -> next.findVersion(it) == null)
+            .forEach(replacedDots::add);
+        next.versions().forEach(it -> receivedVersions.put(it.dot(), it));
+        state =
+            isFormat1
+                ? new Format1Conversion(0, GRACE_MS, time.horizonMs()).convertState(next)
+                : next;
+      }
+
+      /** Runs both restores at once. Their quorums share one replica, and repair follows. */
+      void restoreBackups(Backup first, Backup second) {
+        wallMs++;
+        KeyState firstReplica = mergeBackup(state, first);
+        KeyState sharedReplica = mergeBackup(firstReplica, second);
+        // RestoredStateTest has the known failure on a stamp clock that is behind the source's.
+        state =
+            offsetMs < source.offsetMs
+                ? sharedReplica
+                : mergeBackup(state, second).merge(firstReplica).merge(sharedReplica);
+        for (Backup backup : List.of(first, second)) {
+          backup.state().versions().forEach(it -> receivedVersions.put(it.dot(), it));
+          replacedDots.addAll(backup.replacedDots());
+        }
+        assertThat(listLiveDots(state.dropPassedVersions(getTime().horizonMs())))
+            .containsExactlyInAnyOrderElementsOf(
+                receivedVersions.values().stream()
+                    .filter(it -> it.isLive(wallMs) && !replacedDots.contains(it.dot()))
+                    .map(Version::dot)
+                    .toList());
+      }
+
+      KeyState mergeBackup(KeyState current, Backup backup) {
+        KeyState delta =
+            RestoredState.createDelta(backup.state(), current, backup.source(), id, getTime());
+        KeyState merged = WriteRule.mergeUnchecked(current, copyThroughCodec(delta));
+        if (!merged.equals(current)) {
+          assertThat(merged.versions())
+              .anyMatch(it -> it.timestampMs() == getTime().stampMs(), "is found by repair");
+        }
+        return copyThroughCodec(merged);
+      }
+    }
+  }
+
+  private static KeyState copyThroughCodec(KeyState state) {
+    return KeyStateCodec.WITH_VALUES.fromBytes(KeyStateCodec.WITH_VALUES.toBytes(state));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.weir.core.version;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The cases that {@link RestoreModelTest} does not generate. */
+class RestoredStateTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long HOUR_MS = 3_600_000;
+  private static final long NOW_MS = START_MS + 3 * HOUR_MS;
+  private static final long NEVER = Version.NEVER_EXPIRES;
+  private static final Actor WRITER = new Actor(true, new byte[] {'w'});
+  private static final Actor FIRST_NODE = new Actor(false, new byte[] {1});
+  private static final Actor SECOND_NODE = new Actor(false, new byte[] {2});
+
+  private BackupSource source = new BackupSource(1, START_MS + 2 * HOUR_MS, false);
+  private long clusterId = 2;
+  private WriteTime time = new WriteTime(NOW_MS, NOW_MS - 3_000, NOW_MS);
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 48 * HOUR_MS})
+  void deletedValueIsRememberedForItsTtl(long sourceDowntimeMs) {
+    Version value = createValue(WRITER, 1, START_MS, START_MS + 24 * HOUR_MS);
+    long stampMs = START_MS - sourceDowntimeMs;
+    KeyState delete =
+        KeyState.ofWrite(
+            Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS).withStamp(stampMs, stampMs),
+            createWrite(value.withStamp(stampMs, stampMs)).vector());
+
+    KeyState restored = restoreState(KeyState.EMPTY, delete).collect(value.expiresAtMs());
+
+    assertThat(restored.vector().findCoveringDot(value.dot(), value.expiresAtMs())).isNotNull();
+  }
+
+  @Test
+  void forgottenDeleteSparesRestartedSequenceWithoutHorizon() {
+    Version restarted = createValue(WRITER, 1, NOW_MS, NEVER).withStamp(NOW_MS, 0);
+    KeyState expired = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
+
+    assertThat(restoreState(createWrite(restarted), expired).versions()).containsExactly(restarted);
+  }
+
+  @Test
+  void forgottenWriteStillReplacesValueOfEarlierBackup() {
+    KeyState first =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
+    KeyState expired = createWrite(createValue(WRITER, 2, START_MS + 1, START_MS + 2));
+
+    assertThat(listLiveDots(restoreState(first, expired))).isEmpty();
+  }
+
+  @Test
+  void valueThatFormat1HadDeletedSparesRestartedSequence() {
+    source = new BackupSource(clusterId, START_MS, true);
+    KeyState restarted = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
+
+    assertThat(restoreState(restarted, createWrite(createValue(WRITER, 100, START_MS, NEVER))))
+        .isEqualTo(restarted);
+  }
+
+  @Test
+  void writerReplacesRestoredValueOnStampClockThatIsBehind() {
+    setStampClockBehind();
+    KeyState restored =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
+    Version next =
+        createValue(WRITER, 2, NOW_MS, NOW_MS + 1).withStamp(time.stampMs(), time.horizonMs());
+
+    assertThat(restored.merge(createWrite(next)).versions()).containsExactly(next);
+  }
+
+  @Test
+  void floorSparesWriteOfClusterWhoseDisksWereRolledBack() {
+    clusterId = source.clusterId();
+    Version later = createValue(FIRST_NODE, 0, NOW_MS, NEVER).withStamp(START_MS, START_MS);
+
+    assertThat(restoreState(createWrite(later), createWriteWithFloors()).versions())
+        .contains(later);
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: a floor covers older values that its read never saw")
+  void floorOfRewrittenKeySparesRestoredValue() {
+    Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
+
+    assertThat(listLiveDots(restoreState(createWriteWithFloors(), createWrite(lost))))
+        .contains(lost.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: another cluster cannot drop the marker of an earlier backup")
+  void sequenceThatRestartedBelowWriterFloorFollowsEarlierBackup() {
+    KeyState first =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+    Version restarted = createValue(WRITER, 1, START_MS + 2 * HOUR_MS, NEVER);
+
+    assertThat(
+            listLiveDots(
+                restoreState(first, createWriteWithFloors().merge(createWrite(restarted)))))
+        .contains(restarted.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: a replica that missed the earlier backup keeps too low a horizon")
+  void restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind() {
+    setStampClockBehind();
+    KeyState first =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, START_MS + 1)));
+    Version restarted = createValue(WRITER, 1, START_MS + 2 * HOUR_MS, NEVER);
+
+    assertThat(listLiveDots(first.merge(restoreState(KeyState.EMPTY, createWrite(restarted)))))
+        .contains(restarted.dot());
+  }
+
+  private void setStampClockBehind() {
+    time = new WriteTime(START_MS - HOUR_MS, START_MS - HOUR_MS - 3_000, NOW_MS);
+  }
+
+  private KeyState restoreState(KeyState current, KeyState backup) {
+    return current.merge(RestoredState.createDelta(backup, current, source, clusterId, time));
+  }
+
+  private static List<Dot> listLiveDots(KeyState state) {
+    return state.versions().stream().filter(it -> it.isLive(NOW_MS)).map(Version::dot).toList();
+  }
+
+  private static KeyState createWriteWithFloors() {
+    var floors = new Floors(START_MS + HOUR_MS, START_MS + HOUR_MS, Bounds.PERMANENT);
+    return KeyState.ofWrite(
+        createValue(SECOND_NODE, 0, START_MS + HOUR_MS, NEVER),
+        new VersionVector(List.of(), floors));
+  }
+
+  private static KeyState createWrite(Version version) {
+    return KeyState.ofWrite(version, VersionVector.EMPTY);
+  }
+
+  private static Version createValue(Actor actor, long sequence, long timeMs, long expiresAtMs) {
+    return Version.ofValue(new Dot(actor, sequence, 0), timeMs, expiresAtMs, new byte[1]);
+  }
+}
