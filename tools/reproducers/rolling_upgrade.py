@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""The rolling upgrade from 0.2.0 loses no write and gives no wrong answer.
+
+Five nodes of the release at PREVIOUS_WEIR_LAUNCHER are upgraded one at a time, as docs/upgrade.md describes. RESP, HTTP and
+the Java clients of 0.1.0 and 0.2.0 send every kind of write and read meanwhile. In the mixed cluster, a node of each release
+is killed, one of each loses its directory, and the command of each release takes a backup and restores it.
+
+Every kind of request must succeed in every phase, every read must show the last OK write or a later one, and in the end
+all three replicas must have each key's last acknowledged write. tombstone.grace_ms=20000 makes collection run too.
+"""
+import os
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+from lib.upgrade_load import CheckedLoad, HttpClient, ReleasedJavaClient, RespClient
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
+from harness import LAUNCHER, execute_commands, log_message, require_precondition, run_main, wait_until
+from operator_tools import ReleaseCluster, get_old_launcher, read_values
+
+SUCCESSES_PER_KIND = 5
+
+
+class UpgradeError(Exception):
+    """A step of the upgrade failed."""
+
+
+def run_command(cluster, launcher, name, *arguments):
+    cluster.launcher = launcher
+    exit_status, output = cluster.run_cli(name, *arguments)
+    if exit_status != 0:
+        raise UpgradeError(f"{launcher} {arguments[0]} on {name} exited with {exit_status}: {output[-2000:]}")
+
+
+def wait_for_requests(loads, phase):
+    """Wait until each client has had successes of each kind of request since the call."""
+    start_counts = {load: load.counts.copy() for load in loads}
+
+    def list_missing_kinds():
+        return [f"{load.name} {kind}" for load in loads for kind in (*load.write_kinds, *load.client.read_kinds)
+                if load.counts[kind] < start_counts[load][kind] + SUCCESSES_PER_KIND]
+
+    if not wait_until(lambda: not list_missing_kinds(), 90):
+        raise UpgradeError(f"{phase}: too few successes in 90 s of {list_missing_kinds()}")
+    log_message(phase)
+
+
+def start_node(cluster, launcher, name):
+    cluster.launcher = launcher
+    cluster.start_nodes([name])
+    run_command(cluster, launcher, name, "status", "--wait", "--timeout", 150)
+
+
+def inject_faults(cluster, loads, launchers):
+    for name, launcher in launchers.items():
+        cluster.stop_node(name, signal.SIGKILL)
+        wait_for_requests(loads, f"{name} is killed")
+        start_node(cluster, launcher, name)
+        cluster.stop_node(name, signal.SIGKILL)
+        shutil.rmtree(cluster.directory / name)
+        start_node(cluster, launcher, name)
+        wait_for_requests(loads, f"{name} is refilled")
+    for name, launcher in launchers.items():
+        directory = cluster.directory / f"backup-{name}"
+        run_command(cluster, launcher, name, "backup", "--dir", directory)
+        run_command(cluster, launcher, name, "restore", "--dir", directory)
+        wait_for_requests(loads, f"the backup of {launcher} is restored")
+
+
+def upgrade_cluster(cluster, loads, previous_launcher):
+    wait_for_requests(loads, "all nodes run 0.2.0")
+    for name in cluster.ports:
+        cluster.stop_node(name)
+        start_node(cluster, LAUNCHER, name)
+        wait_for_requests(loads, f"{name} is upgraded")
+        if name == "n2":
+            inject_faults(cluster, loads, {"n1": LAUNCHER, "n4": previous_launcher})
+
+
+def check_replicas(cluster, load):
+    keys = list(load.histories)
+    for key, names in zip(keys, execute_commands(cluster.ports["n0"], [("KV.REPLICAS", key) for key in keys])):
+        for name in map(bytes.decode, names):
+            values = read_values(cluster.ports[name], [key], "KV.LOCAL")[0]
+            require_precondition(isinstance(values, list), f"KV.LOCAL {key} on {name} got {values}")
+            load.check_values(f"the copy on {name}", key, [value.decode() for value in values], load.histories[key].hinted_number)
+
+
+def run_scenario():
+    previous_launcher = os.environ.get("PREVIOUS_WEIR_LAUNCHER", "")
+    require_precondition(os.access(previous_launcher, os.X_OK), "PREVIOUS_WEIR_LAUNCHER must name the bin/weir of release 0.2.0")
+    with ReleaseCluster(["tombstone.grace_ms=20000"], launcher=previous_launcher) as cluster:
+        cluster.form_cluster(5)
+        loads = [CheckedLoad("resp", RespClient(cluster)), CheckedLoad("http", HttpClient(cluster)),
+                 CheckedLoad("java-0.1.0", ReleasedJavaClient(cluster, get_old_launcher())),
+                 CheckedLoad("java-0.2.0", ReleasedJavaClient(cluster, previous_launcher))]
+        failures = []
+        for load in loads:
+            load.start()
+        try:
+            upgrade_cluster(cluster, loads, previous_launcher)
+        except UpgradeError as error:
+            failures.append(str(error))
+        for load in loads:
+            load.stop_event.set()
+            load.join()
+            log_message(f"{load.name}: {dict(load.counts)}")
+        failures += [f"{name} has exited" for name, process in cluster.processes.items() if process.poll() is not None]
+        if not failures and not wait_until(lambda: cluster.run_cli("n0", "repair", "verify")[0] == 0, 60):
+            failures.append("repair verify fails 60 s after the last write")
+        for load in [] if failures else loads:
+            check_replicas(cluster, load)
+        return failures + [failure for load in loads for failure in load.failures[:5]]
+
+
+run_main(run_scenario)
