@@ -79,7 +79,13 @@ public final class Node {
     lastCopies = new LastCopyTracker(context, topology, health, repair, handoff, fanOut);
     operations = new ClusterOperations(context, topology, lastCopies);
     transfers =
-        new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
+        new TransferExecutor(
+            context,
+            topology,
+            repair,
+            operations,
+            lastCopies::isTrackingLoss,
+            lastCopies::findDiskLossMs);
     hintReceiver =
         new HintReceiver(
             context,

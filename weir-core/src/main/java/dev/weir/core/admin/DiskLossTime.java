@@ -9,7 +9,7 @@ import dev.weir.core.store.LogPosition;
 
 /**
  * The stamp time of the latest disk loss that this node knows: an empty, rolled-back or corrupt
- * directory under its own name, or the removal of any member. No operator command clears it.
+ * directory under its own name, or the forced removal of a member. No operator command clears it.
  *
  * <p>Invariant: it is at least the horizon of every write on the lost disk. A timestamp can be
  * higher, because the stamp clock may have restarted from a member that stopped earlier.
@@ -20,14 +20,14 @@ final class DiskLossTime {
   static final long UNKNOWN_MS = Long.MAX_VALUE;
   private static final long NO_LOSS_MS = -1;
 
-  record Saved(long lossMs, int bannedNodeCount) {}
+  record Saved(long lossMs, int forcedRemovalCount) {}
 
   private final NodeContext context;
   private final Membership membership;
   private final CatchUp catchUp;
   private final BlobWriter<Saved> blob;
   private long lossMs = UNKNOWN_MS;
-  private int bannedNodeCount;
+  private int forcedRemovalCount;
   private boolean hasRecord;
 
   DiskLossTime(NodeContext context, Membership membership, CatchUp catchUp) {
@@ -36,12 +36,12 @@ final class DiskLossTime {
     this.catchUp = catchUp;
     this.blob =
         new BlobWriter<>(
-            context, "disk-loss-time", Saved.class, () -> new Saved(lossMs, bannedNodeCount));
+            context, "disk-loss-time", Saved.class, () -> new Saved(lossMs, forcedRemovalCount));
     Saved saved = blob.readBlob();
     if (saved != null && !context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
       hasRecord = true;
       lossMs = saved.lossMs();
-      bannedNodeCount = saved.bannedNodeCount();
+      forcedRemovalCount = saved.forcedRemovalCount();
     }
   }
 
@@ -74,9 +74,9 @@ final class DiskLossTime {
       blob.requestWrite();
     }
     hasRecord = true;
-    // Even a member that has handed over its data takes its own record with it.
-    if (bannedNodeCount < view.getBannedIds().size()) {
-      bannedNodeCount = view.getBannedIds().size();
+    int count = view.getBannedIds().size() - view.getControl().departures().nodeCount();
+    if (forcedRemovalCount < count) {
+      forcedRemovalCount = count;
       recordLoss();
     }
   }

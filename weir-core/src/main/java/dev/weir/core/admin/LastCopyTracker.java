@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -77,9 +78,15 @@ public final class LastCopyTracker implements DataLossCheck {
       boolean diskUnchecked,
       @Nullable Long diskLossMs) {}
 
-  /** {@code peerPosition} is the last one that the node in the request reported to {@code self}. */
+  /**
+   * {@code peerPosition} is the last one that the node in the request reported to {@code self}. It
+   * proves nothing with {@code hasRecentDiskLoss}.
+   */
   private record Positions(
-      NodeDescriptor self, RecoveredPositions recovered, @Nullable LogPosition peerPosition) {}
+      NodeDescriptor self,
+      RecoveredPositions recovered,
+      @Nullable LogPosition peerPosition,
+      boolean hasRecentDiskLoss) {}
 
   /** Lists the nodes that may hold data that an owner lacks, from before the loss with this id. */
   private static final Command<Long, Holders> LIST_HOLDERS =
@@ -156,6 +163,11 @@ public final class LastCopyTracker implements DataLossCheck {
     return loss != null;
   }
 
+  /** Returns the {@link DiskLossTime}, which is unknown until a loss has been repaired. */
+  public Optional<Long> findDiskLossMs() {
+    return Optional.of(diskLossTime.getLossMs()).filter(it -> it != DiskLossTime.UNKNOWN_MS);
+  }
+
   public CopyStatus getStatus() {
     syncAge.takeSample();
     long hintAgeMs = hintAge.getAgeMs();
@@ -210,13 +222,18 @@ public final class LastCopyTracker implements DataLossCheck {
         && own != null
         && own.self().equals(successor)
         && !reported.isEmpty()
+        && result.responses().values().stream()
+            .noneMatch(it -> it.hasRecentDiskLoss() && !it.self().equals(successor))
         && reported.stream().noneMatch(own.recovered()::lacksPosition);
   }
 
   private Positions getPositions(NodeId node) {
     CatchUp catchUp = repair.getCatchUp();
     return new Positions(
-        context.self(), catchUp.getRecoveredPositions(), catchUp.findPeerPosition(node));
+        context.self(),
+        catchUp.getRecoveredPositions(),
+        catchUp.findPeerPosition(node),
+        findDiskLossMs().isEmpty());
   }
 
   /** Asks the other members, any of which may have acknowledged a write together with this node. */
@@ -233,8 +250,7 @@ public final class LastCopyTracker implements DataLossCheck {
                       .mapToLong(
                           it ->
                               Objects.requireNonNullElse(it.diskLossMs(), DiskLossTime.UNKNOWN_MS))
-                      .max()
-                      .orElse(Long.MIN_VALUE),
+                      .reduce(requireView().getControl().departures().diskLossMs(), Math::max),
                   result.unreachableNodes().stream().allMatch(self::equals)
                       && others.values().stream()
                           .noneMatch(it -> it.diskFailing() || it.diskUnchecked()));
@@ -379,6 +395,9 @@ public final class LastCopyTracker implements DataLossCheck {
   }
 
   private void pollMembers() {
+    if (loss == null) {
+      diskLossTime.resolveUnknownTime();
+    }
     ClusterView view = membership.getView();
     long intervalMs =
         MIN_POLL_INTERVAL_MS

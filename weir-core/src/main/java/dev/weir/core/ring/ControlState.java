@@ -11,24 +11,32 @@ import java.util.TreeMap;
  * The part of a view that only ring changes use.
  *
  * @param replacementCounts by name: how often an operator has given it to another process
+ * @param departures the members that left after handing over their data
  */
 public record ControlState(
     List<Voter> voters,
     long nextTransferId,
     HangFault hangFault,
-    Map<String, Integer> replacementCounts) {
+    Map<String, Integer> replacementCounts,
+    Departures departures) {
+  /** {@code diskLossMs} is the stamp time of the latest disk loss that one of them knew. */
+  public record Departures(int nodeCount, long diskLossMs) {
+    static final Departures NONE = new Departures(0, -1);
+  }
+
   public static final ControlState EMPTY = new ControlState(List.of(), 1, HangFault.NONE);
 
   public ControlState {
     voters = List.copyOf(voters);
-    // The field is absent from the views of protocol version 4.
+    // These fields are absent from the views of protocol version 4.
     replacementCounts =
         Collections.unmodifiableMap(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
+    departures = Objects.requireNonNullElse(departures, Departures.NONE);
   }
 
   public ControlState(List<Voter> voters, long nextTransferId, HangFault hangFault) {
-    this(voters, nextTransferId, hangFault, Map.of());
+    this(voters, nextTransferId, hangFault, Map.of(), Departures.NONE);
   }
 
   public int getReplacementCount(NodeId node) {

@@ -25,9 +25,11 @@ public final class ViewEditor {
   private List<Voter> voters;
   private long nextTransferId;
   private HangFault hangFault;
+  private ControlState.Departures departures;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
+    this.departures = base.getControl().departures();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.memberList = base.getMemberList();
     this.voters = base.getControl().voters();
@@ -69,6 +71,12 @@ public final class ViewEditor {
 
   public void recordReplacement(NodeId node) {
     replacementCounts.merge(node.name(), 1, Integer::sum);
+  }
+
+  public void recordDeparture(long diskLossMs) {
+    departures =
+        new ControlState.Departures(
+            departures.nodeCount() + 1, Math.max(departures.diskLossMs(), diskLossMs));
   }
 
   public void setVoters(List<Voter> voters) {
@@ -180,7 +188,8 @@ public final class ViewEditor {
 
   /** Returns the next view, or the base if nothing changed. */
   public ClusterView buildView() {
-    var control = new ControlState(voters, nextTransferId, hangFault, replacementCounts);
+    var control =
+        new ControlState(voters, nextTransferId, hangFault, replacementCounts, departures);
     boolean unchanged =
         changed.isEmpty()
             && Objects.equals(memberList, base.getMemberList())

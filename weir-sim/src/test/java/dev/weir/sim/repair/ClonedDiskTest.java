@@ -289,12 +289,14 @@ class ClonedDiskTest {
     assertThat(cluster.readValues(third, KEY)).containsExactly("value");
   }
 
-  @Test
-  void outdatedCopyDoesNotDisplaceTheLastCopyOfAWrite() {
-    DiskImage outdated = original.getDisk().getImage().copy();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outdatedCopyDoesNotDisplaceTheLastCopyOfAWrite(boolean isKnownToBeOutdated) {
+    DiskImage earlier = original.getDisk().getImage().copy();
     cluster.writeValue(original, KEY, "old");
     fixture.runSeconds(2);
     partitionNetwork(original, second);
+    DiskImage outdated = isKnownToBeOutdated ? earlier : original.getDisk().getImage().copy();
     cluster.writeValue(original, KEY, "value");
     original.crash();
     second.replaceDisk(new DiskImage());

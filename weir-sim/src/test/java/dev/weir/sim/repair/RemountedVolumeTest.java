@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both disks of an acknowledged write are away while the watermark passes it, and then return. */
@@ -63,6 +64,36 @@ class RemountedVolumeTest extends SingleKeyScenario {
     mountVolume(first);
 
     assertReplicasHold("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orphanIsDiscardedDespiteAnEarlierLossOrALaterDeparture(boolean isDeparture) {
+    SimulatedHost unrelated = fallbacks.get(0);
+    if (!isDeparture) {
+      unrelated.replaceDisk(new DiskImage());
+      unrelated.start();
+      fixture.runSeconds(15);
+    }
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(first);
+    assertThat(putSequence(first, 1, 0).isSuccess()).isFalse();
+    assertThat(cluster.getDurableValues(first, KEY)).containsExactly("writer:1");
+    volumes.put(first, first.getDisk().getImage().copy());
+    first.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    first.start();
+    putSequence(second, 2, 1).getResult();
+    waitUntilCollected(replicas);
+    if (isDeparture) {
+      cluster.callNode(
+          third, node -> node.getOperations().removeNode(unrelated.getId(), false, false));
+      cluster.runUntil(() -> cluster.getView().isBanned(unrelated.getId()), TIMEOUT);
+    }
+    mountVolume(first);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
   private void runWithoutVolumes(int replicaCount) {
