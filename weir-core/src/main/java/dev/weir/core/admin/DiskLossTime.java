@@ -38,6 +38,15 @@ final class DiskLossTime {
         new BlobWriter<>(
             context, "disk-loss-time", Saved.class, () -> new Saved(lossMs, forcedRemovalCount));
     Saved saved = blob.readBlob();
+    ClusterView view = membership.getView();
+    if (saved == null
+        && view != null
+        && !catchUp.getLossDetector().hasOpenRecord()
+        && !catchUp.getRecoveredPositions().hasStartedEmpty()) {
+      // Directory format 2 has no other record of earlier losses.
+      saved = new Saved(NO_LOSS_MS, countForcedRemovals(view));
+      blob.requestWrite();
+    }
     if (saved != null && !context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
       hasRecord = true;
       lossMs = saved.lossMs();
@@ -69,16 +78,20 @@ final class DiskLossTime {
     if (view == null) {
       return;
     }
-    if (!hasRecord && membership.isNewMember()) {
-      lossMs = NO_LOSS_MS;
+    if (!hasRecord) {
+      lossMs = membership.isNewMember() ? NO_LOSS_MS : UNKNOWN_MS;
       blob.requestWrite();
     }
     hasRecord = true;
-    int count = view.getBannedIds().size() - view.getControl().departures().nodeCount();
+    int count = countForcedRemovals(view);
     if (forcedRemovalCount < count) {
       forcedRemovalCount = count;
       recordLoss();
     }
+  }
+
+  private static int countForcedRemovals(ClusterView view) {
+    return view.getBannedIds().size() - view.getControl().departures().nodeCount();
   }
 
   private void recordLoss() {

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A start raises the log position above the peers' records, and must not hide a rollback. */
 class DataLossReportTest extends SingleKeyScenario {
@@ -17,9 +17,16 @@ class DataLossReportTest extends SingleKeyScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lossIsReportedAfterAStartThatReachedNoPeer(boolean isEmpty) {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void lossIsReportedAfterAStartThatReachedNoPeer(boolean isEmpty, boolean isCopyUnchecked) {
     List<SimulatedHost> holders = List.of(first, second);
+    if (isCopyUnchecked) {
+      third.crash();
+      holders.forEach(SimulatedHost::crash);
+      holders.forEach(SimulatedHost::start);
+      fixture.runSeconds(3);
+      third.start();
+    }
     Map<SimulatedHost, DiskImage> images = new HashMap<>();
     holders.forEach(
         host -> images.put(host, isEmpty ? new DiskImage() : host.getDisk().getImage().copy()));

@@ -47,7 +47,7 @@ public final class DataLossDetector {
   DataLossDetector(NodeContext context, RecoveredPositions positions) {
     this.context = context;
     this.isDiskUnverified = positions.hasStartedEmpty();
-    this.isFirstProcess = positions.latest().equals(LogPosition.EMPTY);
+    this.isFirstProcess = positions.getLatest().equals(LogPosition.EMPTY);
     this.blob =
         new BlobWriter<>(
             context, "repair-data-loss", Saved.class, () -> new Saved(isDiskLost, listLosses()));
@@ -61,6 +61,11 @@ public final class DataLossDetector {
   /** Returns the unacknowledged losses, ordered by partition index. */
   public List<DataLoss> listLosses() {
     return List.copyOf(losses.values());
+  }
+
+  /** Returns whether a loss is unacknowledged, or a rollback is not repaired yet. */
+  public boolean hasOpenRecord() {
+    return isDiskLost || !losses.isEmpty();
   }
 
   public boolean hasLoss(int partitionIndex) {

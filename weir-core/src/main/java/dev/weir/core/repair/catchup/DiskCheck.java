@@ -73,10 +73,10 @@ final class DiskCheck {
     Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
     RecoveredPositions earlier = saved == null ? null : saved.uncheckedPositions();
     this.positions =
-        earlier == null
-            ? new RecoveredPositions(
-                recovered, context.store().getDurablePosition().incarnation(), recovered)
-            : new RecoveredPositions(earlier.first(), earlier.firstIncarnation(), recovered);
+        Objects.requireNonNullElse(earlier, new RecoveredPositions(List.of()))
+            .withStart(
+                new RecoveredPositions.Start(
+                    recovered, context.store().getDurablePosition().incarnation()));
   }
 
   void start() {
@@ -161,7 +161,7 @@ final class DiskCheck {
 
   /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
   boolean isFirstStart(List<NodeId> peers) {
-    return positions.latest().equals(LogPosition.EMPTY)
+    return positions.getLatest().equals(LogPosition.EMPTY)
         && !isRolledBack
         && peers.stream()
             .map(replies::get)
