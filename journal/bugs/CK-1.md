@@ -14,7 +14,7 @@ Status: partly fixed
 | 7058683, 7074848 | A superseded context may apply | | See [VE-1](VE-1.md). |
 | 8115635 | An expired value is visible | | Not traced here; VE-12 |
 | 7068640 | A node does not catch up in 60 s | | Not traced here |
-| 6035286, 7062526, 7077941, 2813522, 2818560 | A false `DATA_LOSS` | | Not traced here; ME-15 |
+| 6035286, 7062526, 7077941, 2813522, 2818560 | A false `DATA_LOSS` | | See ME-15 |
 
 The first fix for the lagging watermark only went on to the fallbacks. Two of the default seeds then failed; the traced one had no fallback.
 

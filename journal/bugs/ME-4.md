@@ -1,0 +1,20 @@
+# ME-4: Cloned directories form a second replica set
+
+Status: partly fixed
+
+**Found by.** The membership tester and the tester of public reports (models).
+
+**How it showed.** Two clones displaced two running originals, and each side missed all writes of the other. A copied cluster took over the ring of its original.
+
+**Cause.** Processes at unrecorded addresses counted as peers and as recovery sources for each other, and receivers trusted a name.
+
+**Fix.** Invariant: a process at an unrecorded address vouches for nobody. A move needs every peer at the address that the directory knew. Moved voters do not recover from each other. Receivers drop such a process's replies and repair messages,
+its log messages unless it declares itself unrecorded, and any view of it that displaces them.
+
+It remains possible for an operator to replace two replicas whose originals still run and reach only each other. Those two cannot tell this from a network partition, in which they must serve. The runbook says to stop them first.
+
+**Tried.** A lease from the metadata log would close the remainder, but reads and writes must not depend on that log.
+
+**Tests.** `ClonedDiskTest.twoClonesDoNotVouchForEachOther` and `nodesThatAllMoveAtOnceAreRecordedOnlyByTheOperator` failed before. `replacedOriginalsFormNoQuorumBehindAPartition` is the expected failure. `two_clones_form_second_replica_set.py` and `cloned_cluster_displaces_original.py` pass. No test isolates the filters of the receivers.
+
+**Cost.** Nodes that change address together need one `node replace` each, also when a whole cluster moves.

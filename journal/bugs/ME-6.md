@@ -1,0 +1,15 @@
+# ME-6: A leader crash during a rebalance makes keys unreadable
+
+Status: fixed
+
+**Found by.** The independent membership tester (a model).
+
+**How it showed.** 16 to 43 of 2,000 keys stayed unreadable with one node down.
+
+**Cause.** A target that lost the reply to its fence committed without being caught up, and then needed the dead replica.
+
+**Fix.** Invariant: a target is caught up before it commits. It reads the log's epoch while it copies, which proves that it preceded the fence. A process that first sees a fence waits for writes in flight and confirms the fence with the log. `transfer.pml` has that step, and `model/run` passes.
+
+**Tests.** `FenceTest.keyStaysReadableWithOneReplicaDownIfTheReplyToTheFenceIsLost` and `targetIsCaughtUpAtCommit` failed before. `leader_crash_during_rebalance_blocks_reads.py` passes.
+
+**Cost.** One more command for each transfer. A target that restarts while fenced commits 5 s later.
