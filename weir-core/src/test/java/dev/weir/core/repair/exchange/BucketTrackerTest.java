@@ -7,6 +7,7 @@ import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketTrackerTest {
   /** Returns the first round that pulls a bucket of 10,000 versions that always differs. */
@@ -31,5 +32,16 @@ class BucketTrackerTest {
   @Test
   void doesNotDeferLargeDifference() {
     assertThat(findPullRound(100, 5_000)).isEqualTo(findPullRound(0, 5_000));
+  }
+
+  @Test
+  @ExpectedToFail("TI-3: a peer that says that it is behind is not pulled from for 600 rounds")
+  void pullsFromPeerThatIsBehindWithinSixtyRounds() {
+    var tracker = new BucketTracker(0);
+    var difference = new BucketDifference(new BucketDigest(0, 1024, 10, 1, 0, 1), false, -1_000);
+    for (int round = 0; round < 60; round++) {
+      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), true);
+    }
+    assertThat(tracker.getConfirmedBuckets()).isNotEmpty();
   }
 }

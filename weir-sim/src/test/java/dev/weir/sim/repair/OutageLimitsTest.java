@@ -1,0 +1,56 @@
+package dev.weir.sim.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.sim.disk.DiskImage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Outages that cost more than the promises allow. Each test is a known issue. */
+class OutageLimitsTest extends SingleKeyScenario {
+  OutageLimitsTest() {
+    super(5);
+  }
+
+  @Test
+  @ExpectedToFail("TI-9: a rebooted copy counts only after a sync from both other replicas")
+  void readsSurviveARebootWhileAReplicaIsDown() {
+    putSequence(first, 1, 0).getResult();
+    third.crash();
+    second.cutPower();
+    second.start();
+    fixture.runSeconds(60);
+
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("TI-9: the watermark waits for every member")
+  void expiredKeyIsCollectedWhileAnotherMemberIsDown() {
+    fallbacks.get(0).crash();
+    putSequence(first, 1, 1).getResult();
+
+    waitUntilCollected(replicas);
+  }
+
+  /** The rate limit stands for a slow disk or link. */
+  @Test
+  @ExpectedToFail("TI-8: a refill takes as long as the hardware needs to move the data")
+  void emptyDiskIsRefilledWithinSixtySeconds() {
+    var limited =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes()
+                .setting("scheduler.max_bytes_per_second", "65536")
+                .setting("scheduler.floor_bytes_per_second", "65536"));
+    limited.third.crash();
+    limited.third.replaceDisk(new DiskImage());
+    List<String> keys = IntStream.range(0, 100).mapToObj(index -> "key" + index).toList();
+    keys.forEach(key -> limited.cluster.writeValue(limited.first, key, "x".repeat(100_000)));
+    limited.third.start();
+    limited.runSeconds(60);
+
+    assertThat(keys).allMatch(key -> !limited.getValues(limited.third, key).isEmpty());
+  }
+}
