@@ -14,3 +14,7 @@ Damage inside a file of the right length is still found only by a read or by the
 **Tests.** `CorruptionTest.reportsSegmentThatIsDeletedWhileRunningUntilItsValuesAreMoved`.
 
 **Cost.** One `stat` per segment and second, off the write path: about 4,000 at 250 GB. After one corrupt byte, `DISK_ERROR` lasts as long as the sweep of the whole index.
+
+**A bug of the fix.** The independent tester of the fix (a model) truncated all 141 segments of a node that was 77% full. The sweep filled the disk, as it did in 0.2.0 for 4 to 7 s. But the repeated check kept the segments
+from the cleaner, so the node stayed full. A sweep now takes only as many segments as it has room to copy, at the cost of more passes over the index.
+`DiskSpaceTest.sweepOfManySegmentsLeavesRoomForClientValues` failed before that, and the script is `sweep_fills_disk.py`.

@@ -14,3 +14,6 @@ permanent entries each second, so an idle node stops as well. Failing checkpoint
 **Tests.** `CorruptionTest.acknowledgesNoWriteToDeletedLogSegment` failed before the fix. `LifecycleTest.idleNodeFailsWhenItsDirectoryIsGone` and `HealthRulesTest.reportsDiskFaultOfNodeThatStillWrites` cover the rest. `deleted_directory_stays_healthy.py` passes.
 
 **Cost.** One `stat` for each commit. Moving or renaming the directory of a running node stops it.
+
+**A missed variant.** The independent tester of the fix (a model) deleted only the tables of the index. The node kept acknowledging, and could not start again. The live tables are now checked each second.
+`CorruptionTest.stopsNodeWhenIndexTableIsDeleted` failed before that, and the script is `deleted_index_files_stay_healthy.py`.

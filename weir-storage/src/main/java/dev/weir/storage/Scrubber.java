@@ -94,7 +94,7 @@ final class Scrubber {
   CompletableFuture<Long> runSweepStep(long maxBytes) {
     if (sweepPartitions.isEmpty() && listedValues.isEmpty()) {
       dataLoss.damagedSegmentIds.removeAll(sweepSegmentIds);
-      sweepSegmentIds = new IntOpenHashSet(dataLoss.damagedSegmentIds);
+      sweepSegmentIds = selectSweptSegments();
       if (sweepSegmentIds.isEmpty() || index.summaries.isEmpty()) {
         return CompletableFuture.completedFuture(0L);
       }
@@ -129,6 +129,22 @@ final class Scrubber {
               }
               return (page.entries().size() + 1L) * BYTES_PER_SWEPT_KEY;
             });
+  }
+
+  /**
+   * A sweep copies in key order, and frees no segment before its end. So it takes one segment, and
+   * those others whose copies leave the disk above its low mark.
+   */
+  private IntSet selectSweptSegments() {
+    var selectedIds = new IntOpenHashSet();
+    long quotaBytes = diskSpace.getQuotaBytes(SpaceUse.BACKGROUND_VALUE);
+    for (int segmentId : dataLoss.damagedSegmentIds) {
+      quotaBytes -= resources.segments.getLiveBytes(segmentId);
+      if (selectedIds.isEmpty() || quotaBytes >= 0) {
+        selectedIds.add(segmentId);
+      }
+    }
+    return selectedIds;
   }
 
   private boolean isSwept(Version version) {

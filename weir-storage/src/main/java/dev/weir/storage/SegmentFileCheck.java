@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds segments that were deleted or truncated while the node runs, which the scrub would reach
- * only after days. Event loop only.
+ * only after days. A deleted index table stops the node. Event loop only.
  */
 final class SegmentFileCheck {
   private final StoreResources resources;
@@ -30,7 +30,11 @@ final class SegmentFileCheck {
     isRunning = true;
     resources
         .fileThread
-        .call(() -> findShortSegments(durableSegments))
+        .call(
+            () -> {
+              resources.database.verifyTablesExist();
+              return findShortSegments(durableSegments);
+            })
         .thenAccept(
             segments ->
                 segments.stream()

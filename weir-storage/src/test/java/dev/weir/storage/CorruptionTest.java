@@ -441,4 +441,19 @@ class CorruptionTest extends StoreTestBase {
     StoreFixture.waitUntil(
         () -> segments.stream().noneMatch(Files::exists) && marker.toFile().length() == 0);
   }
+
+  @Test
+  void stopsNodeWhenIndexTableIsDeleted() throws IOException {
+    writeSeparateCommits(5);
+    fixture.writeCheckpoint();
+    for (Path file : DurableFiles.listFiles(fixture.directory.resolve("index"))) {
+      if (file.toString().endsWith(".sst")) {
+        Files.delete(file);
+      }
+    }
+
+    StoreFixture.waitUntil(fixture.loop.failure::isDone);
+
+    assertThat(fixture.loop.failure.join()).hasMessageContaining(".sst was deleted");
+  }
 }

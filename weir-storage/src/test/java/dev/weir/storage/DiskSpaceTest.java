@@ -11,6 +11,8 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.storage.io.IoExecutor;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.BeforeEach;
@@ -173,5 +175,25 @@ class DiskSpaceTest extends StoreTestBase {
     waitUntil(() -> isAccepted(100, PUT, Origin.CLIENT));
     emptyCaches();
     fixture.verifyKeys(0, 100, number -> expiring);
+  }
+
+  @Test
+  void sweepOfManySegmentsLeavesRoomForClientValues() throws IOException {
+    fixture.writeKeysInBursts(0, 8000, 100, number -> PUT);
+    fixture.writeCheckpoint();
+    fixture.close();
+    for (Path segment : fixture.listSegments(".log")) {
+      try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.setLength(Math.max(0, file.length() - 4096));
+      }
+    }
+    fixture.restart();
+
+    waitUntil(
+        () -> {
+          fixture.loop.call(() -> fixture.store.runMaintenance(1 << 20));
+          assertThat(fixture.volume.getFreeBytes()).isGreaterThan(1 << 20);
+          return fixture.getStatus().fault() == null;
+        });
   }
 }

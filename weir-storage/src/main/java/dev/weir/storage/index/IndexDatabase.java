@@ -466,6 +466,23 @@ public final class IndexDatabase implements AutoCloseable {
     return new DiskUsage(fileBytes, Math.max(0, liveBytes - Math.max(0, fileBytes - liveBytes)));
   }
 
+  /** Throws {@link IllegalStateException} if the next start would lack a table of the index. */
+  public void verifyTablesExist() throws IOException {
+    for (Path table : listLiveTables()) {
+      // A compaction can delete a table after the first listing.
+      if (Files.notExists(table) && listLiveTables().contains(table)) {
+        throw new IllegalStateException(
+            table + " was deleted while the node ran; start the node with an empty data directory");
+      }
+    }
+  }
+
+  private List<Path> listLiveTables() throws IOException {
+    return runOperation(RocksDB::getLiveFilesMetaData).stream()
+        .map(table -> Path.of(table.path(), table.fileName()))
+        .toList();
+  }
+
   @Override
   public void close() {
     cancelCompactions();
