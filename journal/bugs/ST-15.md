@@ -13,7 +13,9 @@ The second case has another cause: a deleted key keeps its index row, which is l
 
 The restored test first passed in 4 of 4 single runs, which looked like a fault of the old simulated volume. That guess was wrong: repeated in one warm JVM, it failed 96 and 91 of 100 times. With the fix it failed 0 of 100.
 The restored cases then still failed about 1 run in 50. The first guess was a race with the store's tick, which the tests now stop; the failure stayed. A trace showed the cause: when a spare segment existed, the space
-of its deletion passed for a trial that nobody had taken. The release now precedes that deletion, and the tests always have a spare.
+of its deletion passed for a trial that nobody had taken. The release now precedes that deletion, and those cases always have a spare.
+With a spare, the directed test no longer exhausts a trial, so it has none. That variant failed 11 of 60 runs for another reason: a running checkpoint's file counts both as used and as still needed, so a delete from repair
+can be refused until the next measurement. A client's delete waits for that measurement, and repair tries again. This is unchanged.
 
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 

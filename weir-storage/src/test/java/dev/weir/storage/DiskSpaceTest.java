@@ -143,9 +143,10 @@ class DiskSpaceTest extends StoreTestBase {
   }
 
   @Test
-  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() {
+  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() throws IOException {
     fixture.writeKeys(0, 1000, number -> PUT);
     stopBackgroundWork();
+    fixture.store.resources.files.deleteSpares(); // Or the commits take its space, and no trial.
     measureDisk(2);
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     for (int i = 0; i < 2; i++) {
