@@ -124,7 +124,10 @@ public final class Node {
     transfers.start();
     hintReceiver.start();
     Futures.detachFuture(
-        context.loop(), clockSampler.awaitDirectoryCheck().thenRun(handoff::start));
+        context.loop(),
+        clockSampler
+            .awaitDirectoryCheck()
+            .thenRun(() -> handoff.start(repair.getPartitionSync()::lookUpHints)));
     replica.start();
     coordinator.start();
     admin.start();

@@ -2,14 +2,21 @@ package dev.weir.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.Node;
 import dev.weir.core.hint.HandoffStatus;
+import dev.weir.core.hint.HintOffer;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -253,5 +260,56 @@ class HandoffTest {
 
   private HandoffStatus getStatus() {
     return fallback.getNode().getHandoff().getStatus();
+  }
+
+  @Test
+  void deletesHintsThatAllOwnersHoldWhileOneRefusesTheOthers() {
+    crashReplicas(1, 2);
+    for (int i = 0; i < 600; i++) {
+      cluster.writeValue(fallback, KEY + i, "held");
+    }
+    cluster.getNetwork().setFrameFilter((from, to, id) -> id != OFFER_ID);
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(30));
+    replicas
+        .subList(1, 3)
+        .forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.FULL));
+    for (int i = 0; i < 600; i += 60) {
+      cluster.writeValue(fallback, KEY + i, "missing");
+    }
+    cluster.runFor(ONE_SECOND);
+    assertThat(getStatus().hintCount()).isEqualTo(600);
+
+    cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(getStatus().hintCount()).isEqualTo(10);
+
+    replicas.forEach(host -> host.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY));
+    cluster.waitUntilConverged();
+    assertThat(cluster.getDurableValues(replicas.get(2), KEY + 60)).containsExactly("missing");
+  }
+
+  @Test
+  void refusesOffersBeyondItsLimitWhileItsDiskStalls() {
+    cluster.writeValue(fallback, KEY, "a");
+    SimulatedHost owner = replicas.get(0);
+    cluster.runFor(ONE_SECOND);
+    int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
+    var entry = new KeyEntry(Key.of(KEY), owner.getStore().getState(partitionIndex, Key.of(KEY)));
+    var offer =
+        new HintOffer(partitionIndex, Collections.nCopies(256, entry), HintOffer.Deferral.NEVER);
+    Function<Node, CompletableFuture<Long>> sendOffer =
+        node -> node.getContext().rpc().call(owner.getId(), HintOffer.METHOD, offer, 10_000);
+    owner.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    var calls =
+        IntStream.range(0, 100).mapToObj(i -> cluster.submitCall(fallback, sendOffer)).toList();
+    cluster.runFor(ONE_SECOND);
+    assertThat(calls)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeBetween(30, 40);
+
+    owner.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.callNode(fallback, sendOffer)).isEqualTo(cluster.getPlacement(KEY).epoch());
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.Key;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,12 @@ public final class Handoff {
 
   private static final long PROBE_TIMEOUT_MS = 2_000;
   private static final long PULL_POLL_MS = 2_000;
+  private static final long HELD_SCAN_POLL_MS = 1_000;
+  private static final long HELD_SCAN_INTERVAL_MS = 30_000;
+  private static final int MAX_HELD_SCAN_COUNT = 4;
+
+  /** A shorter series of failed offers is left to the next ordinary scan. */
+  private static final long MIN_REFUSAL_AGE_MS = 5_000;
 
   private final NodeContext context;
   private final EventLoop loop;
@@ -66,6 +72,7 @@ public final class Handoff {
   private long confirmedCount;
   private long removedCount;
   private long failedOfferCount;
+  private int heldScanCount;
 
   /** Creates the sending side. {@code isUsable} is false for a node that is cooled down. */
   public Handoff(
@@ -78,7 +85,8 @@ public final class Handoff {
     this.isUsable = isUsable;
   }
 
-  public void start() {
+  public void start(HeldHintScan.Lookup lookup) {
+    loop.scheduleRepeating(HELD_SCAN_POLL_MS, () -> startHeldScans(lookup));
     loop.scheduleRepeating(TIMER_INTERVAL_MS, this::refreshPartitions);
   }
 
@@ -220,8 +228,7 @@ public final class Handoff {
             states -> {
               keys.subList(states.size(), keys.size()).forEach(partition::addNewKey);
               hasFullBatch[0] |= states.size() < keys.size();
-              return IntStream.range(0, states.size())
-                  .mapToObj(index -> new KeyEntry(keys.get(index), states.get(index)))
+              return KeyEntry.listEntries(keys, states).stream()
                   .filter(entry -> !entry.state().isEmpty())
                   .toList();
             })
@@ -272,15 +279,64 @@ public final class Handoff {
     }
   }
 
+  private CompletableFuture<ScanPage> readPage(
+      HintedPartition partition, byte @Nullable [] cursor) {
+    return scheduler.submit(
+        WorkClass.HANDOFF,
+        Math.min(BATCH_KEY_COUNT, store.getKeyCount(partition.index)) * KEY_COST_BYTES,
+        () -> store.scanByHash(partition.index, 0, -1, cursor, BATCH_KEY_COUNT));
+  }
+
+  private void startHeldScans(HeldHintScan.Lookup lookup) {
+    for (HintedPartition partition : partitions.values()) {
+      if (heldScanCount < MAX_HELD_SCAN_COUNT
+          && !partition.hasRecentHeldScan
+          && partition.owners.stream().anyMatch(this::refusesOffers)) {
+        heldScanCount++;
+        partition.hasRecentHeldScan = true;
+        var scan = new HeldHintScan(partition, lookup);
+        Futures.detachFuture(
+            loop,
+            Futures.repeatUntilDone(loop, () -> offerHeldPage(partition, scan))
+                .whenComplete(
+                    (result, failure) -> {
+                      heldScanCount--;
+                      loop.scheduleMillis(
+                          HELD_SCAN_INTERVAL_MS, () -> partition.hasRecentHeldScan = false);
+                      loop.execute(() -> startHeldScans(lookup));
+                    }));
+      }
+    }
+  }
+
+  private boolean refusesOffers(NodeId owner) {
+    return getRecipient(owner).answersProbes()
+        && getRecipient(owner)
+            .findFailure(owner, loop.getNanos())
+            .filter(failure -> failure.ageMs() >= MIN_REFUSAL_AGE_MS)
+            .isPresent();
+  }
+
+  /** Returns whether {@code scan} has ended. Only the offer proves that the copies are durable. */
+  private CompletableFuture<Boolean> offerHeldPage(HintedPartition partition, HeldHintScan scan) {
+    return readPage(partition, scan.cursor)
+        .thenCompose(scan::selectHeldEntries)
+        .thenCompose(
+            held ->
+                deliverOffer(
+                    partition,
+                    new HintOffer(partition.index, held, HintOffer.Deferral.NEVER),
+                    partition.owners))
+        .thenApply(
+            confirmedOwners ->
+                scan.cursor == null || !confirmedOwners.containsAll(partition.owners));
+  }
+
   private void offerScanPage(HintedPartition partition) {
     List<NodeId> targets = List.copyOf(partition.scanOwners);
     targets.forEach(target -> getRecipient(target).scanOfferCount++);
     partition.isOfferingScanPage = true;
-    scheduler
-        .submit(
-            WorkClass.HANDOFF,
-            Math.min(BATCH_KEY_COUNT, store.getKeyCount(partition.index)) * KEY_COST_BYTES,
-            () -> store.scanByHash(partition.index, 0, -1, partition.scanCursor, BATCH_KEY_COUNT))
+    readPage(partition, partition.scanCursor)
         .thenCompose(
             page -> {
               partition.scanCursor = page.nextCursor();

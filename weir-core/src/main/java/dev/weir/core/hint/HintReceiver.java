@@ -5,8 +5,12 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -24,11 +28,21 @@ public final class HintReceiver {
     CompletableFuture<?> fetchMissing(int partitionIndex, NodeId source, List<KeyEntry> entries);
   }
 
+  /** In metadata entries, each of which takes about 200 bytes of heap. */
+  private static final long MAX_PENDING_ENTRY_COUNT = 1 << 18;
+
+  private static final long MAX_SENDER_ENTRY_COUNT = MAX_PENDING_ENTRY_COUNT / 8;
+
+  /** The equivalent of one offer's futures. */
+  private static final long OFFER_ENTRY_COUNT = 8;
+
   private final NodeContext context;
   private final Topology topology;
   private final Fetcher fetcher;
   private final IntPredicate isPulling;
   private final BooleanSupplier isCatchingUp;
+  private final Map<NodeId, Long> pendingEntryCounts = new HashMap<>();
+  private long pendingEntryCount;
 
   public HintReceiver(
       NodeContext context,
@@ -55,11 +69,28 @@ public final class HintReceiver {
     if (shouldDefer(offer)) {
       return CompletableFuture.completedFuture(HintOffer.DEFERRED);
     }
-    return fetcher
-        .fetchMissing(offer.partitionIndex(), sender, offer.entries())
+    // A sender that times out sends its next offer, while the last one is still queued here.
+    long entryCount =
+        offer.entries().stream().mapToLong(entry -> entry.state().countMetadataEntries()).sum()
+            + OFFER_ENTRY_COUNT;
+    if (pendingEntryCount >= MAX_PENDING_ENTRY_COUNT
+        || pendingEntryCounts.getOrDefault(sender, 0L) >= MAX_SENDER_ENTRY_COUNT) {
+      throw new OperationException(
+          "node %s has too many pending offers: pendingEntryCount=%d"
+              .formatted(context.selfId(), pendingEntryCount));
+    }
+    addPendingEntries(sender, entryCount);
+    return Futures.startAction(
+            () -> fetcher.fetchMissing(offer.partitionIndex(), sender, offer.entries()))
+        .whenComplete((unused, failure) -> addPendingEntries(sender, -entryCount))
         .thenApply(
             unused ->
                 getOwnedEpoch(offer.partitionIndex()) == epoch ? epoch : HintOffer.NOT_AN_OWNER);
+  }
+
+  private void addPendingEntries(NodeId sender, long entryCount) {
+    pendingEntryCount += entryCount;
+    pendingEntryCounts.merge(sender, entryCount, Long::sum);
   }
 
   private boolean shouldDefer(HintOffer offer) {

@@ -63,6 +63,9 @@ final class HintedPartition {
   /** Whether the next scan waits for the timer, so that a failing one cannot spin. */
   boolean isScanDeferred;
 
+  /** Whether a {@link HeldHintScan} is running, or has ended recently. */
+  boolean hasRecentHeldScan;
+
   HintedPartition(Placement placement) {
     index = placement.partitionIndex();
     epoch = placement.epoch();

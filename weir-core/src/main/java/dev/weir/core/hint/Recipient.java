@@ -55,6 +55,10 @@ final class Recipient {
         : Optional.of(new HandoffStatus.Failure(node, ageMs, lastError));
   }
 
+  boolean answersProbes() {
+    return !hasLastProbeFailed;
+  }
+
   boolean hasFailed() {
     return backoffNanos > 0;
   }

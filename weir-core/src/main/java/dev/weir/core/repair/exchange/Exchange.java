@@ -14,6 +14,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import dev.weir.core.version.KeyState;
@@ -279,6 +280,7 @@ public final class Exchange {
   private CompletableFuture<Void> pullBuckets(
       int partitionIndex, NodeId peer, List<BucketDigest> buckets) {
     List<KeyEntry> corrections = new ArrayList<>();
+    var limit = new MetadataLimit();
     return sync.pullBuckets(
             partitionIndex,
             peer,
@@ -286,8 +288,10 @@ public final class Exchange {
             buckets,
             (entry, local) -> {
               if (corrections.size() < MAX_CORRECTION_KEY_COUNT
+                  && !limit.isReached()
                   && holdsReplacedSibling(entry.state(), local)) {
                 corrections.add(new KeyEntry(entry.key(), local));
+                limit.addState(local);
               }
             })
         .thenRun(

@@ -6,6 +6,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.tree.BucketDigest;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -130,6 +131,17 @@ public final class PartitionSync {
             2,
             page -> puller.fetcher.fetchMissing(target, page, (entry, local) -> {}))
         .thenCompose(result -> syncStore(workClass));
+  }
+
+  /** Returns the metadata that {@code owner} has of a prefix of {@code keys}. */
+  public CompletableFuture<List<KeyState>> lookUpHints(
+      NodeId owner, int partitionIndex, List<Key> keys) {
+    return keys.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : getPuller(WorkClass.HANDOFF)
+            .getSource(owner)
+            .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys)
+            .thenApply(SyncProtocol.LookupResponse::keyStates);
   }
 
   /**

@@ -16,9 +16,10 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
@@ -40,7 +41,7 @@ final class SyncRun {
   private final EntryFetcher fetcher;
   private final RepairContext context;
   private final int partitionIndex;
-  private final List<KeyEntry> corrections = new ArrayList<>();
+  private final Set<Key> corrections = new LinkedHashSet<>();
 
   SyncRun(SyncSession session, EntryFetcher fetcher) {
     this.session = session;
@@ -233,10 +234,7 @@ final class SyncRun {
         .thenCompose(
             response -> {
               session.checkSourceState(response.state());
-              List<KeyEntry> entries = new ArrayList<>();
-              for (int i = 0; i < response.keyStates().size(); i++) {
-                entries.add(new KeyEntry(keys.get(i), response.keyStates().get(i)));
-              }
+              List<KeyEntry> entries = KeyEntry.listEntries(keys, response.keyStates());
               List<Key> remaining = keys.subList(entries.size(), keys.size());
               return fetchMissing(entries)
                   .thenCompose(
@@ -281,32 +279,45 @@ final class SyncRun {
           && local.findVersion(version.dot()) == null
           && local.vector().covers(version)
           && local.versions().stream().allMatch(it -> it.timestampMs() < version.horizonMs())) {
-        corrections.add(new KeyEntry(entry.key(), local));
+        corrections.add(entry.key());
         return;
       }
     }
   }
 
   private CompletableFuture<Void> offerCorrections() {
+    return corrections.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.repeatUntilDone(
+            context.loop(),
+            () -> {
+              List<Key> keys = corrections.stream().limit(ScanRange.MAX_PAGE_KEY_COUNT).toList();
+              return session
+                  .submitStep(
+                      keys.size() * SyncProtocol.METADATA_COST_BYTES,
+                      () -> context.store().readMetadata(partitionIndex, keys))
+                  .thenCompose(
+                      states -> {
+                        keys.subList(0, states.size()).forEach(corrections::remove);
+                        return offerEntries(KeyEntry.listEntries(keys, states));
+                      })
+                  .thenApply(offered -> corrections.isEmpty());
+            });
+  }
+
+  private CompletableFuture<Void> offerEntries(List<KeyEntry> page) {
     NodeId sourceId = session.target.source().getSourceId();
-    return Futures.forEachItem(
-        context.loop(),
-        EntryFetcher.splitIntoPages(corrections),
-        1,
-        page ->
-            session
-                .target
-                .source()
-                .callMethod(
-                    HintOffer.METHOD, new HintOffer(partitionIndex, page, HintOffer.Deferral.NEVER))
-                .thenAccept(
-                    epoch -> {
-                      if (epoch < 0) {
-                        throw new OperationException(
-                            "node %s does not own partitionIndex=%d"
-                                .formatted(sourceId, partitionIndex));
-                      }
-                    }));
+    return session
+        .target
+        .source()
+        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, page, HintOffer.Deferral.NEVER))
+        .thenAccept(
+            epoch -> {
+              if (epoch < 0) {
+                throw new OperationException(
+                    "node %s does not own partitionIndex=%d".formatted(sourceId, partitionIndex));
+              }
+            });
   }
 
   private PagePuller createPuller() {
