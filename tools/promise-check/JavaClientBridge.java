@@ -101,9 +101,23 @@ public final class JavaClientBridge {
       case "KV.GET" ->
           (command.size() > 2 ? client.getStale(key) : client.get(key))
               .thenApply(JavaClientBridge::convertRead);
+      case "KV.MGET" -> readKeys(command.subList(1, command.size()));
       case "KV.RANGE" -> RangeCommand.readPage(client, key, parseOptions(command, 2));
       default -> throw new IllegalArgumentException("unknown command " + command.get(0));
     };
+  }
+
+  /** Each element of the result is a read's reply or its exception. */
+  private CompletableFuture<?> readKeys(List<String> keys) {
+    List<CompletableFuture<Object>> replies =
+        client.multiGet(keys.stream().map(key -> key.getBytes(ISO_8859_1)).toList()).stream()
+            .map(
+                read ->
+                    read.<Object>handle(
+                        (result, error) -> error == null ? convertRead(result) : error))
+            .toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
   }
 
   /** A separate class, so that the bridge also links against a client without range reads. */

@@ -17,7 +17,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import scenarios
-from cluster import Cluster
+from cluster import Cluster, Outage
 from doctor import list_undetected_edits
 from generator import Generator, start_process
 from history import Conditions
@@ -47,6 +47,7 @@ def read_replicas(cluster, generators, workload, conditions):
     """Reads each replica's own copies from now on, while writes continue and client reads do not."""
     healed_time = time.monotonic()
     print(f"{healed_time:.0f} faults healed", flush=True)
+    cluster.end_outages(healed_time + CONVERGENCE_SECONDS)
     workload.writes_only_new_keys = True
     # Reading on after the limit shows how late a copy is.
     deadline = healed_time + 2 * CONVERGENCE_SECONDS
@@ -97,7 +98,7 @@ def record_run(cluster, java_bridge, record, options, directory):
         delay_seconds = options.ramp_seconds + options.backup_after_seconds
         receive_backup_times = start_process(lambda: scenarios.run_backup(cluster, directory / "backup", delay_seconds))
     workload = Workload(cluster, java_bridge, options.instance, options.seed, record.conditions.grace_seconds)
-    record.ranges = workload.ranges
+    record.ranges, record.failed_reads, record.outages = workload.ranges, workload.failed_reads, cluster.outages
     record.writes, record.reads, record.rings = workload.writes, workload.reads, workload.rings
     try:
         SCENARIOS[options.scenario](cluster, record, options)
@@ -112,6 +113,7 @@ def record_run(cluster, java_bridge, record, options, directory):
     receivers = start_fleet_reads(
         cluster, record.logs, lambda log: log.find_required_sequences(healed_time), READ_COPY, deadline
     )
+    cluster.drop_removed_members()
     workload.read_all_ranges()
     record.replica_values = [receive() for receive in receivers]
     record.final = read_quorums(
@@ -129,6 +131,20 @@ def parse_hosts(text):
     """Parses NAME=HOST:PORT,..."""
     entries = [entry.split("=") for entry in text.split(",")]
     return {name: (address.rpartition(":")[0], int(address.rpartition(":")[2])) for name, address in entries}
+
+
+def parse_outage(text):
+    """Parses NAME,START,END."""
+    name, start, end = text.split(",")
+    return name, float(start), float(end)
+
+
+def declare_outages(cluster, outages, offset_seconds):
+    for name, unix_start, unix_end in outages:
+        if name not in cluster.addresses:
+            sys.exit(f"--outage names {name}, which is not one of {list(cluster.addresses)}")
+        start, end = unix_start - offset_seconds, unix_end - offset_seconds
+        cluster.outages.append(Outage(name, cluster.addresses[name], start, end))
 
 
 def parse_options():
@@ -153,6 +169,14 @@ def parse_options():
         default=[],
         metavar=("START", "END"),
         help="Unix times between which most nodes' wall clocks are wrong, so that values may expire late",
+    )
+    add(
+        "--outage",
+        type=parse_outage,
+        action="append",
+        default=[],
+        metavar="NAME,START,END",
+        help="external: Unix times between which you pause or power off a node, or cut it off from this client",
     )
     add("--ramp-seconds", type=int, default=10, help="the load rises for this long before the scenario starts")
     add("--grace-ms", type=int, default=20000, help="tombstone.grace_ms of the nodes; at least 20000")
@@ -187,6 +211,8 @@ def open_cluster(options, directory, stack):
         cluster = Cluster(options.launcher, options.hosts, dict(os.environ))
         if options.spare:
             cluster.members.remove(options.spare)
+        if unknown_names := set(cluster.members) - cluster.fetch_member_names():
+            sys.exit(f"--hosts names {sorted(unknown_names)}, which weir status does not list")
         return cluster
     settings = ["fault_injection.enabled=true", f"tombstone.grace_ms={options.grace_ms}", *options.set]
     if options.scenario == "triple-fault":
@@ -222,6 +248,7 @@ def main():
             # A child process saves the record, also after an exception, while this one checks it.
             stack.callback(lambda: pending_save.callback(start_process(lambda: path.write_bytes(pickle.dumps(record)))))
             cluster = open_cluster(options, directory, stack)
+            declare_outages(cluster, options.outage, offset_seconds)
             java_bridge = stack.enter_context(run_java_bridge(cluster, options.client_jars, directory / "classes"))
             record_run(cluster, java_bridge, record, options, directory)
         if not print_verdicts(record):

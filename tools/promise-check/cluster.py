@@ -3,11 +3,13 @@
 import asyncio
 import binascii
 import json
+import math
 import random
 import ssl
 import subprocess
 import time
 import urllib.request
+from dataclasses import dataclass
 
 from resp import Connection, encode_command
 
@@ -33,6 +35,17 @@ def compute_slot(key):
     return binascii.crc_hqx(get_hash_tag(key).encode(), 0) % SLOT_COUNT
 
 
+@dataclass
+class Outage:
+    """An injected fault. The process does not run from `start` to `resume_time`, and has recovered at `end`."""
+
+    node: str
+    address: tuple
+    start: float
+    resume_time: float
+    end: float = math.inf
+
+
 class Cluster:
     """`addresses` maps node names to (host, client port). `environment` holds the passwords and the trust file."""
 
@@ -43,6 +56,7 @@ class Cluster:
         self.addresses = addresses
         self.members = list(addresses)
         self.paused_names = set()
+        self.outages = []
         self.environment = environment
         self.password = environment.get("WEIR_PASSWORD")
         trust_file = environment.get("WEIR_TRUST_FILE")
@@ -50,6 +64,22 @@ class Cluster:
         self.opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
         )
+
+    def start_outage(self, name):
+        now = time.monotonic()
+        self.outages.append(outage := Outage(name, self.addresses[name], now, now))
+        return outage
+
+    def end_outages(self, end):
+        for outage in self.outages:
+            outage.end = min(outage.end, end)
+
+    def fetch_member_names(self):
+        return {node["name"] for node in self.fetch_json(self.members[0], "/v1/status")["nodes"]}
+
+    def drop_removed_members(self):
+        names = self.fetch_member_names()
+        self.members[:] = [name for name in self.members if name in names]
 
     def open_connection(self, address, timeout_seconds):
         return Connection(address, timeout_seconds, self.tls_context, self.password)

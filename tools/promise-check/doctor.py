@@ -1,9 +1,9 @@
 """Edits a real record in ways that break one promise each, to show that the check of that promise fails."""
 
 import math
-from dataclasses import replace
 from functools import partial
 
+from availability import FailedRead
 from fleet import ABSENT, INVALID, OUTCOMES
 from generator import start_process
 from history import ACKNOWLEDGED, build_histories
@@ -16,6 +16,7 @@ from record import (
     check_no_hangs,
     check_one_owner,
     check_ranges,
+    check_read_availability,
     check_triple_fault,
     check_unsafe_removals,
     list_checks,
@@ -93,7 +94,11 @@ def stop_repair(record):
 
 def hang_write(record):
     record.logs[0].end_times[0] = math.inf
-    record.logs[0].stalls = []
+
+
+def fail_read(record):
+    read = record.reads[0]
+    record.failed_reads.append(FailedRead(read.key, read.start, read.end, read.node, "KV.GET", "UNAVAILABLE"))
 
 
 def add_second_owner(record):
@@ -113,6 +118,7 @@ EDITS = [
     (check_durability, "lost write", partial(lose_restarted_sequence, epoch=0)),
     (check_durability, "dropped sibling", partial(lose_restarted_sequence, epoch=1)),
     (check_durability, "stale read", revive_deleted_value),
+    (check_read_availability, "unavailable read", fail_read),
     (check_ranges, "lost write", lambda record: find_page(record).clear()),
     (check_ranges, "range order", lambda record: find_page(record).reverse()),
     (check_unsafe_removals, "unguarded removal", accept_unsafe_removal),

@@ -46,12 +46,14 @@ class Faults:
 
     @contextmanager
     def pause_node(self, name):
+        outage = self.cluster.start_outage(name)
         self.cluster.send_signal(name, signal.SIGSTOP)
         self.cluster.paused_names.add(name)
         try:
             yield
         finally:
             self.cluster.send_signal(name, signal.SIGCONT)
+            outage.resume_time = time.monotonic()
             self.cluster.paused_names.remove(name)
 
     def restart_while_paused(self, name, paused_name):
@@ -124,6 +126,7 @@ class Faults:
     def stall_disk_during_repair(self):
         name = self.random.choice(self.members)
         self.cluster.run_operator_command(name, "repair", "start", "--full")
+        self.cluster.start_outage(name)
         self.cluster.run_operator_command(name, "fault", "disk-stall")
         time.sleep(OUTAGE_SECONDS)
         self.cluster.kill_node(name)
@@ -135,6 +138,7 @@ class Faults:
         self.cluster.run_lifecycle_command("start-node", self.members[-1])
         self.cluster.wait_until_healthy(self.members)
         name = self.random.choice(self.members)
+        self.cluster.start_outage(name)
         self.cluster.run_operator_command(name, "node", "remove", name)
         self.cluster.wait_until_healthy([member for member in self.members if member != name])
         self.members.remove(name)

@@ -27,7 +27,8 @@ RECOVERED_P99_SECONDS = 0.15
 class FleetLog:
     """One generator's writes. The index of a write is its sequence, and determines its key and value.
 
-    `nodes` holds the id of the node that each write was sent to, and `stalls` (node id, start, end) of each slow PING.
+    `nodes` holds the index in `addresses` of the node that each write was sent to, and `stalls` the (start, end) of
+    each period in which the generator itself did not run.
     """
 
     generator: int
@@ -37,6 +38,7 @@ class FleetLog:
     outcomes: list
     nodes: list
     stalls: list = field(default_factory=list)
+    addresses: list = field(default_factory=list)
     client_name: str = "RESP"
 
     def get_key_id(self, sequence):
@@ -104,24 +106,28 @@ def check_observations(log, required, observations, copy_count, deadline=math.in
             )
 
 
-def list_late_writes(log):
-    """Yields (sequence, whether its node was unresponsive) for each write without an answer within the deadline."""
+def list_late_writes(log, outages):
+    """Yields (sequence, whether it is excused) for each write without an answer within the deadline.
+
+    The deadline restarts after an injected pause of the write's node, and excludes the generator's own stalls.
+    """
+    pauses = sorted((each.start, each.resume_time, each.address) for each in outages if each.start < each.resume_time)
     for sequence, (start, end) in enumerate(zip(log.scheduled_times, log.end_times)):
         if end - start > ERROR_DEADLINE_SECONDS:
-            node, deadline = log.nodes[sequence], start + ERROR_DEADLINE_SECONDS
-            yield (
-                sequence,
-                any(node == other and first < deadline and last > start for other, first, last in log.stalls),
-            )
+            for pause_start, resume_time, address in pauses:
+                if address == log.addresses[log.nodes[sequence]] and pause_start < start + ERROR_DEADLINE_SECONDS:
+                    start = max(start, resume_time)
+            stall_seconds = sum(max(0, min(end, last) - max(start, first)) for first, last in log.stalls)
+            yield sequence, end - start - stall_seconds <= ERROR_DEADLINE_SECONDS
 
 
-def check_deadlines(log):
-    for sequence, is_excused in list_late_writes(log):
+def check_deadlines(log, outages):
+    for sequence, is_excused in list_late_writes(log, outages):
         if not is_excused:
             start, outcome = log.scheduled_times[sequence], OUTCOMES[log.outcomes[sequence]]
             elapsed_seconds = log.end_times[sequence] - start
             detail = f"{outcome} after {elapsed_seconds:.2f} s for a {log.client_name} write at {start:.3f}"
-            yield Violation("late answer", detail)
+            yield Violation("late answer", f"{detail} to {log.addresses[log.nodes[sequence]]}")
 
 
 def measure_window(logs, start, end):

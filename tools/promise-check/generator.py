@@ -20,6 +20,7 @@ TIMEOUT_SECONDS = 4
 
 # A process that does not run for this long cannot answer within 2 s after a timeout of 1.5 s.
 STALL_SECONDS = 0.5
+GENERATOR_STALL_SECONDS = 0.1
 
 CODES = {outcome.encode(): code for code, outcome in enumerate(OUTCOMES)}
 PROCESSES = multiprocessing.get_context("fork")
@@ -38,7 +39,7 @@ def allocate_shared_array(type_code, length):
 
 
 class NodeConnection:
-    """An unordered connection that reconnects. Its PINGs show when the node, or this process, did not run."""
+    """An unordered connection that reconnects. It takes no writes while its PING is overdue."""
 
     def __init__(self, generator, address, node_id):
         self.generator = generator
@@ -74,8 +75,6 @@ class NodeConnection:
         if sequence is not None:
             log.end_times[sequence], log.outcomes[sequence] = now, code
             return
-        if now - self.ping_time > STALL_SECONDS - PING_INTERVAL_SECONDS:
-            log.stalls.append((self.node_id, self.ping_time, now))
         self.ping_time = None
 
     async def maintain_connection(self, address):
@@ -110,19 +109,19 @@ class Generator:
         self.is_stopped = PROCESSES.RawValue("b")
         self.connections = {}
         self.slot_table = cluster.fetch_slot_table()
-        self.receive_stalls = start_process(lambda: asyncio.run(self.send_writes()))
+        self.receive_result = start_process(lambda: asyncio.run(self.send_writes()))
 
     def copy_log(self):
         log, count = self.log, self.write_count.value
         columns = (log.scheduled_times, log.end_times, log.outcomes, log.nodes)
         copies = [array(column.format, column[:count].tobytes()) for column in columns]
-        return FleetLog(log.generator, log.vehicle_count, *copies, log.stalls, self.cluster.client_name)
+        return FleetLog(log.generator, log.vehicle_count, *copies, log.stalls, log.addresses, self.cluster.client_name)
 
     def request_stop(self):
         self.is_stopped.value = True
 
     def wait_for_log(self):
-        self.log.stalls = self.receive_stalls()
+        self.log.stalls, self.log.addresses = self.receive_result()
         return self.copy_log()
 
     async def refresh_topology(self):
@@ -165,7 +164,9 @@ class Generator:
             for connection in self.connections.values():
                 connection.flush_output(now, is_ping_due)
             await asyncio.sleep(0.001)
+            if (wake_time := time.monotonic()) - now > GENERATOR_STALL_SECONDS:
+                self.log.stalls.append((now, wake_time))
         for task in [refresh_task, *(connection.task for connection in self.connections.values())]:
             if task.done():
                 task.result()
-        return self.log.stalls
+        return self.log.stalls, list(self.connections)

@@ -104,9 +104,10 @@ class KeyHistory:
         return min(arrival_time, read.end) < later.start + self.get_retention_seconds(later) - CLOCK_TOLERANCE_SECONDS
 
     def must_have_expired(self, write, read):
+        lifetime_seconds = write.ttl_seconds or math.inf
         if any(start < read.end and write.start < end for start, end in self.conditions.wrong_clock_windows):
-            return False
-        return read.start > write.end + (write.ttl_seconds or math.inf) + CLOCK_TOLERANCE_SECONDS
+            lifetime_seconds *= 9 / 8
+        return read.start > write.end + lifetime_seconds + CLOCK_TOLERANCE_SECONDS
 
     def check_read(self, read):
         visible = set()

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -64,8 +65,11 @@ class LocalCluster(Cluster):
 
     def kill_node(self, name):
         pid = self.get_nodes()[name]["pid"]
+        outage = self.start_outage(name)
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_running(pid), 60, f"exit of {name}")
+        # The connections are closed now, so no request waits for the process any longer.
+        outage.resume_time = time.monotonic()
 
     def get_data_directory(self, name):
         return Path(self.get_nodes()[name]["data_directory"])
@@ -92,6 +96,7 @@ class LocalCluster(Cluster):
         ):
             try:
                 wait_until(lambda: is_listening((host, port)), 60, f"start of the clone of {name}")
+                self.start_outage("clone")
                 self.members.append("clone")
                 yield
                 self.members.remove("clone")

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
+from availability import check_failed_reads
 from cluster import SLOT_COUNT, compute_slot
 from fleet import ERROR_DEADLINE_SECONDS, check_deadlines, check_liveness, check_observations, group_by_client
 from history import Conditions, Violation, check_history, check_rings
@@ -43,6 +44,8 @@ class Record:
     unix_offset_seconds: float = 0
     writes: list = field(default_factory=list)
     reads: list = field(default_factory=list)
+    failed_reads: list = field(default_factory=list)
+    outages: list = field(default_factory=list)
     ranges: list = field(default_factory=list)
     rings: set = field(default_factory=set)
     logs: list = field(default_factory=list)
@@ -109,6 +112,10 @@ def check_ranges(record):
     yield from (violation for violation in violations if violation.kind != "false SUPERSEDED")
 
 
+def check_read_availability(record):
+    yield from check_failed_reads(record.failed_reads, record.outages, record.rings)
+
+
 def check_triple_fault(record):
     fault = record.triple_fault
     for logs in group_by_client(record.logs).values():
@@ -122,7 +129,7 @@ def check_triple_fault(record):
 
 def check_no_hangs(record):
     for log in record.logs:
-        yield from check_deadlines(log)
+        yield from check_deadlines(log, record.outages)
     yield from (Violation("single copy", each) for each in record.isolated_outcomes if each in ("OK", "HINTED"))
     if record.isolated_seconds > ERROR_DEADLINE_SECONDS:
         yield Violation("late answer", f"an isolated node's last reply took {record.isolated_seconds:.2f} s")
@@ -164,6 +171,7 @@ def list_checks(record):
         ("promise 4: writes keep flowing", check_triple_fault, record.triple_fault),
         ("promise 5: no hangs", check_no_hangs, record.logs),
         ("promise 6: one owner", check_one_owner, record.final),
+        ("read availability", check_read_availability, record.final),
         ("range reads", check_ranges, record.final),
         ("guarded removals", check_unsafe_removals, record.unsafe_removals),
         ("backup and restore", check_backup, record.restored),

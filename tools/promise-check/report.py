@@ -23,6 +23,7 @@ def list_restart_delays(writes):
 def print_traffic(record):
     print(f"client writes: {dict(Counter(write.outcome for write in record.writes))}")
     print(f"client reads: {dict(Counter(read.source for read in record.reads))}; rings: {len(record.rings)}")
+    print(f"failed reads: {dict(Counter(read.request for read in record.failed_reads))}")
     print(f"range pages: {sum(len(each.pages) for each in record.ranges)}")
     print(f"writes with an epoch: {dict(Counter(write.outcome for write in record.writes if write.epoch))}")
     if delays := list_restart_delays(record.writes):
@@ -30,8 +31,8 @@ def print_traffic(record):
         print(f"restarts without an epoch: {len(delays)}, after at least {least:.0f} s, median {median:.0f} s")
     for name, logs in group_by_client(record.logs).items():
         print(f"{name} fleet writes: {count_outcomes(logs)}")
-        excused_count = sum(is_excused for log in logs for _, is_excused in list_late_writes(log))
-        print(f"  waited over 2 s on a process that answered no PING: {excused_count}")
+        excused_count = sum(is_excused for log in logs for _, is_excused in list_late_writes(log, record.outages))
+        print(f"  waited over 2 s for an injected pause or for the generator: {excused_count}")
         offset = record.unix_offset_seconds
         periods = [f"{end - start} s until {end + offset:.1f}" for start, end in list_degraded_periods(logs)]
         print(f"  p99 of 150 ms or more, in Unix time: {', '.join(periods) or 'never'}", flush=True)

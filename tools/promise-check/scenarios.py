@@ -26,6 +26,7 @@ def run_local_faults(cluster, record, options):
     for fault in schedule:
         # A second disk may be lost only after repair has restored the copies.
         cluster.wait_until_healthy(members)
+        cluster.end_outages(time.monotonic())
         wait_until(
             lambda: cluster.run_operator_command(members[0], "repair", "verify", expect_success=False).returncode == 0,
             CONVERGENCE_SECONDS,
@@ -33,12 +34,16 @@ def run_local_faults(cluster, record, options):
         )
         first_index = len(record.writes)
         fault()
+        cluster.end_outages(time.monotonic() + CONVERGENCE_SECONDS)
         outcomes = Counter(write.outcome for write in record.writes[first_index:])
         print(f"{time.monotonic():.0f} {fault.__name__}: {dict(outcomes)}", flush=True)
 
 
-def wait_for_external_faults(_cluster, _record, options):
+def wait_for_external_faults(cluster, _record, options):
     time.sleep(options.ramp_seconds)
+    # Any node may be cut off, so reads may fail. Only --outage explains a late answer.
+    for name in cluster.members:
+        cluster.start_outage(name)
     healed = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: healed.set())
     print(f"inject faults now; heal them within {options.fault_seconds} s, or heal them and send SIGUSR1", flush=True)
@@ -57,6 +62,7 @@ def run_triple_fault(cluster, record, options):
     time.sleep(options.ramp_seconds / 5)
     cluster.run_operator_command(first, "repair", "start", "--full")
     time.sleep(options.ramp_seconds * 4 / 5)
+    wait_until(lambda: not cluster.fetch_json(first, "/v1/repair/status")["running"], 300, "end of the first repair")
     baseline_start = time.monotonic()
     time.sleep(BASELINE_SECONDS)
     cluster.run_operator_command(first, "fault", "hang-transfer", "--count", 1_000_000)
@@ -67,7 +73,7 @@ def run_triple_fault(cluster, record, options):
         cluster.add_node()
     wait_until(lambda: cluster.list_hung_transfers(first), 60, "a hung transfer")
     samples = [take_sample()]
-    fault_start = time.monotonic()
+    fault_start = cluster.start_outage(sick).start
     cluster.run_operator_command(sick, "fault", *(["disk-stall"] if options.stall_disk else ["disk-delay", 50]))
     while (elapsed_seconds := time.monotonic() - fault_start) < options.fault_seconds:
         cluster.fetch_json(first, "/v1/repair/start?full=true", method="POST")

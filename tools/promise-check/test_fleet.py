@@ -2,6 +2,7 @@
 
 import unittest
 
+from cluster import Outage
 from fleet import (
     ABSENT,
     FAILED,
@@ -54,12 +55,24 @@ class FleetTest(unittest.TestCase):
         self.assertEqual(log.parse_sequence([b"", [sibling, sibling], b"LOCAL"]), INVALID)
         self.assertEqual(log.parse_sequence([b"", [[sibling[0][:-1], *sibling[1:]]], b"LOCAL"]), INVALID)
 
-    def test_excuses_late_answer_only_during_stall_of_its_node(self):
+    def test_excuses_late_answer_only_by_injected_pause_of_its_node(self):
         log = create_log()
-        log.end_times[10] = 12.1
-        for stall, expected in (((0, 11, 12), []), ((1, 11, 12), ["late answer"]), ((0, 5, 9), ["late answer"])):
+        log.addresses, log.end_times[10] = ["a"], 15
+        for address, start, resume_time, expected in (
+            ("a", 11, 14, []),
+            ("b", 11, 14, ["late answer"]),
+            ("a", 5, 9, ["late answer"]),
+            ("a", 11, 12, ["late answer"]),
+            ("a", 13, 14, ["late answer"]),
+        ):
+            self.assertEqual(list_kinds(check_deadlines(log, [Outage("n0", address, start, resume_time)])), expected)
+
+    def test_subtracts_only_the_duration_of_generator_stall(self):
+        log = create_log()
+        log.addresses, log.end_times[10] = ["a"], 12.5
+        for stall, expected in (((11, 11.6), []), ((11, 11.4), ["late answer"]), ((5, 9), ["late answer"])):
             log.stalls = [stall]
-            self.assertEqual(list_kinds(check_deadlines(log)), expected)
+            self.assertEqual(list_kinds(check_deadlines(log, [])), expected)
 
     def test_counts_refusals_as_misses(self):
         log = create_log()

@@ -61,11 +61,12 @@ class HistoryTest(unittest.TestCase):
         writes = [create_write(None, 0, writer="w", sequence=9), refused]
         self.assertEqual(list_violations(writes, ["a"], start=40), ["superseded value"])
 
-    def test_allows_only_late_expiry_under_wrong_clocks(self):
+    def test_allows_only_bounded_late_expiry_under_wrong_clocks(self):
         writes = [create_write("a", 0, ttl_seconds=20)]
         self.assertEqual(list_violations(writes, [], wrong_clock_windows=[(0, 99)]), ["lost write"])
-        self.assertEqual(list_violations(writes, ["a"], start=30, wrong_clock_windows=[(0, 5)]), [])
-        self.assertEqual(list_violations(writes, ["a"], start=30, wrong_clock_windows=[(40, 50)]), ["expired value"])
+        self.assertEqual(list_violations(writes, ["a"], start=25, wrong_clock_windows=[(0, 5)]), [])
+        self.assertEqual(list_violations(writes, ["a"], start=26, wrong_clock_windows=[(0, 99)]), ["expired value"])
+        self.assertEqual(list_violations(writes, ["a"], start=25, wrong_clock_windows=[(40, 50)]), ["expired value"])
 
     def test_allows_superseded_delete_only_beside_overlapping_context(self):
         delete = create_write(None, 2, "SUPERSEDED", writer="w", sequence=1)

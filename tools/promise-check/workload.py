@@ -4,12 +4,15 @@ import collections
 import http.client
 import itertools
 import random
+import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from availability import FailedRead
 from cluster import get_hash_tag
 from history import ACKNOWLEDGED, JAVA_CLIENT, Read, Write
+from http_endpoint import HttpEndpoint
 from ranges import RangeRead
 from resp import ErrorReply
 
@@ -22,8 +25,12 @@ RESTARTING_CLIENT_COUNT = 8
 RESTARTING_KEY_COUNT = 15
 ACTIVE_TAG_COUNT = 30
 KEYS_PER_TAG = 8
-RANGE_ATTEMPT_COUNT = 20
+HTTP_CLIENT_COUNT = 12
+MULTI_GET_CLIENT_COUNT = 4
 HIGH_SEQUENCE = 2**40
+
+# The Java client sends KV.MGET only for more than 64 keys.
+LARGE_MULTI_GET_KEY_COUNT = 80
 
 # A key is active for ACTIVE_KEY_COUNT times this, so that it lives through a fault.
 KEY_ROTATION_SECONDS = 0.2
@@ -38,8 +45,17 @@ def parse_read(key, start, reply, node, is_converged=False):
     return Read(key, start, time.monotonic(), source.decode(), decoded, node, is_converged)
 
 
+def is_disconnected(connection):
+    """`connection` has no request in flight, so any event on its socket is the end of the stream."""
+    if connection.socket.fileno() < 0:
+        return True
+    poller = select.poll()
+    poller.register(connection.socket, select.POLLIN)
+    return bool(poller.poll(0))
+
+
 class Workload:
-    """Clients alternate between `cluster` and `java_bridge`."""
+    """Clients alternate between `cluster` and `java_bridge`, apart from those that use HTTP."""
 
     def __init__(self, cluster, java_bridge, instance, seed, grace_seconds):
         self.cluster = cluster
@@ -49,6 +65,7 @@ class Workload:
         self.ranges = []
         self.writes = []
         self.reads = []
+        self.failed_reads = []
         self.rings = set()
         self.unique_ids = itertools.count(1)
         self.start_time = time.monotonic()
@@ -59,6 +76,9 @@ class Workload:
         targets += [
             RestartingClient(self, CLIENT_COUNT + index, seed).run_step for index in range(RESTARTING_CLIENT_COUNT)
         ]
+        indexes = itertools.count(CLIENT_COUNT + RESTARTING_CLIENT_COUNT)
+        targets += [MultiGetClient(self, next(indexes), seed).run_step for _ in range(MULTI_GET_CLIENT_COUNT)]
+        targets += [Client(self, next(indexes), seed, HttpEndpoint(cluster)).run_step for _ in range(HTTP_CLIENT_COUNT)]
         self.threads = [threading.Thread(target=self.repeat_step, args=(target,), daemon=True) for target in targets]
         for thread in self.threads:
             thread.start()
@@ -78,10 +98,7 @@ class Workload:
         def read_shard(index):
             client = Client(self, index, 0)
             for prefix in prefixes[index // len(self.endpoints) :: shard_count]:
-                # A node of the endpoint may have been removed or destroyed.
-                for _ in range(RANGE_ATTEMPT_COUNT):
-                    if (range_read := client.read_range(prefix, 0, KEYS_PER_TAG)).is_complete:
-                        break
+                range_read = client.read_range(prefix, 0, KEYS_PER_TAG)
                 range_read.is_converged = range_read.error_code != "UNSUPPORTED"
 
         with ThreadPoolExecutor(CLIENT_COUNT) as executor:
@@ -114,9 +131,9 @@ class Workload:
 
 
 class Client:
-    def __init__(self, workload, index, seed):
+    def __init__(self, workload, index, seed, endpoint=None):
         self.workload = workload
-        self.endpoint = workload.endpoints[index % len(workload.endpoints)]
+        self.endpoint = endpoint or workload.endpoints[index % len(workload.endpoints)]
         self.writer = f"writer-{index}"
         self.random = random.Random(seed * CLIENT_COUNT + index)
         self.connections = {}
@@ -124,13 +141,16 @@ class Client:
         # The others leave requests in paused nodes, which run them late.
         self.avoids_paused_nodes = index % 3 != 0
 
+    def select_active_key(self):
+        first_index = int((time.monotonic() - self.workload.start_time) / KEY_ROTATION_SECONDS)
+        return self.workload.format_shared_key(first_index + self.random.randrange(ACTIVE_KEY_COUNT))
+
     def run_step(self):
         workload = self.workload
         if workload.writes_only_new_keys or self.random.random() < 0.1:
             self.run_write(workload.create_unique_key("history"), ttl_seconds=self.random.choice([None, 3600]))
             return
-        first_index = int((time.monotonic() - workload.start_time) / KEY_ROTATION_SECONDS)
-        key = workload.format_shared_key(first_index + self.random.randrange(ACTIVE_KEY_COUNT))
+        key = self.select_active_key()
         ttl_seconds = self.random.choice([None] * 5 + [5])
         kind = self.random.choices(["read", "old", "writer", "blind", "context", "range"], [8, 2, 6, 2, 2, 1])[0]
         if kind == "read":
@@ -153,6 +173,8 @@ class Client:
         names = [name for name in cluster.members[:] if name not in skipped_names]
         responsive_names = [name for name in names if self.retry_times.get(name, 0) < time.monotonic()]
         node = self.random.choice(responsive_names or names)
+        if node in self.connections and is_disconnected(self.connections[node]):
+            self.connections.pop(node).close()
         try:
             if node not in self.connections:
                 self.connections[node] = cluster.open_connection(cluster.addresses[node], CLIENT_TIMEOUT_SECONDS)
@@ -165,13 +187,20 @@ class Client:
             self.connections.pop(node).close()
             return node, None
 
+    def record_failed_read(self, command, key, start, node, reply, allows_stale=False):
+        if reply and reply.code == "UNSUPPORTED":
+            return
+        request, error = f"{self.endpoint.client_name} {command}", reply.message if reply else "no reply"
+        self.workload.failed_reads.append(FailedRead(key, start, time.monotonic(), node, request, error, allows_stale))
+
     def send_read(self, key, *options):
         """Returns the context and the recorded read, which are None after an error."""
         start = time.monotonic()
         node, reply = self.send_command("KV.GET", key, *options)
         if not isinstance(reply, list):
+            self.record_failed_read("KV.GET", key, start, node, reply, "STALE" in options)
             return None, None
-        read = parse_read(key, start, reply, node)
+        read = parse_read(key, start, reply, f"{self.endpoint.client_name} KV.GET on {node}")
         self.workload.reads.append(read)
         return reply[0], read
 
@@ -191,6 +220,7 @@ class Client:
             start = time.monotonic()
             node, reply = self.send_command(*query, *(["CURSOR", cursor] if cursor else []))
             if not isinstance(reply, list):
+                self.record_failed_read("KV.RANGE", lower_key, start, node, reply)
                 range_read.error_code = reply.code if reply else "UNKNOWN"
                 break
             cursor, entries = reply
@@ -238,6 +268,27 @@ class Client:
         # The Java client reports its own timeout as UNAVAILABLE.
         write.has_unanswered_attempt |= outcome == "UNKNOWN" or (outcome, write.node) == ("UNAVAILABLE", JAVA_CLIENT)
         return outcome
+
+
+class MultiGetClient(Client):
+    """Reads active and old keys with KV.MGET, and records each element as a quorum read."""
+
+    def run_step(self):
+        workload = self.workload
+        if workload.writes_only_new_keys or not workload.writes:
+            return
+        key_count = LARGE_MULTI_GET_KEY_COUNT if self.random.random() < 0.05 else 4
+        keys = [
+            self.select_active_key() if index % 2 else self.random.choice(workload.writes).key
+            for index in range(key_count)
+        ]
+        start = time.monotonic()
+        node, reply = self.send_command("KV.MGET", *keys)
+        for key, element in zip(keys, reply if isinstance(reply, list) else [reply] * key_count, strict=True):
+            if isinstance(element, list):
+                workload.reads.append(parse_read(key, start, element, f"KV.MGET on {node}"))
+            else:
+                self.record_failed_read("KV.MGET", key, start, node, element)
 
 
 class RestartingClient(Client):

@@ -1,0 +1,71 @@
+"""The HTTP data API, presented as the RESP commands and replies that the workload records."""
+
+import http.client
+import json
+from base64 import b64decode
+from urllib.parse import quote, urlencode
+
+from resp import ErrorReply
+
+
+def format_request(command, key, *arguments):
+    """Returns the method, URL and body of a KV.PUT, KV.DEL, KV.GET or KV.RANGE."""
+    body, options = (arguments[0], arguments[1:]) if command == "KV.PUT" else (None, arguments)
+    if options == ("STALE",):
+        options = ("STALE", "true")
+    query = urlencode({name.lower(): value for name, value in zip(options[::2], options[1::2], strict=True)})
+    method = {"KV.PUT": "PUT", "KV.DEL": "DELETE", "KV.GET": "GET", "KV.RANGE": "GET"}[command]
+    return method, f"/v1/{'range' if command == 'KV.RANGE' else 'kv'}/{quote(key)}?{query}", body
+
+
+def convert_read(body):
+    siblings = [
+        [b64decode(each["value"]), each["writer"] and b64decode(each["writer"]), each["sequence"], each["timestamp_ms"]]
+        for each in body["siblings"]
+    ]
+    return [body["context"].encode(), siblings, body["source"].encode()]
+
+
+def convert_reply(body):
+    if "error" in body:
+        return ErrorReply(body["error"], f"{body['error']} {body['message']}")
+    if "entries" in body:
+        return [body["cursor"], [[b64decode(entry["key"]), convert_read(entry)] for entry in body["entries"]]]
+    return body["outcome"] if "outcome" in body else convert_read(body)
+
+
+class HttpConnection:
+    """Network failures raise OSError; error replies are returned."""
+
+    def __init__(self, address, timeout_seconds, tls_context, password):
+        if tls_context:
+            self.connection = http.client.HTTPSConnection(*address, timeout=timeout_seconds, context=tls_context)
+        else:
+            self.connection = http.client.HTTPConnection(*address, timeout=timeout_seconds)
+        self.connection.connect()
+        self.socket = self.connection.sock
+        self.headers = {"Authorization": f"Bearer {password}"} if password else {}
+
+    def close(self):
+        self.connection.close()
+
+    def run_command(self, *arguments):
+        try:
+            self.connection.request(*format_request(*arguments), self.headers)
+            return convert_reply(json.load(self.connection.getresponse()))
+        except http.client.HTTPException as error:
+            raise ConnectionError(f"incomplete HTTP reply: {error!r}") from error
+
+
+class HttpEndpoint:
+    """Shares the lists of `cluster`, so that it follows changes of the membership."""
+
+    client_name = "HTTP"
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.addresses, self.members, self.paused_names = cluster.addresses, cluster.members, cluster.paused_names
+
+    def open_connection(self, address, timeout_seconds):
+        host, client_port = address
+        return HttpConnection((host, client_port + 1), timeout_seconds, self.cluster.tls_context, self.cluster.password)
