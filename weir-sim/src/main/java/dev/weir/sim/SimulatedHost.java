@@ -26,6 +26,7 @@ public final class SimulatedHost {
   private long maxClockSkewMs;
 
   private int clockLossCount;
+  private boolean hasOriginalDisk = true;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
 
@@ -92,6 +93,11 @@ public final class SimulatedHost {
   public void replaceDisk(DiskImage image) {
     crash();
     disk.setImage(image);
+    hasOriginalDisk = false;
+  }
+
+  public boolean hasOriginalDisk() {
+    return hasOriginalDisk;
   }
 
   private void stop(boolean isPowerLoss) {

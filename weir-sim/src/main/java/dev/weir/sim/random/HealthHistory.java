@@ -32,6 +32,7 @@ final class HealthHistory {
   /** By the indexes of two hosts: both processes run, and exchange every foreground message. */
   private final long[][] connectedSinceNanos = new long[MAX_HOST_COUNT][MAX_HOST_COUNT];
 
+  private final List<SimulatedHost> initialHosts;
   private List<SimulatedHost> hosts = List.of();
 
   private long clusterHealthySinceNanos;
@@ -39,6 +40,7 @@ final class HealthHistory {
   HealthHistory(SimulatedCluster cluster, NetworkFaults networkFaults) {
     this.cluster = cluster;
     this.networkFaults = networkFaults;
+    this.initialHosts = List.copyOf(cluster.getHosts());
     for (long[] row : connectedSinceNanos) {
       Arrays.fill(row, UNHEALTHY);
     }
@@ -112,7 +114,7 @@ final class HealthHistory {
     // Nodes that all started empty have not joined until one of them has the cluster's clock.
     if (view == null
         || !isMember(coordinator, cluster.getView())
-        || members.stream().noneMatch(host -> host.getNode().getContext().stamps().isStarted())) {
+        || members.stream().noneMatch(this::mustHaveStampClock)) {
       return List.of();
     }
     Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
@@ -127,6 +129,12 @@ final class HealthHistory {
       }
     }
     return targets;
+  }
+
+  /** A node that formed the cluster and kept its disk is not excused by its own report. */
+  private boolean mustHaveStampClock(SimulatedHost host) {
+    return (initialHosts.contains(host) && host.hasOriginalDisk())
+        || host.getNode().getContext().stamps().isStarted();
   }
 
   /**
