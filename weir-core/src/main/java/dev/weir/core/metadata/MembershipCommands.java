@@ -117,7 +117,7 @@ final class MembershipCommands {
     }
     if (view.getMember(replacement) != null) {
       if (view.isBanned(node) || view.getMemberList().hasState(node, MemberState.LEAVING)) {
-        return confirmUnchanged("node " + node + " is replaced already");
+        return continueReplacement(view, command);
       }
       throw new ClusterOperationException(
           INVALID, "node " + replacement + " is a member already; use node remove " + node);
@@ -144,6 +144,19 @@ final class MembershipCommands {
                               changeMemberList(view, memberList, action + note, command.dryRun()))
                   : changeMemberList(view, memberList, action, command.dryRun());
             });
+  }
+
+  /** A leaving node that no longer answers can never report that it has handed over its data. */
+  private CompletableFuture<OperationResult> continueReplacement(
+      ClusterView view, Command.ReplaceNode command) {
+    NodeId node = command.node();
+    String message = "node " + node + " is replaced already";
+    if (view.isBanned(node)) {
+      return confirmUnchanged(message);
+    }
+    var removal = new Command.RemoveNode(node, true, command.acceptDataLoss(), command.dryRun());
+    return checkReachable(node)
+        .thenCompose(reachable -> reachable ? confirmUnchanged(message) : removeNode(removal));
   }
 
   CompletableFuture<OperationResult> updateNode(Command.UpdateNode command) {

@@ -5,6 +5,7 @@ import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.HealthCode;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -67,8 +68,10 @@ final class Operator {
         () -> cluster.getView().isBanned(node),
         acceptDataLoss ? "replace node with data loss" : "replace node",
         // A delayed command to add the node cancels its departure, and leaves both as members.
+        // Only then is the replacement refused, with the advice to remove the node.
         target ->
             cluster.getView().getMember(replacement) == null
+                    || !cluster.getView().getMemberList().hasState(node, MemberState.ACTIVE)
                 ? target.getOperations().replaceNode(node, replacement, acceptDataLoss, false)
                 : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
   }

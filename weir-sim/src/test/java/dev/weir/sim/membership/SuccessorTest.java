@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.metadata.ClusterOperationException.Code;
 import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.metadata.OperationResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Member;
 import dev.weir.sim.SimulatedCluster;
@@ -12,6 +13,8 @@ import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,29 @@ class SuccessorTest {
         .anyMatch(check -> check.message().contains("`weir node remove n2 --force`"));
     driver.runOperation(it -> it.removeNode(failed.getId(), true, false));
     driver.waitUntilDeleted(failed);
+    driver.verifyKeys(20, "value");
+  }
+
+  @Test
+  void repeatedReplacementRemovesANodeThatWasDestroyedWhileLeaving() {
+    driver.writeKeys(20, "value");
+    SimulatedHost replaced = cluster.getHost(2);
+    SimulatedHost replacement = cluster.addHost();
+    cluster.runFor(DISCOVERY_TIME);
+    Function<ClusterOperations, CompletableFuture<OperationResult>> command =
+        it -> it.replaceNode(replaced.getId(), replacement.getId(), false);
+    driver.runOperation(command);
+    assertThat(driver.runOperation(command).changed()).isFalse();
+
+    replaced.crash();
+    driver.waitForPendingMoves(0);
+    replacement.crash();
+    assertThat(driver.expectFailure(Code.REFUSED, command)).contains("--accept-data-loss");
+    replacement.start();
+    cluster.runFor(DISCOVERY_TIME);
+
+    assertThat(driver.runOperation(command).changed()).isTrue();
+    driver.waitUntilDeleted(replaced);
     driver.verifyKeys(20, "value");
   }
 
