@@ -87,8 +87,20 @@ public final class Main {
         // Otherwise the value "-hold" is the option -h, and the command exits with 0.
         .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(Main::runCommand)
         .setParameterExceptionHandler(Main::handleBadArguments)
         .setExecutionExceptionHandler(Main::handleFailure);
+  }
+
+  /** Print streams hide their errors, so a full disk would otherwise truncate output silently. */
+  private static int runCommand(ParseResult parsed) {
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.commandSpec().commandLine();
+    if (exitCode == ExitCode.OK && (command.getOut().checkError() || System.out.checkError())) {
+      command.getErr().println("weir: cannot write to standard output");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   /** The JVM decodes every invalid byte as U+FFFD, which would make distinct keys equal. */

@@ -17,6 +17,8 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,9 +29,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs one cluster of real processes up and restores it into another, killing a node in each. */
 class BackupIT {
@@ -52,6 +57,39 @@ class BackupIT {
   @AfterEach
   void destroyCluster() {
     cluster.destroy();
+  }
+
+  /** Each release wrote its archive from the keys of {@code FormatCompatibilityTest}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"release-0.1.0.zip", "release-0.2.0.zip"})
+  void restoresArchivedBackup(String archiveName) throws Exception {
+    Path backup = directory.resolve("backup");
+    Path archive = Path.of(BackupIT.class.getResource("/backups/" + archiveName).toURI());
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        Stream<Path> files = Files.walk(zip.getPath("/"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, Path.of(backup.toString(), file.toString()));
+      }
+    }
+    startCluster("target", 3, 8);
+
+    requireSuccess(runWeir("restore", backup));
+
+    try (WeirClient client = connectClient()) {
+      Map.of(
+              "value:tail2", List.of(":tail2".repeat(400)),
+              "ttl:tail0", List.of("ttl:tail0"),
+              "siblings:tail0", List.of("with writer", "without writer"),
+              "overwritten0", List.of("tail"),
+              "deleted:tail0", List.<String>of(),
+              "expired:tail0", List.<String>of())
+          .forEach(
+              (key, expected) ->
+                  assertThat(client.get(encode(key)).join().siblings())
+                      .as(key)
+                      .map(sibling -> new String(sibling.value(), UTF_8))
+                      .containsExactlyInAnyOrderElementsOf(expected));
+    }
   }
 
   @Test

@@ -75,6 +75,20 @@ class MainTest {
   }
 
   @Test
+  void commandWhoseOutputFailsExitsWithOne() {
+    var closedOutput = new PrintWriter(new StringWriter());
+    closedOutput.close();
+
+    assertThat(
+            Main.createCommandLine()
+                .setOut(closedOutput)
+                .setErr(new PrintWriter(output))
+                .execute("--version"))
+        .isEqualTo(1);
+    assertThat(output.toString()).contains("cannot write to standard output");
+  }
+
+  @Test
   void stopWithoutClusterFileFails() {
     assertThat(runCommand("cluster stop --dir DIR")).isEqualTo(1);
     assertThat(output.toString()).contains("cluster.json does not exist");

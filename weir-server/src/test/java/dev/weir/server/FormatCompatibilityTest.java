@@ -148,7 +148,8 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1.zip", "format-1-tagged.zip", "format-2.zip"})
+  @ValueSource(
+      strings = {"format-1.zip", "format-1-tagged.zip", "format-2.zip", "release-0.2.0.zip"})
   void readsArchivedDataDirectories(String archiveName, @TempDir Path directory) throws Exception {
     hasTags = !archiveName.equals("format-1.zip");
     isFormat1 = archiveName.startsWith("format-1");

@@ -52,12 +52,28 @@ final class ClusterFile {
       return Optional.empty();
     }
     try {
-      return Optional.of(JSON.readValue(path.toFile(), State.class));
+      return Optional.of(detachFromOriginal(JSON.readValue(path.toFile(), State.class)));
     } catch (JacksonException e) {
       throw new CommandException(path + " is damaged: " + e.getOriginalMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A copied file names the original's processes. A moved one keeps its own. */
+  private State detachFromOriginal(State saved) throws IOException {
+    List<LocalNode> nodes = new ArrayList<>();
+    for (LocalNode node : saved.nodes()) {
+      Path original = Path.of(node.dataDirectory()).resolveSibling(".");
+      boolean isCopy =
+          Files.exists(original) && !Files.isSameFile(original, path.resolveSibling("."));
+      String dataDirectory =
+          isCopy ? path.resolveSibling(node.name()).toString() : node.dataDirectory();
+      nodes.add(
+          new LocalNode(
+              node.name(), node.pid(), node.clientPort(), node.httpPort(), dataDirectory));
+    }
+    return new State(nodes, saved.options(), saved.initialized());
   }
 
   State read() {

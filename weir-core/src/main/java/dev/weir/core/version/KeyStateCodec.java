@@ -229,8 +229,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static Coverage decodeCoverage(ByteBuf input) {
     var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
     if (!actor.isWriter()) {
+      // Release 0.2.0 stored the negative time of a forged restore page.
       return new RangeCoverage(
-          actor, decodeLimits(input), readNonNegative(input), readOptionalTime(input));
+          actor, decodeLimits(input), Wire.readVarLong(input), readOptionalTime(input));
     }
     int markerCount = Wire.readCount(input);
     requireValid(markerCount > 0, "no marker");

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class Format1ConversionTest {
   private static final Actor WRITER = new Actor(true, new byte[] {'w'});
@@ -33,6 +34,12 @@ class Format1ConversionTest {
         new Format1Conversion(watermarkMs - watermarkLagMs, graceMs).convertState(DELETE);
 
     assertThat(uncollected.merge(restarted).versions()).containsAll(restarted.versions());
+  }
+
+  @Test
+  @ExpectedToFail("BK-2: a directory of format 1 does not record its grace period")
+  void raisedGracePeriodSparesSequenceThatRestartedAboveTheStoppedReplicasWatermark() {
+    forgottenDeleteDoesNotReplaceRestartedSequence(600_000, 86_400_000, 150_000);
   }
 
   @Test

@@ -70,6 +70,22 @@ class KeyStateCodecTest {
 
   /** A client can compute the checksum, so the parser behind it must withstand any bytes. */
   @Test
+  void storedStateWithNegativeHorizonStaysUsable() {
+    Version tombstone =
+        Version.ofTombstone(new Dot(new Actor(false, new byte[1]), 0, 0), 5).withStamp(5, -1);
+    var stored = new KeyState(VersionVector.of(Coverage.of(tombstone, 5)), List.of(tombstone));
+    Version value =
+        Version.ofValue(
+            new Dot(new Actor(true, new byte[1]), 1, 0), 6, Version.NEVER_EXPIRES, new byte[1]);
+
+    KeyState decoded = KeyStateCodec.METADATA.fromBytes(KeyStateCodec.METADATA.toBytes(stored));
+
+    assertThat(decoded).isEqualTo(stored);
+    assertThat(decoded.merge(KeyState.ofWrite(value, VersionVector.EMPTY)).collect(6).versions())
+        .containsExactly(value);
+  }
+
+  @Test
   void fuzzedTokenWithValidChecksumIsRefusedOrDecoded() {
     List<byte[]> bodies =
         IntStream.range(0, 20)

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
@@ -203,11 +204,23 @@ class BackupTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noNodeShowsValueThatExpiredBeforeItsRestore(boolean restartsNodes) {
+    assertRestoredValueIsExpired(SimulatedCluster.builder(), restartsNodes);
+  }
+
+  @Test
+  @ExpectedToFail("BK-8: with this setting, reads ignore the time before a restore")
+  void restoredValueExpiresWithoutCountedDowntime() {
+    assertRestoredValueIsExpired(
+        SimulatedCluster.builder().setting("ttl.count_downtime", "false"),
+        /* restartsNodes= */ false);
+  }
+
+  private void assertRestoredValueIsExpired(
+      SimulatedCluster.Builder builder, boolean restartsNodes) {
     var source = new RepairFixture(configureThreeNodes());
     submitWrite(source, "expiring", "value", "a", 1, 30).getResult();
     List<KeyEntry> backup = readBackup(source, () -> {});
-    var target =
-        new RepairFixture(SimulatedCluster.builder().seed(2).nodeCount(5).partitionCount(4));
+    var target = new RepairFixture(builder.seed(2).nodeCount(5).partitionCount(4));
     target.runSeconds(45);
 
     restoreBackup(target, backup, () -> {});

@@ -11,6 +11,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.BackupSource;
@@ -137,6 +138,11 @@ class FrameFuzzTest {
     threeNodes.runFor(Duration.ofSeconds(10));
     threeNodes.getNetwork().setProtocolVersion(4);
     threeNodes.callNode(first, node -> node.getBackup().readPage(threeNodes.getView(), 0, null));
+    var entry = new KeyEntry(Key.of("key"), RepairFixture.createWrite("writer", 1, 1));
+    var body = new RestorePage(new BackupPage(List.of(entry), null), BackupSource.UNKNOWN);
+    int partitionIndex = threeNodes.getView().getPartitionIndex(entry.key().getSlot());
+    threeNodes.callNode(
+        first, node -> node.getBackup().restoreEntries(threeNodes.getView(), partitionIndex, body));
   }
 
   /** Causes hints, probes, catch-up and a lookup of keys that are overwritten during it. */

@@ -1,0 +1,22 @@
+# BK-2: The upgrade from 0.1.0 destroys a restarted sequence
+
+Status: partly fixed
+
+The independent operator tester (a model) found it on real processes. Of 232 `OK` writes, 37 had no copy left.
+
+**Cause.** Release 0.1.0 collected both states before each merge. A migrated version had the horizon 0, so a forgotten delete that one replica still stored covered it.
+
+**Fix.** `Format1Conversion` runs in the index migration and in the replay of format 1 records. A write that the replica's watermark had passed gets a bound below that watermark.
+Any other gets its end time plus 4 s plus the grace period, without rounding. A writer's horizon is its timestamp, up to the watermark plus the grace period.
+Invariant: a marker that any replica had forgotten covers no write that was accepted afterwards.
+
+The remainder needs three things at once: the upgrade raises `tombstone.grace_ms`, a node stops just before it takes a step of the watermark that the other two take, and a sequence restarts
+while only they run. The directory does not record the old grace period. Values that the migration of 0.2.0 has already removed stay lost.
+
+**Tried.** These were reasoned about and not built. Changing the decoder would break the trees that 0.2.0 stored for rows that it migrated in place. Collecting in the migration misses a replica whose watermark is
+one step lower, and bypasses the segments' byte counts. Collecting at the complete time can revive a value.
+
+**Tests.** `Format1ConversionTest`, with an expected failure for the remainder. `FormatCompatibilityTest` failed on both format 1 archives without the conversion in the replay.
+`upgrade_loses_restarted_sequence.py` passed (one run); `--default-grace` was not run.
+
+**Cost.** The migration rewrites every index row instead of the tagged ones; the time was not measured. If a node was a step behind, quorum reads of such a key can fail until the watermark has passed the marker.
