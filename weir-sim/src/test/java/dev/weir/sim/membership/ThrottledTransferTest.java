@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Transfers on nodes whose scheduler holds background work back. */
 class ThrottledTransferTest {
@@ -92,16 +92,14 @@ class ThrottledTransferTest {
     driver.verifyKeys(KEY_COUNT, VALUE);
   }
 
-  /** A failing disk shows only when the sync from each source has had its turn and failed. */
   @ParameterizedTest
-  @CsvSource({"FULL, 10", "FAILING, 60"})
-  void throttledRetriesDoNotHideTargetThatStoresNothing(
-      SimulatedDisk.Condition condition, int timeoutSeconds) {
+  @EnumSource(names = {"FULL", "FAILING"})
+  void throttledRetriesDoNotHideTargetThatStoresNothing(SimulatedDisk.Condition condition) {
     startThrottledCluster();
     driver.joinNewHost().getDisk().setCondition(condition);
     long transferId = listTransfers().get(0).id();
 
-    cluster.runFor(Duration.ofSeconds(timeoutSeconds));
+    cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(listTransfers()).isNotEmpty().noneMatch(it -> it.id() == transferId);
   }
