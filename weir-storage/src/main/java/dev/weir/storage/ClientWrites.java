@@ -250,13 +250,15 @@ final class ClientWrites {
             index.getWatermarkMs(write.key.partitionIndex()),
             write.delta.versions().get(0).horizonMs());
     WriteRule.Decision decision =
-        WriteRule.decideWrite(current, write.delta, write.origin, watermarkMs);
+        index.errors.decideWrite(write.key, current, write.delta, write.origin, watermarkMs);
     long sequence = write.position.sequence();
     if (decision.loggedDelta() != null) {
       index.replaceState(write.key, current, decision.state());
     } else {
       index.cacheLoadedState(write.key, current);
-      if (!current.merge(write.delta).equals(current)) { // A replay must not store it either.
+      // A replay must not store it either.
+      if (decision.result().equals(ApplyResult.FAILED)
+          || !current.merge(write.delta).equals(current)) {
         resources.records.appendRefusal(log, write.deltaAddress);
       }
       sequence = resources.logWriter.getLastSequence();

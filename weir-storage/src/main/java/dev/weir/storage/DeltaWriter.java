@@ -102,7 +102,8 @@ final class DeltaWriter {
   ApplyResult storeDelta(
       PartitionKey key, KeyState current, boolean isNewKey, KeyState delta, Origin origin) {
     WriteRule.Decision decision =
-        WriteRule.decideWrite(current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
+        index.errors.decideWrite(
+            key, current, delta, origin, index.getWatermarkMs(key.partitionIndex()));
     if (decision.loggedDelta() != null) {
       KeyState located = appendDelta(key, decision.loggedDelta(), isNewKey);
       index.replaceState(key, current, copyLocations(decision, located));

@@ -58,6 +58,7 @@ final class KeyIndex {
   }
 
   final StateCache cache;
+  final KeyErrors errors;
   final ValueLog valueLog;
   final WithheldMarkers withheldMarkers;
   final Int2ObjectMap<PartitionSummary> summaries;
@@ -71,6 +72,7 @@ final class KeyIndex {
 
   KeyIndex(StoreResources resources, Manifest manifest, int nextValueSegmentId) throws IOException {
     this.resources = resources;
+    errors = new KeyErrors(resources.loop);
     withheldMarkers = new WithheldMarkers(manifest.withheldStates());
     cache =
         new StateCache(

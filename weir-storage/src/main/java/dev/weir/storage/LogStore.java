@@ -398,6 +398,11 @@ public final class LogStore implements Store, AutoCloseable {
   }
 
   @Override
+  public @Nullable String findRecentKeyError() {
+    return index.errors.findRecentError();
+  }
+
+  @Override
   public long getEndStampMs() {
     return index.summaries.values().stream()
         .mapToLong(summary -> summary.getTree().getEndTimeMs())

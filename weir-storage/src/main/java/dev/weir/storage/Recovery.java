@@ -2,6 +2,7 @@ package dev.weir.storage;
 
 import dev.weir.core.codec.Wire;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -340,10 +341,12 @@ final class Recovery {
       index.mergeDelta(logged.key(), current, delta);
       return;
     }
-    WriteRule.Decision decision = WriteRule.decideWrite(current, delta, Origin.CLIENT, 0);
+    WriteRule.Decision decision =
+        index.errors.decideWrite(logged.key(), current, delta, Origin.CLIENT, 0);
     if (decision.loggedDelta() != null) {
       index.replaceState(logged.key(), current, decision.state());
-    } else if (!current.merge(delta).equals(current)) {
+    } else if (decision.result().equals(ApplyResult.FAILED)
+        || !current.merge(delta).equals(current)) {
       deferredAddresses
           .computeIfAbsent(logged.key(), key -> new LongArrayList(1))
           .add(logged.address());

@@ -194,6 +194,6 @@ final class TombstoneCollector {
   /** Not logged: no merge depends on a collection, so one that a crash undoes is only repeated. */
   private void collectKey(PartitionKey key, KeyState scannedState, long watermarkMs) {
     KeyState state = index.getCurrentState(key, scannedState);
-    index.pruneState(key, state, state.collect(watermarkMs));
+    index.pruneState(key, state, index.errors.collectState(key, state, watermarkMs));
   }
 }

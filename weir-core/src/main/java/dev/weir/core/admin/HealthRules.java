@@ -226,6 +226,13 @@ final class HealthRules {
           report.name(),
           report.store().freeDiskBytes() >> 20);
     }
+    if (report.keyError() != null) {
+      addCheck(
+          HealthCode.KEY_ERROR,
+          "%s %s because of a bug, and left that key unchanged. Next: report the exception in its log",
+          report.name(),
+          report.keyError());
+    }
     if (report.store().recentReadError() != null) {
       addCheck(
           HealthCode.DISK_ERROR,

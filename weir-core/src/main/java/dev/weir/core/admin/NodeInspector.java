@@ -90,6 +90,7 @@ final class NodeInspector {
             : 0,
         context.stamps().isStarted(),
         getStoreStatus(),
+        context.store().findRecentKeyError(),
         repairStatus,
         repairStatus.watermarkLagMillis() > maxWatermarkLagMs,
         activity.getActivity(),

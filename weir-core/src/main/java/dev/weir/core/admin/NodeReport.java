@@ -32,6 +32,7 @@ public record NodeReport(
     long clockOffsetMs,
     boolean stampClockStarted,
     StoreStatus store,
+    @Nullable String keyError,
     RepairStatus repair,
     boolean watermarkStalled,
     NodeActivity activity,

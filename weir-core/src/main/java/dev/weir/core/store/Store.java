@@ -194,6 +194,11 @@ public interface Store {
    */
   <T> CompletableFuture<T> readTree(int partitionIndex, Function<HashTree, T> reader);
 
+  /** Describes the latest bug of the last 10 minutes that failed one key, or returns null. */
+  default @Nullable String findRecentKeyError() {
+    return null;
+  }
+
   /** Returns the end of the latest time bucket of all partitions, or 0. It reads no disk. */
   long getEndStampMs();
 

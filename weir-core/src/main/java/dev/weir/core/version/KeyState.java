@@ -239,6 +239,15 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return index < 0 ? null : versions.get(index);
   }
 
+  /** Throws {@link IllegalStateException} if a version lacks its marker or range. */
+  public void checkInvariant() {
+    for (int i = 0; i < versions.size(); i++) {
+      if (!vector.hasEntry(versions.get(i))) {
+        throw new IllegalStateException("the vector has no entry for the version at index=" + i);
+      }
+    }
+  }
+
   boolean hasVersion(Dot dot) {
     return findVersion(dot) != null;
   }

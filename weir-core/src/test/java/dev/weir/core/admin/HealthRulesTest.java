@@ -38,6 +38,7 @@ class HealthRulesTest {
   private final List<NodeId> unreachablePeers = new ArrayList<>();
   private CredentialStatus credentialsOfB = CredentialStatus.NONE;
   private boolean hasQuorum = true;
+  private String keyErrorOfB;
   private boolean isStampClockOfBStarted = true;
 
   @BeforeEach
@@ -79,6 +80,7 @@ class HealthRulesTest {
             0,
             !name.equals("b") || isStampClockOfBStarted,
             store,
+            name.equals("b") ? keyErrorOfB : null,
             repair,
             false,
             new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
@@ -197,6 +199,13 @@ class HealthRulesTest {
     isStampClockOfBStarted = false;
     addHealthyReports();
     assertOnlyCheck(HealthCode.CLOCK_NOT_STARTED, NodeState.FAILING, "b cannot stamp writes");
+  }
+
+  @Test
+  void reportsABugThatFailedOneKey() {
+    keyErrorOfB = "failed in a merge";
+    addHealthyReports();
+    assertOnlyCheck(HealthCode.KEY_ERROR, NodeState.HEALTHY, "b failed in a merge");
   }
 
   @Test

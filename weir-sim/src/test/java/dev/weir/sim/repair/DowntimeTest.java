@@ -126,6 +126,24 @@ class DowntimeTest {
     assertThat(readValues()).containsExactly("a");
   }
 
+  @Test
+  @ExpectedToFail("VE-20: a power loss sets the stamp clock back to its last save or write")
+  void powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime() {
+    startCluster(false, 600_000);
+    cluster.runFor(Duration.ofSeconds(30));
+    // Some of these TTLs end long after the last save of the stamp clocks.
+    for (int ttlSeconds = 12; ttlSeconds < 22; ttlSeconds++) {
+      var request = new WriteRequest(Key.of(KEY), new byte[1], null, 0, null, ttlSeconds);
+      cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
+      cluster.runFor(Duration.ofSeconds(ttlSeconds));
+      cluster.getHosts().forEach(SimulatedHost::cutPower);
+      cluster.getHosts().forEach(SimulatedHost::start);
+      cluster.runFor(Duration.ofMillis(6_500));
+
+      assertThat(readValues()).isEmpty();
+    }
+  }
+
   private void writeValueAndCutPower(boolean countsDowntime) {
     startCluster(countsDowntime, 5_000);
     writeValue();

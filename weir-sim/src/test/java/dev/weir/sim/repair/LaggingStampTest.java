@@ -22,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
@@ -271,6 +272,54 @@ class LaggingStampTest extends SingleKeyScenario {
 
     writeKey(third, "other", 1, "other:1", null, 5).getResult();
     fixture.runSeconds(5.5);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-12: a version does not name the node that stamped it")
+  void lagUnderSlowClocksProlongsNoValueThatOtherNodesStampedDuringTheStop() {
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    fixture.runSeconds(2);
+    writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 30).getResult();
+    restartInIsolation(pair, -HOUR_MS);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(15);
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-15: the paused node confirms the clock of the restarted one")
+  void valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl() {
+    checkValueAfterHiddenPause(/* isPartnerRestarted= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("VE-15: neither node notices a pause that stops both of its clocks")
+  void valueOfTwoNodesWithHiddenPausesLastsForItsTtl() {
+    checkValueAfterHiddenPause(/* isPartnerRestarted= */ false);
+  }
+
+  private void checkValueAfterHiddenPause(boolean isPartnerRestarted) {
+    List<SimulatedHost> paused = isPartnerRestarted ? List.of(first) : pair;
+    paused.forEach(host -> host.getLoop().suspend());
+    if (isPartnerRestarted) {
+      second.crashAndResetMonotonicClock();
+    }
+    separateHosts(pair);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    paused.forEach(host -> host.setClockSkewMs(-OUTAGE_SECONDS * 1_000));
+    paused.forEach(host -> host.getLoop().resume());
+    second.start();
+    fixture.runSeconds(3);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    healFaults();
+    fixture.runSeconds(10);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
   }

@@ -68,6 +68,20 @@ class RefusedWriteTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail("VE-8: a read can show a copy before the other replicas refuse it")
+  void valueThatAnOverlappingReadReturnedIsNotSuperseded() {
+    cluster.getNetwork().delayFrames(third.getId(), WRITE_MESSAGE_ID, 100);
+    var lower = submitWrite(third, "writer", 1, "writer:1", null, 0);
+    fixture.runSeconds(0.01);
+    List<String> values = cluster.readValues(third, KEY);
+    putSequence(first, 2, 0).getResult();
+    cluster.waitForResponse(lower);
+
+    assertThat(values.contains("writer:1") && lower.getErrorCode() == ErrorCode.SUPERSEDED)
+        .isFalse();
+  }
+
+  @Test
   @ExpectedToFail("VE-8: the key remembers the sequence of every stored value without a TTL")
   void supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites() {
     cluster.isolateHost(third);
