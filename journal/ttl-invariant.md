@@ -52,8 +52,8 @@ the rate limit on the expiry clock are gone. The first clock after the upgrade s
 **Downtime.** In one history all nodes are down for an hour, with correct clocks. In the other they are down for a minute, and start 59 minutes fast.
 Every disk and clock reads the same in both, and a value with a TTL of 30 minutes has expired in the first only. Either answer is wrong in one of them. The
 same holds for a backup and the upgrade. Nothing is freed in either. By default reads follow the wall clocks, because the first history needs no
-clock fault and the design makes expiry absolute. `ttl.count_downtime=false` takes the other side, and half of the seeds run it. Continuing the clock
-across a process restart by the kernel's uptime would make this rarer. It was not built, because containers can offset that clock, and an error there would free values.
+clock fault and the design makes expiry absolute. `ttl.count_downtime=false` takes the other side, and half of the seeds run it. A process restart
+in the same boot is measured ([VE-11](bugs/VE-11.md)), so this takes a reboot of all hosts.
 
 **A restore** must use wall time for bounds too. A bound of a full TTL from the restore would let an expired value's marker replace a sequence that the writer has
 restarted since, with all clocks correct. The backup is unchanged by a restore, and `BackupTest` shows that repeating it under corrected clocks works.

@@ -22,3 +22,6 @@ The first script's `--direct` case contains no refusal. It still failed after th
 
 **Cost.** The third copy is durable one sync later. With one replica out and a second one slow, `HINTED` takes two syncs in a row.
 If both remaining replicas pause, it takes 100 to 200 ms instead of about 10.
+
+**With a second replica cooled down,** a fallback still got a regular copy at once, as the independent tester of the fix (a model) showed. A write now waits up to 200 ms for its only usable replica before it goes to a fallback, which adds
+that replica's latency. `ContextTest.writeThatTheOnlyUsableReplicaRefusesReachesNoFallback` failed before that, and `refused_writes_enter_with_slow_replica.py` passes.

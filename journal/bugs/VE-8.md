@@ -17,6 +17,7 @@ The key also remembers its sequence, which outlasts a delete that replaced it.
 
 **Tests.** `RefusedWriteTest.writeThatOutlastsTheOnlyRefusingDiskIsNotSuperseded` and `writeThatWasReadAndReplacedInFlightIsNotSuperseded` failed without the fix.
 `supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites` is expected to fail: an old disk can hold that copy for ever, so its marker must stay.
+`valueThatAnOverlappingReadReturnedIsNotSuperseded` is expected to fail too. The independent tester of the fix (a model) saw that read on real processes, and the oracle accepts it, which it did not always do before.
 The oracle no longer excuses a refusal that rests on an unacknowledged write. `superseded_write_appears_after_disk_loss.py` passes.
 
 **Cost.** A late write on which the reachable replicas disagree gets `UNAVAILABLE`.

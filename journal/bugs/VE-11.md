@@ -1,0 +1,18 @@
+# VE-11: Fast clocks at a restart of all nodes hide live values
+
+Status: partly fixed
+
+**Found by** the promise check, and shown again by the independent history tester (a model): 50 of 50 values were missing while `HEALTHY`.
+
+**Cause.** A new process resumed the stamp clock from its last save, so only wall clocks measured the outage.
+
+**Fix.** The saved clock has the host's monotonic and wall times and the disk lineage. A process of the same lineage runs in the same boot, and adds the lesser of the two differences. If that is within a second of the monotonic one,
+it assumes no outage. A container that raises its monotonic clock while its wall clock is fast would advance the stamp clock too far.
+
+**Remainder.** After a reboot of all hosts, no node can tell fast clocks from a long outage ([ttl-invariant.md](../ttl-invariant.md)). Nothing is freed, and the values return with correct clocks. It also affects values written up to 15 s after a node has measured
+the outage. On the build with the first attempt at [VE-15](VE-15.md), seed 280 of `LAGGING_CLOCKS` seemed to be such a write, just outside the oracle's window; it was the only failure in 1,200.
+
+**Tests.** `DowntimeTest.restartOfAllProcessesUnderFastClocksChangesNoExpiryTime` failed without the fix, and `rebootOfAllHostsUnderFastClocksHidesNoValue` is expected to fail. The oracle no longer excuses anything for a plain crash;
+3,000 seeds then had no expiry failure. `fast_clocks_at_restart_hide_live_values.py` passes.
+
+**Cost.** Three more numbers in the saved clock.
