@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** An insert reads the record and writes with that context. Its fields continue the update counts, so they also win over the unchanged fields of a concurrent update.
 Ordering fields by a timestamp would have kept the insert blind, but made it depend on the clients' clocks.
 
-**Tests.** `YcsbIT.insertReplacesAnUpdatedRecord` failed before the fix. `ycsb_insert_after_update_is_lost.py` passes.
+The first version dropped the insert's writer, and with it the client's failover. The independent reviewer of the client fixes (a model) found that one killed node then ended a load at 32,610 of 48,000 records.
+Each thread's inserts now have a writer of their own.
+
+**Tests.** `YcsbIT.insertReplacesAnUpdatedRecord` failed before the fix. `ycsb_insert_after_update_is_lost.py` and `ycsb_load_stops_at_one_fault.py` pass.
 
 **Cost.** The load phase has one quorum read per record. Its rate was not measured again.

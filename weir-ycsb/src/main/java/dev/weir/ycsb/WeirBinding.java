@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
+import java.util.UUID;
 import java.util.Vector;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -36,6 +37,10 @@ public final class WeirBinding extends DB {
 
   private static int instanceCount;
 
+  /** Lets the client fail an insert over. YCSB ends a load thread at its first failure. */
+  private final String insertWriter = UUID.randomUUID().toString();
+
+  private long insertSequence;
   private @Nullable WeirClient client;
 
   @Override
@@ -91,8 +96,9 @@ public final class WeirBinding extends DB {
       ReadResult current = getClient().get(encodeKey(table, key)).join();
       FieldMap fields = FieldMap.mergeSiblings(current.siblings());
       fields.retainFields(values.keySet());
-      return writeFields(
-          encodeKey(table, key), fields, values, WriteOptions.ofContext(current.context()));
+      WriteOptions options =
+          WriteOptions.ofWriter(insertWriter, ++insertSequence).withContext(current.context());
+      return writeFields(encodeKey(table, key), fields, values, options);
     } catch (CompletionException e) {
       return toStatus(e);
     }

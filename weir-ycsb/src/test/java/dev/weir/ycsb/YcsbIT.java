@@ -95,7 +95,7 @@ class YcsbIT {
   }
 
   @Test
-  void insertReplacesAnUpdatedRecord() throws DBException {
+  void insertReplacesAnUpdatedRecord() throws Exception {
     WeirBinding binding = openBinding();
     try {
       binding.insert("table", "reloaded", createFields(Map.of("a", "old", "b", "old", "c", "old")));
@@ -105,6 +105,9 @@ class YcsbIT {
       Map<String, ByteIterator> fields = new HashMap<>();
       assertThat(binding.read("table", "reloaded", null, fields)).isEqualTo(Status.OK);
       assertThat(StringByteIterator.getStringMap(fields)).isEqualTo(Map.of("a", "new", "b", "new"));
+      assertThat(runProgram("../bin/weir get table:reloaded --json --host 127.0.0.1:" + PORT))
+          .as("the writer, without which an insert has no failover")
+          .containsPattern("\"writer\" : \"");
     } finally {
       binding.cleanup();
     }
