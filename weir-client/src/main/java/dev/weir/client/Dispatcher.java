@@ -408,38 +408,36 @@ final class Dispatcher {
     return request instanceof Operation<?> operation ? operation : null;
   }
 
-  /** Sends a cooled node's operations to healthier nodes. */
+  /**
+   * Sends a cooled node's operations to healthier nodes. Each is visited at every tick until it
+   * completes, because the budget, the nodes' health and its other attempts change.
+   */
   private void failOver(Node node, Connection connection, long nowNanos) {
     InFlightTable inFlight = connection.inFlight;
-    long firstDeferredIndex = Long.MAX_VALUE;
-    boolean hasBudget = true;
+    long firstPendingIndex = inFlight.getNextIndex();
     for (long index = Math.max(connection.failoverCursor, inFlight.getOldestIndex());
         index < inFlight.getNextIndex();
         index++) {
-      if (inFlight.get(index) instanceof DirectAttempt.Copy copy) {
+      OutboundRequest request = inFlight.get(index);
+      Operation<?> operation = findOperation(request, request instanceof DirectAttempt.Copy);
+      if (operation == null || operation.done) {
+        continue;
+      }
+      firstPendingIndex = Math.min(firstPendingIndex, index);
+      if (request instanceof DirectAttempt.Copy copy) {
         if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
           copy.abandonReply(nowNanos);
         }
-      } else if (hasBudget
-          && inFlight.get(index) instanceof Operation<?> operation
-          && !operation.hasHealthyHedge()) {
+      } else if (!operation.hasLaterAttempt(node) && !mayBeInTransit(operation, nowNanos)) {
         Node next = selectHealthierNode(operation, node, nowNanos);
-        if (next == null) {
-          continue;
-        }
-        boolean isDue = !mayBeInTransit(operation, nowNanos);
-        hasBudget =
-            !isDue
-                || getBudget(operation).tryReserveFailover(operation)
-                || connection.isRequestLost(index, nowNanos);
-        if (isDue && hasBudget) {
+        if (next != null
+            && (getBudget(operation).tryReserveFailover(operation)
+                || connection.isRequestLost(index, nowNanos))) {
           startRetry(operation, next, nowNanos);
-        } else {
-          firstDeferredIndex = Math.min(firstDeferredIndex, index);
         }
       }
     }
-    connection.failoverCursor = Math.min(firstDeferredIndex, inFlight.getNextIndex());
+    connection.failoverCursor = firstPendingIndex;
     moveUnsentOperations(node, connection, nowNanos);
   }
 

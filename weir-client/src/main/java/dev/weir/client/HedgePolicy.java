@@ -18,12 +18,13 @@ final class HedgePolicy {
   /** Covers the failures of one node between its first error and its cool-down. */
   static final int MAX_BURST_ATTEMPT_COUNT = 1000;
 
-  /** A second burst, which hedges and plain retries leave to failover. */
-  private static final int RESERVED_TOKEN_COUNT = MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT;
-
-  private static final int MAX_TOKEN_COUNT = 2 * RESERVED_TOKEN_COUNT;
+  private static final int MAX_TOKEN_COUNT = MAX_BURST_ATTEMPT_COUNT * TOKENS_PER_ATTEMPT;
 
   private int tokenCount = MAX_TOKEN_COUNT;
+
+  /** A second burst, which only failover may spend. The overflow of the first refills it. */
+  private int reservedTokenCount = MAX_TOKEN_COUNT;
+
   private long smoothedLatencyNanos = MAX_DELAY_NANOS / LATENCY_MULTIPLE;
 
   void recordOperation(Operation<?> operation) {
@@ -31,15 +32,17 @@ final class HedgePolicy {
   }
 
   boolean tryReserveAttempt(Operation<?> operation) {
-    return tokenCount - getCost(operation) >= RESERVED_TOKEN_COUNT && tryReserveFailover(operation);
+    return tokenCount >= getCost(operation) && tryReserveFailover(operation);
   }
 
   /** Like {@link #tryReserveAttempt}, but may spend the reserved tokens. */
   boolean tryReserveFailover(Operation<?> operation) {
-    if (tokenCount < getCost(operation)) {
+    int shortfall = Math.max(0, getCost(operation) - tokenCount);
+    if (shortfall > reservedTokenCount) {
       return false;
     }
-    tokenCount -= getCost(operation);
+    tokenCount -= getCost(operation) - shortfall;
+    reservedTokenCount -= shortfall;
     return true;
   }
 
@@ -49,7 +52,9 @@ final class HedgePolicy {
   }
 
   private void addTokens(int addedCount) {
-    tokenCount = Math.min(tokenCount + addedCount, MAX_TOKEN_COUNT);
+    int overflowCount = Math.max(0, tokenCount + addedCount - MAX_TOKEN_COUNT);
+    tokenCount += addedCount - overflowCount;
+    reservedTokenCount = Math.min(reservedTokenCount + overflowCount, MAX_TOKEN_COUNT);
   }
 
   private static int getCost(Operation<?> operation) {

@@ -89,12 +89,12 @@ final class Operation<T> implements OutboundRequest {
     return node == firstNode || (laterNodes != null && laterNodes.contains(node));
   }
 
-  /** Returns whether several attempts are active and the latest is on a healthy node. */
-  boolean hasHealthyHedge() {
+  /** Returns whether several attempts are active and the latest is not on {@code node}. */
+  boolean hasLaterAttempt(Node node) {
     return activeAttemptCount > 1
         && laterNodes != null
         && !laterNodes.isEmpty()
-        && laterNodes.get(laterNodes.size() - 1).health.getState() == NodeHealth.State.HEALTHY;
+        && laterNodes.get(laterNodes.size() - 1) != node;
   }
 
   void addAttempt(Node node) {

@@ -318,4 +318,13 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(getAllCommands().size() - writeCount)
         .isBetween(HedgePolicy.MAX_BURST_ATTEMPT_COUNT, 3000);
   }
+
+  @Test
+  void movesAWriteOffAFrozenNodeAgainAfterItsFailoverIsRefused() {
+    connectClient(builder -> builder.timeout(Duration.ofSeconds(10)));
+    cluster.nodes.subList(1, 3).forEach(node -> node.fixedReply = "-OVERLOADED shed\r\n");
+    firstNode.setFrozen(true);
+
+    assertAcknowledged(putMany(1, WRITER));
+  }
 }
