@@ -14,3 +14,8 @@ the values that were written before that bound ([BK-5](BK-5.md)). Format 1 also 
 **Tests.** `RestoreModelTest.backupsOfFormat1RemoveNoValueAfterTheUpgrade` and `RestoredStateTest`; BK-5 has the results without the fix. `restored_tombstone_destroys_migrated_value.py` passed (one run).
 
 **Cost.** As for BK-5.
+
+**After the fix.** The independent backup tester (a model) found three more failures. The later of two backups was skipped, because the comparison used the timestamp that the first restore had set; it now uses the write time.
+A replica that was being refilled lacked the restarted sequence, and its delta destroyed 63 of 200 values; a copy that does not count now refuses the page. A replica that counts but has just missed
+that write, or that runs 0.2.0, can still derive such a delta (by reading). Two backups in reverse order revived deleted values; the passed deletes of format 1 now enter another cluster,
+until its watermark collects them ([BK-9](BK-9.md)).

@@ -20,7 +20,10 @@ The record of a writer floor fell below a generated floor. The rounded shift put
 Waiting for the target's horizon was rejected without a run, since it stops while a member is down.
 
 **Tests.** `RestoreModelTest` runs repeated, reordered and concurrent restores over histories with deletes, TTLs, floors, restarted sequences, both formats and different stamp clocks.
-It leaves out [BK-9](BK-9.md), [BK-13](BK-13.md) and [BK-14](BK-14.md). @OLD@ Both scripts passed (one run each).
+It leaves out [BK-9](BK-9.md), [BK-13](BK-13.md) and [BK-14](BK-14.md). All four properties fail with the old rule. Both scripts passed (one run each).
 The change broke `FrameFuzzTest`, which no longer saw message 111; it now sends one to a peer of version 4.
 
 **Cost.** Peer message 113; a peer of version 4 gets the deltas for absent keys in message 111. A replica reads the metadata of each page before it writes. The speed of a restore was not measured.
+
+**After the fix.** The independent backup tester (a model) showed that a backup of restored values dropped live ones, because their timestamps overstate the source's clock.
+The estimate is now limited by their bounds: `RestoredStateTest.valueThatWasRestoredBeforeStillReplacesLateLowerSequence`.

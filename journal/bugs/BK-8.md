@@ -12,6 +12,6 @@ A restore never lowers a bound, so fast wall clocks only hide a value.
 With `ttl.count_downtime=false`, reads ignore the record by design, so an expired value stays visible until the watermark passes its bound. A cluster that was formed under
 fast clocks cannot tell them from an old backup; the restore must be repeated after their correction.
 
-**Tests.** `BackupTest.noNodeShowsValueThatExpiredBeforeItsRestore` and `restoreUnderFastClocksEndsNoValue`. @OLD8@ `restoredValueExpiresWithoutCountedDowntime` is the expected failure. Both scripts passed (one run each).
+**Tests.** `BackupTest.noNodeShowsValueThatExpiredBeforeItsRestore` and `restoreUnderFastClocksEndsNoValue`. Both failed without the fix. `restoredValueExpiresWithoutCountedDowntime` is the expected failure. Both scripts passed (one run each).
 
 **Cost.** One write of a small file for each page and replica. Frames carry the stamp state during a restore and until the horizon passes it, which a member that is down prevents.

@@ -115,7 +115,13 @@ public final class BackupCoordinator {
     // A restored value keeps its expiry time, which its new stamp does not show.
     context.stamps().recordImport();
     var request =
-        new RestoreRequest(partitionIndex, view.getClusterId(), time, body.source(), body.page());
+        new RestoreRequest(
+            partitionIndex,
+            placement.epoch(),
+            view.getClusterId(),
+            time,
+            body.source(),
+            body.page());
     var quorum = new Quorum(placement);
     // A degraded replica is written only if the quorum needs it. Otherwise it pulls the keys later.
     List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());

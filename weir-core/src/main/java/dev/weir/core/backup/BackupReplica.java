@@ -237,7 +237,13 @@ public final class BackupReplica {
         latestRestores.getOrDefault(partitionIndex, CompletableFuture.completedFuture(null));
     CompletableFuture<Long> restore =
         CompletableFuture.allOf(previous, context.stamps().saveState())
-            .thenCompose(ready -> store.readMetadata(partitionIndex, keys))
+            .thenCompose(
+                ready -> {
+                  // A copy that lacks writes would derive deltas that replace them. Repair gives it
+                  // the keys.
+                  guard.checkReadable(sender, partitionIndex, request.placementEpoch());
+                  return store.readMetadata(partitionIndex, keys);
+                })
             .thenCompose(states -> writeEntries(sender, request.createDeltas(context, states)));
     latestRestores.put(partitionIndex, restore.exceptionally(failure -> null));
     return restore;

@@ -15,7 +15,12 @@ import java.util.List;
 
 /** A page for the replicas of one partition, with the times that they all give to it. */
 record RestoreRequest(
-    int partitionIndex, long clusterId, WriteTime time, BackupSource source, BackupPage page) {
+    int partitionIndex,
+    long placementEpoch,
+    long clusterId,
+    WriteTime time,
+    BackupSource source,
+    BackupPage page) {
   /** An older replica gets the deltas for absent keys instead. */
   static final int MIN_PROTOCOL_VERSION = 5;
 
@@ -23,7 +28,10 @@ record RestoreRequest(
       Codec.of(
           (request, output) -> {
             WriteTime time = request.time;
-            output.writeInt(request.partitionIndex).writeLong(request.clusterId);
+            output
+                .writeInt(request.partitionIndex)
+                .writeLong(request.placementEpoch)
+                .writeLong(request.clusterId);
             output.writeLong(time.stampMs()).writeLong(time.horizonMs()).writeLong(time.wallMs());
             BackupSource.CODEC.encode(request.source, output);
             BackupPage.CODEC.encode(request.page, output);
@@ -31,6 +39,7 @@ record RestoreRequest(
           input ->
               new RestoreRequest(
                   input.readInt(),
+                  input.readLong(),
                   input.readLong(),
                   new WriteTime(input.readLong(), input.readLong(), input.readLong()),
                   BackupSource.CODEC.decode(input),

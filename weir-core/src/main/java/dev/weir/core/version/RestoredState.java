@@ -23,6 +23,10 @@ public final class RestoredState {
   private final KeyState current;
   private final BackupSource source;
   private final SourceEntries sourceEntries;
+
+  /** What the source has recorded of this cluster's backups. */
+  private final SourceEntries ownEntries;
+
   private final boolean isSameCluster;
   private final WriteTime time;
 
@@ -41,19 +45,18 @@ public final class RestoredState {
     this.current = current;
     this.source = source;
     this.sourceEntries = new SourceEntries(source.clusterId());
+    this.ownEntries = new SourceEntries(clusterId);
     this.isSameCluster = source.clusterId() == clusterId;
     this.time = time;
     this.sourceFloors = backup.vector().floors.merge(sourceEntries.decodeFloors(current.vector()));
-    KeyState floored = backup.applyFloors(sourceFloors.merge(current.vector().floors));
+    KeyState floored =
+        restampUnseenWriters(backup.applyFloors(sourceFloors))
+            .applyFloors(sourceFloors.merge(current.vector().floors));
     this.backup =
         new KeyState(
             new VersionVector(floored.vector().coverages, backup.vector().floors),
             floored.versions());
-    this.sourceOffsetMs =
-        backup.versions().stream()
-            .mapToLong(version -> version.timestampMs() - version.writtenAtMs())
-            .min()
-            .orElse(time.stampMs() - time.wallMs());
+    this.sourceOffsetMs = computeSourceOffsetMs();
     this.shiftMs = isSameCluster ? 0 : computeShiftMs();
   }
 
@@ -75,12 +78,40 @@ public final class RestoredState {
     for (Version version : current.versions()) {
       if (backup.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer
           && writer.markers.get(0).dot().comparePosition(version.dot()) > 0
-          && writer.getLatestTimeMs() < version.timestampMs()) {
+          && writer.getLatestTimeMs() < version.writtenAtMs()) {
         coverages.remove(writer);
       }
     }
     var vector = new VersionVector(coverages, Floors.NONE);
     return new KeyState(vector, backup.versions()).retainVersions(vector::hasEntry);
+  }
+
+  /** This cluster's floor cannot have seen a write of another cluster before its first restore. */
+  private KeyState restampUnseenWriters(KeyState state) {
+    List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
+    for (Version version : state.versions()) {
+      Dot dot = version.dot();
+      int index = state.vector().findIndex(dot.actor());
+      if (!isSameCluster
+          && coverages.get(index) instanceof WriterCoverage writer
+          && current.vector().floors.covers(copyEntry(state, dot, dot, 0))
+          && version.writtenAtMs() > sourceEntries.getImportTimeMs(current.vector())
+          && !ownEntries.hasOriginDot(state.vector(), dot)) {
+        coverages.set(
+            index,
+            WriterCoverage.of(
+                writer.markers.stream()
+                    .map(it -> new Marker(it.dot(), time.stampMs(), it.boundMs()))
+                    .toList()));
+      }
+    }
+    // Their markers alone decide which versions a floor drops.
+    return new KeyState(new VersionVector(coverages, state.vector().floors), state.versions())
+        .mapVersions(
+            it ->
+                it.withStamp(
+                    Math.max(it.timestampMs(), current.vector().floors.writerMs()),
+                    it.horizonMs()));
   }
 
   private KeyState createDelta() {
@@ -89,6 +120,11 @@ public final class RestoredState {
         shiftBounds(StateCollector.dropPassedVersions(backup, passedMs).collect(passedMs));
     KeyState restored = remembered.mapVersions(this::restampVersion);
     VersionVector vector = convertFloors(restored.vector());
+    if (!isSameCluster && !vector.isEmpty()) {
+      vector =
+          vector.merge(
+              sourceEntries.encodeImport(vector, restored.versions(), source.startedAtMs()));
+    }
     for (Version version : restored.versions()) {
       Dot dot = version.dot();
       vector = vector.merge(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
@@ -106,7 +142,7 @@ public final class RestoredState {
     // A replica that missed the later backup stores these versions, and must learn of their end.
     for (Version version : wholeBackup.versions()) {
       Dot dot = version.dot();
-      if (backup.findVersion(dot) == null && !hasRestartBelow(dot)) {
+      if (sourceFloors.covers(copyEntry(wholeBackup, dot, dot, 0)) && !hasRestartBelow(dot)) {
         vector = vector.merge(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
       }
     }
@@ -115,18 +151,25 @@ public final class RestoredState {
   }
 
   /**
-   * Is never negative, so that fast wall clocks end no value. A version that an earlier restore has
-   * stamped does not show its source's offset, so its bound must also outlast its expiry time.
+   * A version that an earlier restore has stamped overstates the offset, so it is limited to where
+   * every bound still outlasts its value.
    */
+  private long computeSourceOffsetMs() {
+    long offsetMs =
+        wholeBackup.versions().isEmpty() ? time.stampMs() - time.wallMs() : Long.MAX_VALUE;
+    for (Version version : wholeBackup.versions()) {
+      offsetMs = Math.min(offsetMs, version.timestampMs() - version.writtenAtMs());
+      if (version.expiresAtMs() != Version.NEVER_EXPIRES) {
+        long boundMs = StateCollector.getBoundMs(wholeBackup.vector(), version);
+        offsetMs = Math.min(offsetMs, boundMs - version.expiresAtMs());
+      }
+    }
+    return offsetMs;
+  }
+
+  /** Is never negative, so that fast wall clocks end no value. */
   private long computeShiftMs() {
-    long leastOffsetMs =
-        backup.versions().stream()
-            .filter(version -> version.expiresAtMs() != Version.NEVER_EXPIRES)
-            .mapToLong(
-                version ->
-                    StateCollector.getBoundMs(backup.vector(), version) - version.expiresAtMs())
-            .reduce(sourceOffsetMs, Math::min);
-    long leadMs = time.stampMs() - time.wallMs() - leastOffsetMs;
+    long leadMs = time.stampMs() - time.wallMs() - sourceOffsetMs;
     return leadMs < SHIFT_STEP_MS ? 0 : (leadMs / SHIFT_STEP_MS + 1) * SHIFT_STEP_MS;
   }
 
@@ -135,7 +178,9 @@ public final class RestoredState {
    * since it would cover a later write whose horizon is still 0.
    */
   private long computePassedMs() {
-    long passedMs = isSameCluster ? time.horizonMs() : time.stampMs() - shiftMs;
+    // A delete of format 1 has no permanent marker that could replace an earlier backup's value.
+    long passedMs =
+        isSameCluster ? time.horizonMs() : source.isFormat1() ? 0 : time.stampMs() - shiftMs;
     for (Version version : backup.versions()) {
       passedMs = Math.max(passedMs, Math.min(version.horizonMs(), version.timestampMs()));
     }
@@ -165,10 +210,19 @@ public final class RestoredState {
   /** Applies the floors and the passed markers, which do not enter, to what they had replaced. */
   private boolean isReplacedInSource(Version currentVersion) {
     Dot dot = currentVersion.dot();
-    return backup.findVersion(dot) == null
-        && (backup.vector().findCoveringDot(dot, computeSourceTimeMs(currentVersion)) != null
-            || (isFromSource(currentVersion)
-                && sourceFloors.covers(copyEntry(current, dot, dot, 0))));
+    if (backup.findVersion(dot) != null) {
+      return false;
+    }
+    boolean isFromSource = isFromSource(currentVersion);
+    VersionVector vector =
+        (isFromSource && !isSameCluster && wholeBackup.findVersion(dot) == null
+                ? wholeBackup.applyFloors(sourceFloors)
+                : backup)
+            .vector();
+    return vector.findCoveringDot(dot, computeSourceTimeMs(currentVersion)) != null
+        || (isFromSource && sourceFloors.covers(copyEntry(current, dot, dot, 0)))
+        || (ownEntries.hasImported(wholeBackup.vector(), dot)
+            && sourceFloors.covers(currentVersion));
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -12,14 +14,18 @@ import java.util.stream.Stream;
  *   <li>An <em>origin dot</em> marks a version as one of that cluster's.
  *   <li>A <em>floor entry</em> has one of that cluster's floors as its time. Its actor is of that
  *       floor's kind, so only a higher floor of that kind drops it.
+ *   <li>The <em>import entry</em> has the time of the latest restored backup, and the generated
+ *       dots that it held. No floor drops it.
  * </ul>
  *
- * <p>Neither is the dot of any write. They therefore cover no further version, and are merged,
+ * <p>None is the dot of any write. They therefore cover no further version, and are merged,
  * repaired and collected like other entries.
  */
 record SourceEntries(long clusterId) {
   /** No generated actor counts this far. */
   private static final long MIN_ORIGIN_COUNTER = 1L << 62;
+
+  private static final long ABOVE_ALL_FLOORS_MS = 1L << 48;
 
   Dot deriveOriginDot(Dot dot) {
     long hash = Key.HASHER.hashLongLongToLong(clusterId, dot.digest());
@@ -30,6 +36,54 @@ record SourceEntries(long clusterId) {
 
   boolean hasOriginDot(VersionVector vector, Dot dot) {
     return vector.hasEntry(Version.ofTombstone(deriveOriginDot(dot), 0));
+  }
+
+  /** Returns an import entry that lasts as long as any entry of {@code vector}. */
+  VersionVector encodeImport(VersionVector vector, List<Version> versions, long startedAtMs) {
+    long timeMs =
+        versions.stream()
+            .mapToLong(Version::writtenAtMs)
+            .reduce(Math.max(0, startedAtMs), Math::max);
+    long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
+    LongStream digests =
+        versions.stream()
+            .map(Version::dot)
+            .mapToLong(dot -> dot.actor().isWriter() ? 0 : hashDot(dot));
+    return VersionVector.of(
+        WriterCoverage.of(
+            (versions.isEmpty() ? LongStream.of(0) : digests)
+                .sorted()
+                .distinct()
+                .mapToObj(
+                    digest ->
+                        new Marker(
+                            new Dot(deriveImportActor(), timeMs, digest),
+                            ABOVE_ALL_FLOORS_MS,
+                            boundMs))
+                .toList()));
+  }
+
+  /** Returns a wall time, or 0 if {@code vector} has no import entry. */
+  long getImportTimeMs(VersionVector vector) {
+    return streamImportDots(vector).mapToLong(Dot::sequence).max().orElse(0);
+  }
+
+  boolean hasImported(VersionVector vector, Dot dot) {
+    return streamImportDots(vector).anyMatch(it -> it.digest() == hashDot(dot));
+  }
+
+  private Stream<Dot> streamImportDots(VersionVector vector) {
+    return vector.findCoverage(deriveImportActor()) instanceof WriterCoverage entry
+        ? entry.markers.stream().map(Marker::dot)
+        : Stream.empty();
+  }
+
+  private static long hashDot(Dot dot) {
+    return Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.getHash());
+  }
+
+  private Actor deriveImportActor() {
+    return new Actor(true, ByteBuffer.allocate(Long.BYTES + 1).putLong(clusterId).array());
   }
 
   VersionVector encodeFloors(Floors floors) {

@@ -84,6 +84,73 @@ class RestoredStateTest {
   }
 
   @Test
+  void laterBackupOfFormat1FollowsEarlierOne() {
+    source = new BackupSource(clusterId, START_MS, true);
+    KeyState first =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
+    Version later = createValue(WRITER, 2, START_MS + HOUR_MS, NEVER);
+
+    assertThat(listLiveDots(restoreState(first, createWrite(later)))).containsExactly(later.dot());
+  }
+
+  @Test
+  void deleteOfFormat1ReplacesValueOfEarlierBackupThatFollowsIt() {
+    assertEarlierBackupOfFormat1RevivesNothing(0);
+  }
+
+  @Test
+  @ExpectedToFail("BK-9: a delete of format 1 has no marker of its value")
+  void collectedDeleteOfFormat1ReplacesValueOfEarlierBackup() {
+    assertEarlierBackupOfFormat1RevivesNothing(time.horizonMs());
+  }
+
+  private void assertEarlierBackupOfFormat1RevivesNothing(long watermarkMs) {
+    source = new BackupSource(1, START_MS, true);
+    KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 2, 0), START_MS + 1));
+    KeyState first = restoreState(KeyState.EMPTY, delete).collect(watermarkMs);
+
+    assertThat(
+            listLiveDots(restoreState(first, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
+        .isEmpty();
+  }
+
+  @Test
+  void floorOfStandbyRemovesOnlyWhatItHadRestored() {
+    KeyState original = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState standby = restoreState(KeyState.EMPTY, original).merge(createWriteWithFloors());
+    Version unseen = createValue(FIRST_NODE, 1, START_MS, NEVER);
+    source = new BackupSource(2, NOW_MS, false);
+    clusterId = 1;
+
+    assertThat(listLiveDots(restoreState(original.merge(createWrite(unseen)), standby)))
+        .containsExactly(unseen.dot(), new Dot(SECOND_NODE, 0, 0));
+  }
+
+  @Test
+  void writerFloorCoversValueOfAnotherClusterOnlyAfterItsFirstRestore() {
+    Version value = createValue(WRITER, 1, START_MS, NEVER);
+    KeyState replaced =
+        restoreState(KeyState.EMPTY, createWrite(value)).merge(createWriteWithFloors());
+    KeyState unseen = restoreState(createWriteWithFloors(), createWrite(value));
+
+    assertThat(listLiveDots(restoreState(unseen, createWrite(value)))).contains(value.dot());
+    assertThat(listLiveDots(restoreState(replaced, createWrite(value))))
+        .doesNotContain(value.dot());
+  }
+
+  @Test
+  void valueThatWasRestoredBeforeStillReplacesLateLowerSequence() {
+    Version value = createValue(WRITER, 2, START_MS, NOW_MS + HOUR_MS);
+    KeyState backup = restoreState(KeyState.EMPTY, createWrite(value));
+    source = new BackupSource(2, NOW_MS, false);
+    clusterId = 3;
+
+    assertThat(
+            listLiveDots(restoreState(createWrite(createValue(WRITER, 1, NOW_MS, NEVER)), backup)))
+        .containsExactly(value.dot());
+  }
+
+  @Test
   @ExpectedToFail("BK-13: a floor covers older values that its read never saw")
   void floorOfRewrittenKeySparesRestoredValue() {
     Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);

@@ -124,6 +124,30 @@ class BackupTest {
   }
 
   @Test
+  void replicaThatIsNotCaughtUpStoresNoPage() {
+    var target = new RepairFixture(configureThreeNodes());
+    target.storeKeys("other", 10, target.second, target.third);
+    target.second.replaceDisk(new DiskImage());
+    target.third.crash();
+    target.second.start();
+    target.runSeconds(10);
+    target.disableExchange();
+    RestorePage body =
+        createBody(List.of(new KeyEntry(Key.of("key"), createWrite("writer", 1, 1))));
+
+    assertThatThrownBy(
+            () ->
+                target.cluster.callNode(
+                    target.first,
+                    node ->
+                        node.getBackup()
+                            .restoreEntries(
+                                target.cluster.getView(), target.getPartitionIndex("key"), body)))
+        .hasMessageContaining("not caught up");
+    assertThat(target.getValues(target.second, "key")).isEmpty();
+  }
+
+  @Test
   void restoreKeepsSiblingsTombstonesTimesAndExpiry() {
     var source = new RepairFixture(configureThreeNodes());
     submitWrite(source, "siblings", "older", "z", 7, 0).getResult();
