@@ -36,8 +36,11 @@ LARGE_MULTI_GET_KEY_COUNT = 80
 KEY_ROTATION_SECONDS = 0.2
 
 
-def parse_read(key, start, reply, node, is_converged=False):
+def parse_read(key, start, reply, node, is_converged=False, allows_stale=False):
+    """Without `allows_stale`, a reply with the source STALE must pass as a quorum read."""
     _, siblings, source = reply
+    if source == b"STALE" and not allows_stale:
+        source = b"QUORUM"
     decoded = [
         (value.decode(errors="replace"), writer and writer.decode(), sequence and int(sequence))
         for value, writer, sequence, _ in siblings
@@ -196,11 +199,12 @@ class Client:
     def send_read(self, key, *options):
         """Returns the context and the recorded read, which are None after an error."""
         start = time.monotonic()
+        allows_stale = "STALE" in options
         node, reply = self.send_command("KV.GET", key, *options)
         if not isinstance(reply, list):
-            self.record_failed_read("KV.GET", key, start, node, reply, "STALE" in options)
+            self.record_failed_read("KV.GET", key, start, node, reply, allows_stale)
             return None, None
-        read = parse_read(key, start, reply, f"{self.endpoint.client_name} KV.GET on {node}")
+        read = parse_read(key, start, reply, f"{self.endpoint.client_name} KV.GET on {node}", allows_stale=allows_stale)
         self.workload.reads.append(read)
         return reply[0], read
 
