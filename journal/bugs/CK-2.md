@@ -1,0 +1,30 @@
+# CK-2: Fifteen tests, oracle rules and verdicts were loosened or had exemptions
+
+Status: partly fixed
+
+**Found by** the independent review of weakened tests (a model), from the history of the tests.
+
+**Cause.** After a failure, the check got a retry, an exemption or a longer limit, and the product stayed as it was.
+
+| Item | What the check accepted | State |
+|---|---|---|
+| 1 | The oracle: a missing value with a TTL, after a hidden pause or after wrong clocks at an outage | **Narrowed.** A plain crash no longer counts. The rest excuses [VE-11](VE-11.md) and [VE-15](VE-15.md), and with them any other loss of such a write. |
+| 2 | The oracle: a key that a cycle of replacements emptied | Removed with [VE-2](VE-2.md). |
+| 3 | The oracle: expired values after repeated stops | **Narrowed.** A plain crash no longer counts. After repeated reboots or suspensions, the allowance still runs from the cluster's formation and never resets ([VE-12](VE-12.md)). |
+| 4 | The simulator: a final quorum read that fails for 15 s | **Narrowed** to keys on which a restarted sequence may be stored unchecked ([VE-9](VE-9.md)). |
+| 5 | The promise check: failed reads | Removed. A final quorum or range read is sent once, and every failed read under load is judged ([CK-3](CK-3.md)). |
+| 6 | The demo: exit status 0 without promises 3 and 4 | Removed: `HOST_LIMITED` exits with 3. **The lower load on small hosts stays.** |
+| 7 | A deleted test of a full disk | Restored. It showed two bugs ([ST-15](ST-15.md)). |
+| 8 | The fault tests: only warm nodes are timed | **Unchanged.** `cold_cluster_misses_latency_limit.py` is an expected failure instead ([TI-7](TI-7.md)). |
+| 9 | `UnavailableKeyTest`: 20 to 119 keys on an unordered connection | The 1,100 to 1,599 keys are back. |
+| 10 | The promise check: any late answer after one slow `PING` | Removed. The 2 s restart only after an injected pause of that node, and exclude the generator's own measured stalls. |
+| 11 | A slow full repair | The promise check's 300 s limit is back, and was met locally; its two old failures were on separate machines. **`SchedulerTest` is unchanged:** a rebuild under load still gets 2 to 10 MiB/s instead of over 50. That is the scheduler's policy, and changing it was not tried. |
+| 12 | 60 s to abort a transfer to a failing disk, with a timeout of 5 s | The limit is 10 s, as for a full disk. The test passed with no further change; which earlier fix ended the delay was not traced. |
+| 13 | The simulator: no write need succeed among nodes that report no stamp clock | **Narrowed.** A node that formed the cluster and kept its disk is never excused. New, erased and restored nodes still are, by their own report ([TI-9](TI-9.md)). |
+| 14 | The promise check: no expiry at all under wrong clocks | The limit is the documented eighth of the TTL plus 2 s. Only its unit test has run, with no wrong clocks on real processes. |
+| 15 | The simulated operator: `node remove` in place of a repeated `node replace` | It hid [ME-25](ME-25.md), which is fixed. The operator now switches only after a `node add` has cancelled the departure, when `node replace` itself advises that. |
+
+**Tests.** With the stricter items 13 and 15, seeds 0 to 1,499 passed. For item 10, one run paused two nodes for 5 s each and declared only one pause. It reported the 61 late writes of
+the undeclared node, and excused the 61 of the other. The old rule excused every write whose node was slow to answer a `PING`. `check.py --self-test` covers the rules of items 5, 10 and 14.
+
+**Cost.** With external faults, a pause must be declared with `--outage`. Records of the earlier promise check cannot be checked again.
