@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SequenceCheckService {
   private static final int MAX_PENDING_OFFER_COUNT = 64;
+  private static final int MAX_PENDING_SYNC_COUNT = 8_192;
   private static final long OFFER_TIMEOUT_MS = 1_000;
 
   /** This node's copy of a key, and its answer to the check of the sequence. */
@@ -34,6 +35,7 @@ final class SequenceCheckService {
   private final NodeContext context;
   private final Replica replica;
   private int pendingOfferCount;
+  private int pendingSyncCount;
 
   SequenceCheckService(NodeContext context, Replica replica) {
     this.context = context;
@@ -81,12 +83,25 @@ final class SequenceCheckService {
               if (ContextMarkers.addsMarker(lookup.state(), write.state(), lookup.horizonMs())) {
                 return CompletableFuture.completedFuture(new ContextReply(lookup.reply(), false));
               }
-              // A lookup also sees writes that a crash would remove.
-              return context
-                  .store()
-                  .sync()
-                  .thenApply(synced -> new ContextReply(lookup.reply(), true));
+              return syncStore(new ContextReply(lookup.reply(), true));
             });
+  }
+
+  /**
+   * Returns {@code reply} after a sync, because a lookup also sees writes that a crash would
+   * remove.
+   */
+  private CompletableFuture<ContextReply> syncStore(ContextReply reply) {
+    if (pendingSyncCount >= MAX_PENDING_SYNC_COUNT) {
+      throw new OperationException(
+          "node %s has pendingSyncCount=%d".formatted(context.selfId(), pendingSyncCount));
+    }
+    pendingSyncCount++;
+    return context
+        .store()
+        .sync()
+        .whenComplete((synced, failure) -> pendingSyncCount--)
+        .thenApply(synced -> reply);
   }
 
   private CompletableFuture<Lookup> lookUpKey(NodeId coordinator, KeyEntry write) {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Writes with both a writer and a context. */
@@ -132,5 +136,26 @@ class SequenceCheckTest extends SingleKeyScenario {
         .waitForResponse(cluster.submitRead(coordinator, KEY, true))
         .getResult()
         .context();
+  }
+
+  @Test
+  void replicaWithSlowSyncsRefusesContextChecksBeyondItsLimit() {
+    first.getDisk().setSyncLatency(Duration.ofSeconds(30));
+    var write = new KeyEntry(Key.of(KEY), createWrite("writer", 1, fixture.getNowMs()));
+    var check = new ReplicaProtocol.ContextCheck(write, false);
+    var calls =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                i ->
+                    cluster.submitCall(
+                        second,
+                        node ->
+                            node.getContext()
+                                .rpc()
+                                .call(first.getId(), ReplicaProtocol.CHECK_CONTEXT, check, 20_000)))
+            .toList();
+    fixture.runSeconds(5); // A simulated lookup takes a tenth of a sync.
+
+    assertThat(calls.stream().filter(call -> !call.isDone()).count()).isEqualTo(8_192);
   }
 }
