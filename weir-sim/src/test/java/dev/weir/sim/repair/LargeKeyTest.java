@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeKeyTest {
   private static final String KEY = "album";
   private static final int VALUE_BYTES = 1 << 20;
+  private static final int FETCH_ID = 54;
   private static final int FETCH_PART_ID = 55;
 
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
@@ -141,7 +142,7 @@ class LargeKeyTest {
         .setFrameFilter(
             (from, to, id) ->
                 id != FETCH_PART_ID
-                    && id != FETCH_PART_ID - 1
+                    && id != FETCH_ID
                     && (id != 1 || !to.equals(replicas.get(0).getId())));
     writeValues(0, 3, 0);
     cluster
@@ -149,7 +150,7 @@ class LargeKeyTest {
         .setFrameFilter(
             (from, to, id) ->
                 id != FETCH_PART_ID
-                    && id != FETCH_PART_ID - 1
+                    && id != FETCH_ID
                     && (id != 1 || !to.equals(replicas.get(1).getId())));
     replicas.get(2).crash();
     cluster.runFor(Duration.ofSeconds(20));
@@ -248,7 +249,7 @@ class LargeKeyTest {
         .setFrameFilter(
             (from, to, id) ->
                 id != FETCH_PART_ID
-                    && id != FETCH_PART_ID - 1
+                    && id != FETCH_ID
                     && (id != 1 || !to.equals(replicas.get(0).getId())));
     writeValues(0, 1, 1);
     replicas.get(2).crash();
@@ -286,5 +287,26 @@ class LargeKeyTest {
                 .values())
         .hasSize(40)
         .allMatch(state -> state.versions().size() == 64);
+  }
+
+  @Test
+  void sourceLoadsNoMoreThanOnePartOfKeysThatGrewAfterTheirListing() {
+    SimulatedHost puller = replicas.get(2);
+    for (int i = 0; i < 6; i++) {
+      cluster.writeValue(coordinator, "{" + KEY + "}" + i, "small");
+    }
+    cluster.waitUntilConverged();
+    puller.replaceDisk(new DiskImage());
+    cluster.getNetwork().delayFrames(puller.getId(), FETCH_ID, 2_000);
+    puller.start();
+    cluster.runUntil(
+        () -> cluster.getNetwork().getFrameCount(FETCH_ID) > 0, Duration.ofSeconds(60));
+    for (int i = 0; i < 6; i++) {
+      cluster.writeValue(coordinator, "{" + KEY + "}" + i, "x".repeat(VALUE_BYTES));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+    assertLoadsFitOnePart();
   }
 }
