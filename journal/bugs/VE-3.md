@@ -21,7 +21,7 @@ sequence's marker with it. Those gave the last two rules. A merge by repair can 
 comparing the writer floor with horizons, which changes the meaning of stored floors.
 
 **Tests.** `FloorModelTest` runs 3 writers, 4 siblings and 12 entries, and passed 40,000 seeds. Both of its tests, `KeyStateTest.markerBelowTheFloorDoesNotReplaceARestartedSequenceInAnyOrder` and
-`floorOutlastsTheSequenceThatRestartedUnderIt` failed with the old merge and collection. Of 1,200 simulator seeds with tiny limits, one failed, with a false `DATA_LOSS`.
+`floorOutlastsTheSequenceThatRestartedUnderIt` failed with the old merge and collection. Of 2,700 simulator seeds with tiny limits, one failed, with a false `DATA_LOSS`.
 `old_context_removes_restarted_writer.py` passes, also with `--rollback`.
 
 **Cost.** A merge of a key with floors makes two more passes over its entries; this was not measured. No format changes. A 0.2.0 node has the bug until it is upgraded.
