@@ -1,0 +1,124 @@
+# Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix, its tests and what the fix cost. The prefixes stand for storage, versions, backup, membership, clients, time limits and checks.
+[The cost of all fixes](../cost-of-fixes.md) was measured together.
+
+| ID | Bug | Status |
+|---|---|---|
+| [ST-1](ST-1.md) | A restart with slow clocks destroys values without a TTL | fixed |
+| [ST-2](ST-2.md) | One corrupt value drops the intact siblings and deletes of its key | fixed |
+| [ST-3](ST-3.md) | A fast clock turns a lost segment into an expired one | fixed |
+| [ST-4](ST-4.md) | A node whose directory was deleted keeps acknowledging | fixed |
+| [ST-5](ST-5.md) | After large refused writes, no node can start again | fixed |
+| [ST-6](ST-6.md) | Reads of a key with 64 values of 1 MiB stop its replicas | fixed |
+| [ST-7](ST-7.md) | Expired values exhaust the heap in reads and repair | fixed |
+| [ST-8](ST-8.md) | A key that merges beyond the limits cannot be copied or read | fixed |
+| [ST-9](ST-9.md) | One corrupt byte makes the sweep exhaust the heap | fixed |
+| [ST-10](ST-10.md) | The end of a disk stall stops a healthy repair source | fixed |
+| [ST-11](ST-11.md) | A node whose disk reads stall runs out of heap | fixed |
+| [ST-12](ST-12.md) | A full cluster serves no quorum read after a reboot | fixed |
+| [ST-13](ST-13.md) | A corrupt index block leaves the process hanging in its start | fixed |
+| [ST-14](ST-14.md) | Status is `HEALTHY` while a node's values are unreadable | fixed |
+| [ST-15](ST-15.md) | A full disk can refuse deletes or stay full | partly fixed |
+| [ST-16](ST-16.md) | Unbounded waits for the clock, exceptions in reads, and long scans | partly fixed |
+| [ST-17](ST-17.md) | Adding nodes to a full cluster frees nothing | fixed |
+| [ST-18](ST-18.md) | A replay drops the intact writes after a corrupt frame of the same commit | open (not reached) |
+| [ST-19](ST-19.md) | Plain reads and writes of 1 MiB values stop a node | fixed |
+| [ST-20](ST-20.md) | A data path that is briefly unavailable drops intact keys | fixed |
+| [ST-21](ST-21.md) | A second start hides a lost log tail or an old store | fixed |
+| [ST-22](ST-22.md) | The scrub never checks an open segment | fixed |
+| [ST-23](ST-23.md) | The metadata of keys with many writers exhausts the heap | fixed |
+| [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
+| [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
+| [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
+| [VE-4](VE-4.md) | Collection under a writer floor stops every replica | fixed |
+| [VE-5](VE-5.md) | Refused writes entered through a fallback's spare copy | fixed |
+| [VE-6](VE-6.md) | Refused writes lock a key for ever | fixed |
+| [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | partly fixed |
+| [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | partly fixed |
+| [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | partly fixed |
+| [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | open (not reached) |
+| [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | partly fixed |
+| [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | partly fixed |
+| [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
+| [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
+| [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | partly fixed |
+| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | partly fixed |
+| [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
+| [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
+| [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
+| [VE-20](VE-20.md) | A restart of all nodes revives expired values | partly fixed |
+| [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
+| [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
+| [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
+| [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | fixed |
+| [BK-5](BK-5.md) | A repeated restore destroys or revives values | fixed |
+| [BK-6](BK-6.md) | A restore drops floors, so a backup's deletes have no effect | fixed |
+| [BK-7](BK-7.md) | A restore revives a value below the writer floor | fixed |
+| [BK-8](BK-8.md) | Restored values are served after their expiry, and fast clocks end live ones | partly fixed |
+| [BK-9](BK-9.md) | A restore undoes an earlier delete, and shortens how long a delete is remembered | partly fixed |
+| [BK-10](BK-10.md) | A node with an unfinished refill exits at every start after the upgrade | fixed |
+| [BK-11](BK-11.md) | One bad restore page stops all replicas | fixed |
+| [BK-12](BK-12.md) | Smaller defects of the commands | fixed |
+| [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | open (tried) |
+| [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | open (tried) |
+| [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
+| [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
+| [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
+| [ME-4](ME-4.md) | Cloned directories form a second replica set | partly fixed |
+| [ME-5](ME-5.md) | A paused original counts beside a clone at its address | fixed |
+| [ME-6](ME-6.md) | A leader crash during a rebalance makes keys unreadable | fixed |
+| [ME-7](ME-7.md) | One restart of an empty node hides DATA_LOSS | fixed |
+| [ME-8](ME-8.md) | The runbook's ways back to a metadata quorum do not work | fixed |
+| [ME-9](ME-9.md) | Two nodes that change address together never rejoin | fixed |
+| [ME-10](ME-10.md) | Repeating node replace bans the healthy node | fixed |
+| [ME-11](ME-11.md) | node replace of a node with a stalled disk never finishes | fixed |
+| [ME-12](ME-12.md) | Intact nodes exit if two seeds belong to another cluster | fixed |
+| [ME-13](ME-13.md) | Catch-up's wait can end before writes in flight do | partly fixed |
+| [ME-14](ME-14.md) | A displaced original refuses every write while /readyz passes | fixed |
+| [ME-15](ME-15.md) | DATA_LOSS, READS_FAILING and HANDOFF_FAILING can be false | partly fixed |
+| [ME-16](ME-16.md) | A leaving node counts as a third host | fixed |
+| [ME-17](ME-17.md) | A read fails if its replies lack the lag of their stamps | fixed |
+| [ME-18](ME-18.md) | A replaced node takes its name back from its successor | fixed |
+| [ME-19](ME-19.md) | With one node down, a slow transfer target fails quorum reads | fixed |
+| [ME-25](ME-25.md) | A repeated `node replace --with` never finished once the old node had died | fixed |
+| [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
+| [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
+| [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
+| [CL-4](CL-4.md) | The commands of a failed transaction take effect | fixed |
+| [CL-5](CL-5.md) | Pipelined HTTP requests without a password kill a node | fixed |
+| [CL-6](CL-6.md) | Idle RESP connections without a password lock out new writers | fixed |
+| [CL-7](CL-7.md) | The Java client's own hedge reported an applied write as `SUPERSEDED` | fixed |
+| [CL-8](CL-8.md) | A DNS failure stopped the Java client and blocked a node's dials | fixed |
+| [CL-9](CL-9.md) | One exception in `overdueListener` ends all timeouts | fixed |
+| [CL-10](CL-10.md) | An isolated or removed node failed writes without a writer | partly fixed |
+| [CL-11](CL-11.md) | The Python example's hidden retries revived a deleted value | fixed |
+| [CL-12](CL-12.md) | multiGet failed keys that get read | fixed |
+| [CL-13](CL-13.md) | Failover sent a large put four times over a slow link | fixed |
+| [CL-14](CL-14.md) | HTTP refuses a context that it has just returned | fixed |
+| [CL-15](CL-15.md) | A new CA hides the expiry of the one in use | fixed |
+| [CL-16](CL-16.md) | Small protocol errors | fixed |
+| [CL-17](CL-17.md) | Four small items of clients and guards | open (not reached) |
+| [CL-18](CL-18.md) | The YCSB binding lost an insert that followed an update | fixed |
+| [CL-19](CL-19.md) | The CLI used another key if an argument was not UTF-8 | fixed |
+| [CL-20](CL-20.md) | The documented redis-py call of KV.MGET failed with one node down | fixed |
+| [CL-21](CL-21.md) | A Java client with TLS never recovered after nodes exchanged their addresses | fixed |
+| [CL-22](CL-22.md) | A password rotation during a fault failed writes | fixed |
+| [CL-23](CL-23.md) | A node dropped replies after a half-close | fixed |
+| [CL-24](CL-24.md) | The Java gateway example built its keys with the locale's digits | fixed |
+| [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
+| [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
+| [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
+| [TI-4](TI-4.md) | Status calls a slow disk healthy | fixed |
+| [TI-5](TI-5.md) | Replies can take over 2 s | open (not reached) |
+| [TI-6](TI-6.md) | The Java client multiplied the load of nodes that were short of CPU time | fixed |
+| [TI-7](TI-7.md) | The fault p99 exceeds 50 ms in several set-ups | open (not reached) |
+| [TI-8](TI-8.md) | A long outage or an empty disk takes over 60 s to converge | open (not reached) |
+| [TI-9](TI-9.md) | Some states refuse requests although two healthy nodes run | open (not reached) |
+| [TI-10](TI-10.md) | Stuck or growing tasks show a false rate and time left | fixed |
+| [TI-11](TI-11.md) | Nodes that lack nothing are briefly cooled as far behind | fixed |
+| [TI-12](TI-12.md) | One unjoined scrape target silences the alerts for lost quorums | fixed |
+| [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
+| [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
+| [CK-4](CK-4.md) | The long fault tests never passed whole, and default tests depend on timing or ports | partly fixed |
+| [CK-5](CK-5.md) | The documents gained 31 limits after failures, and contradicted themselves in 16 places | partly fixed |

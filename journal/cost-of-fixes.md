@@ -1,0 +1,20 @@
+# What the fixes of 0.3.0 cost
+
+[Each bug's file](bugs/README.md) has its own cost in availability, format and protocol. This page has the timing of all of them together.
+
+## The demo
+
+`bin/weir demo --distribution zipf` on an otherwise idle machine with 32 cores, JDK 25 and the ahead-of-time cache: 20,000 writes/s through the triple fault.
+57e8b57 (0.2.0) and f17a1482 ran alternately, three times each. All six runs passed all six promises. Later commits were not timed.
+
+| | 0.2.0 | f17a1482 |
+|---|---|---|
+| Healthy p99, ms | 6.46, 4.64, 4.80 | 4.54, 4.54, 4.93 |
+| Fault p99, ms | 7.52, 6.02, 6.30 | 6.11, 6.24, **13.44** |
+| Fault p99.9, ms | 13.06, 11.33, 11.33 | 12.29, 15.30, **56.32** |
+| CPU per write in the fault, us | 166, 149, 162 | 154, 155, 164 |
+| Convergence, s | 10.6, 10.0, 11.7 | 10.1, 10.6, 9.5 |
+| Writes missed in the fault, of 1.2 million | 0, 0, 1 | 4, 5, 2 |
+| Errors in the whole run, which also kills a node | 0, 0, 1 | **354, 24, 699** |
+
+The third run's tail was not diagnosed.
