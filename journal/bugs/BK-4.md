@@ -1,6 +1,6 @@
 # BK-4: Restoring a 0.1.0 backup destroys newer writes
 
-Status: fixed
+Status: partly fixed
 
 The independent operator tester (a model) found it on real processes. 100 of 100 live values vanished.
 
@@ -17,5 +17,5 @@ the values that were written before that bound ([BK-5](BK-5.md)). Format 1 also 
 
 **After the fix.** The independent backup tester (a model) found three more failures. The later of two backups was skipped, because the comparison used the timestamp that the first restore had set; it now uses the write time.
 A replica that was being refilled lacked the restarted sequence, and its delta destroyed 63 of 200 values; a copy that does not count now refuses the page. A replica that counts but has just missed
-that write, or that runs 0.2.0, can still derive such a delta (by reading). Two backups in reverse order revived deleted values; the passed deletes of format 1 now enter another cluster,
-until its watermark collects them ([BK-9](BK-9.md)).
+that write, or that runs 0.2.0, can still derive such a delta (by reading). Both fixes have a test that failed without them, and a script that passed once.
+The third failure, of backups in reverse order, is part of [BK-9](BK-9.md). `RestoredStateTest.replicaThatMissedRestartedSequenceSparesIt` is the expected failure.

@@ -27,3 +27,4 @@ The change broke `FrameFuzzTest`, which no longer saw message 111; it now sends 
 
 **After the fix.** The independent backup tester (a model) showed that a backup of restored values dropped live ones, because their timestamps overstate the source's clock.
 The estimate is now limited by their bounds: `RestoredStateTest.valueThatWasRestoredBeforeStillReplacesLateLowerSequence`.
+That test failed without the fix, and the tester's script passed once. The properties pass with 5,000 seeds each.

@@ -15,3 +15,4 @@ The independent operator and versions testers (models) both found it. 10 of 10 d
 **After the fix.** The independent backup tester (a model) showed that this let the target's own writer floor drop a value at its first restore into another cluster.
 Such a value's markers get the present as their time, unless the key's import entry ([BK-6](BK-6.md)) shows an earlier restore:
 `RestoredStateTest.writerFloorCoversValueOfAnotherClusterOnlyAfterItsFirstRestore`. After a data loss in the same cluster, it is part of [BK-13](BK-13.md), which 0.2.0 did not have for writers.
+That test failed without the fix, and the tester's script passed once.

@@ -16,3 +16,6 @@ A narrower variant, not built, is permanent only if the key has no marker of tha
 **Tests.** `RestoredStateTest.deletedValueIsRememberedForItsTtl`. `restore_forgets_deleted_ttl_value.py` passed (one run). `restore_undoes_delete_of_absent_key.py` still fails, as its case expects.
 
 **Cost.** None.
+
+**Format 1.** The independent backup tester (a model) showed that two backups of 0.1.0, restored newest first, revive deleted values, as in 0.2.0. Letting their passed deletes enter
+passed a unit test but not `reordered_format1_restores_revive_deleted_values.py`: the target's watermark had already passed them. That change was undone, and the case expects the failure.

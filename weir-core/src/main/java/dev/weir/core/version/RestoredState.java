@@ -178,9 +178,7 @@ public final class RestoredState {
    * since it would cover a later write whose horizon is still 0.
    */
   private long computePassedMs() {
-    // A delete of format 1 has no permanent marker that could replace an earlier backup's value.
-    long passedMs =
-        isSameCluster ? time.horizonMs() : source.isFormat1() ? 0 : time.stampMs() - shiftMs;
+    long passedMs = isSameCluster ? time.horizonMs() : time.stampMs() - shiftMs;
     for (Version version : backup.versions()) {
       passedMs = Math.max(passedMs, Math.min(version.horizonMs(), version.timestampMs()));
     }

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  *   <li>An <em>origin dot</em> marks a version as one of that cluster's.
  *   <li>A <em>floor entry</em> has one of that cluster's floors as its time. Its actor is of that
  *       floor's kind, so only a higher floor of that kind drops it.
- *   <li>The <em>import entry</em> has the time of the latest restored backup, and the generated
- *       dots that it held. No floor drops it.
+ *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
+ *       held. No floor drops it.
  * </ul>
  *
  * <p>None is the dot of any write. They therefore cover no further version, and are merged,
@@ -45,10 +45,7 @@ record SourceEntries(long clusterId) {
             .mapToLong(Version::writtenAtMs)
             .reduce(Math.max(0, startedAtMs), Math::max);
     long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
-    LongStream digests =
-        versions.stream()
-            .map(Version::dot)
-            .mapToLong(dot -> dot.actor().isWriter() ? 0 : hashDot(dot));
+    LongStream digests = versions.stream().map(Version::dot).mapToLong(SourceEntries::hashDot);
     return VersionVector.of(
         WriterCoverage.of(
             (versions.isEmpty() ? LongStream.of(0) : digests)

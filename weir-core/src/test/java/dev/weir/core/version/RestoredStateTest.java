@@ -94,20 +94,11 @@ class RestoredStateTest {
   }
 
   @Test
-  void deleteOfFormat1ReplacesValueOfEarlierBackupThatFollowsIt() {
-    assertEarlierBackupOfFormat1RevivesNothing(0);
-  }
-
-  @Test
   @ExpectedToFail("BK-9: a delete of format 1 has no marker of its value")
   void collectedDeleteOfFormat1ReplacesValueOfEarlierBackup() {
-    assertEarlierBackupOfFormat1RevivesNothing(time.horizonMs());
-  }
-
-  private void assertEarlierBackupOfFormat1RevivesNothing(long watermarkMs) {
     source = new BackupSource(1, START_MS, true);
     KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 2, 0), START_MS + 1));
-    KeyState first = restoreState(KeyState.EMPTY, delete).collect(watermarkMs);
+    KeyState first = restoreState(KeyState.EMPTY, delete).collect(time.horizonMs());
 
     assertThat(
             listLiveDots(restoreState(first, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
@@ -148,6 +139,28 @@ class RestoredStateTest {
     assertThat(
             listLiveDots(restoreState(createWrite(createValue(WRITER, 1, NOW_MS, NEVER)), backup)))
         .containsExactly(value.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-4: only the restarted sequence shows that format 1 had deleted the value")
+  void replicaThatMissedRestartedSequenceSparesIt() {
+    source = new BackupSource(clusterId, START_MS, true);
+    Version restarted = createValue(WRITER, 1, NOW_MS, NEVER);
+    KeyState missed =
+        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+
+    assertThat(listLiveDots(missed.merge(createWrite(restarted)))).contains(restarted.dot());
+  }
+
+  @Test
+  void writerFloorOfStandbyRemovesWhatItHadRestored() {
+    Version value = createValue(WRITER, 1, START_MS, NEVER);
+    KeyState standby =
+        restoreState(KeyState.EMPTY, createWrite(value)).merge(createWriteWithFloors());
+    source = new BackupSource(2, NOW_MS, false);
+    clusterId = 1;
+
+    assertThat(listLiveDots(restoreState(createWrite(value), standby))).doesNotContain(value.dot());
   }
 
   @Test
