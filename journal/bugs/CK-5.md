@@ -25,7 +25,7 @@ Status: partly fixed
 | 13 | `DATA_LOSS` means that copies were lost at once. | Linked ([ME-15](ME-15.md)). |
 | 14 | A node may start from a disk snapshot. | The storage page now agrees. Only a copy of the files one by one needs a stopped node. |
 | 15 | A node that is far behind gets no writes. | That mechanism and both statements are deleted ([TI-1](TI-1.md)). |
-| 16 | The tarball needs only a Java runtime. | False: the launcher needs Bash, GNU findutils and util-linux, as the deployment page says. The fix is in the README's wording. |
+| 16 | The tarball needs only a Java runtime. | False: the launcher needs Bash, GNU findutils and util-linux, as the deployment page says. The README now says so too. |
 
 **What remains.** The 31 limits were not reviewed one by one. The conditions under promises 4 and 5 and the section on clocks still narrow the original requirements.
 
