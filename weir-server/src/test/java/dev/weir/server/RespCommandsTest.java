@@ -314,6 +314,12 @@ class RespCommandsTest extends SharedCluster {
   }
 
   @Test
+  void malformedMultiStartsNoTransaction() throws IOException {
+    assertThat(client.callForText("MULTI", "x")).startsWith("-ERR");
+    assertThat(client.call("PING")).isEqualTo("+PONG");
+  }
+
+  @Test
   void refusesSetAndDelWithoutArguments() throws IOException {
     assertThat(client.callForText("SET")).startsWith("-ERR");
     assertThat(client.callForText("DEL")).startsWith("-ERR");

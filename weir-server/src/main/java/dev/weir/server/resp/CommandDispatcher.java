@@ -40,7 +40,7 @@ record CommandDispatcher(
       byte[][] arguments,
       DeadlinePolicy.Receipt receipt) {
     // This precedes every refusal, because the client has already sent the following commands.
-    if (command == Command.MULTI && session.isAuthenticated()) {
+    if (command == Command.MULTI && arguments.length == 1 && session.isAuthenticated()) {
       session.isInTransaction = true;
     } else if (command != null && command.endsTransaction()) {
       session.isInTransaction = false;

@@ -26,6 +26,7 @@ class FarBehindTest {
     fixture.runSeconds(0.1);
 
     assertThat(returning.getNode().getReplica().getStatus().writeCount()).isOne();
+    assertThat(fixture.getValues(returning, "key")).containsExactly("value");
     cluster.getNetwork().heal();
     fixture.waitUntil(
         () -> RepairFixture.getStatus(returning).keysRepaired() >= 3_000, Duration.ofSeconds(10));
