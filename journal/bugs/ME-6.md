@@ -13,3 +13,6 @@ Status: fixed
 **Tests.** `FenceTest.keyStaysReadableWithOneReplicaDownIfTheReplyToTheFenceIsLost` and `targetIsCaughtUpAtCommit` failed before. `leader_crash_during_rebalance_blocks_reads.py` passes.
 
 **Cost.** One more command for each transfer. A target that restarts while fenced commits 5 s later.
+
+**Other runs.** `ThrottledTransferTest.throttledTargetDoesNotHideStalledReplicas` failed once its schedule changed: the last step of the copy waited 5.5 s for the rate limit, which the test took for idle time. It also fails on 0.2.0 for 2 of 20 seeds, and now counts from the fence.
+Three runs of random membership operations on real processes, with 231,600 keys, showed no violation, crash or stuck round.
