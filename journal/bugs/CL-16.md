@@ -1,6 +1,6 @@
 # CL-16: Small protocol errors
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** The independent clients tester (a model). The guards tester found some too.
 
@@ -10,6 +10,11 @@ The RESP port ran an HTTP request line, and an inline command of 8,000 bytes bef
 **Cause.** Each was a missing check.
 
 **Fix.** Conditions and encodings are refused with 400. The other HTTP cases work, a refused body of over 256 MiB is not read, and RESP closes on an HTTP request line. Nodes and the Java client use every address of a seed's name.
+
+At first, a node stopped dialling a name of which one address was its own, as the independent reviewer of the client fixes (a model) found. It now stops only if all are.
+`PeerNetworkTest.keepsDiallingASeedThatIncludesItsOwnAddress` failed before that, and `seed_name_with_own_address_is_dialled_once.py` passes.
+
+Still open: a half-closed HTTP pipeline with over 64 KiB of queued requests is closed without its replies. The transport then reads the whole socket buffer, and the limit of CL-5 applies.
 
 **Tests.** The new cases of `HttpApiTest` and `RespCommandsTest` failed before the fix. `PeerNetworkTest.dialsEveryAddressOfASeed` and `TopologyRefresherTest.asksEveryAddressOfASeed` fail if only the first address is used.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Failover after 45 ms of silence, the fallback of direct requests and the first retry after `UNAVAILABLE` were outside the budget. They assume that the first attempt is lost, but a slow node runs it too.
 
-**Fix.** Every resend draws on the budget, and is refunded only if it succeeds promptly. Half of the budget is kept for failover, so hedges cannot use it up.
+**Fix.** Every resend draws on the budget, and is refunded only if it succeeds promptly. A reserve is kept for failover, so hedges cannot use it up.
 Without budget, a write is sent again only if its attempt can give no result: its connection is lost, its node is leaving or has coordinated nothing for 500 ms, or its direct attempt has ended.
 Refusing that last fallback would fail writes that a coordinator can store, so the client starts no direct request for 5 s instead. A read keeps its first retry after `UNAVAILABLE`, which finds the quorum in a network partition.
 
@@ -16,6 +16,10 @@ Refusing that last fallback would fail writes that a coordinator can store, so t
 |---|---|---|---|---|
 | Direct | 88,675 | 40 | 6,788 | 0 |
 | Coordinated | 61,506 | 0 | 7,211 | 0 |
+
+At first the reserve was refilled before hedges could resume, and a request on a frozen node was considered for failover only once. A run with one frozen node then timed out 34 of 60,000 writes.
+The reserve now takes only the overflow, and failover revisits a request until it completes. That run then had no failure, and the table's runs had 6,028 and 8,096 resends with 3 and 2 failures, at a load average of 110.
+`HedgePolicyTest.hedgesResumeBeforeTheReserveIsRefilled` and `ClientFaultTest.movesAWriteOffAFrozenNodeAgainAfterItsFailoverIsRefused` failed before that.
 
 The control of 0.2.0 had 97 resends. Of the remaining ones, 5,000 are the 5% and the burst.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a healthy cluster, the Java client's multiGet must read the keys that the same number of gets reads.
 
-300 values of 1 MiB exceed the results that one KV.MGET may hold. The nodes have the default settings.
+80 values of 1 MiB with one hash tag exceed the results that one KV.MGET may hold. The nodes have the default settings.
 """
 import collections
 import time
@@ -9,7 +9,8 @@ import time
 from lib.clients_java import JavaClient, build_driver_keys
 from lib.harness import HOST, Cluster, build_put, execute_commands, log_message, require_precondition, run_main
 
-KEY_COUNT = 300
+KEY_COUNT = 80
+KEY_PREFIX = "tag}"  # The driver puts an opening brace before it.
 ROUND_COUNT = 5
 PRESENT = "QUORUM present"
 
@@ -19,14 +20,14 @@ def run_scenario():
         cluster.use_default_configuration()
         cluster.form_cluster(3)
         port = cluster.ports["n0"]
-        puts = [build_put(key, value_bytes=1 << 20) for key in build_driver_keys("key", KEY_COUNT)]
+        puts = [build_put(key, value_bytes=1 << 20) for key in build_driver_keys(KEY_PREFIX, KEY_COUNT)]
         require_precondition(set(execute_commands(port, puts, 5)) <= {"OK", "HINTED"}, "the initial writes failed")
         failure_counts = collections.Counter()
         with JavaClient(cluster.directory, f"{HOST}:{port}") as client:
             for round_index in range(-3, ROUND_COUNT):
                 for operation in ("get", "multi_get"):
                     time.sleep(3)
-                    counts = client.run_operation(operation, key_count=KEY_COUNT)
+                    counts = client.run_operation(operation, KEY_PREFIX, KEY_COUNT)
                     log_message(f"{operation}: {counts} in {client.elapsed_ms} ms")
                     # The first rounds warm the processes up.
                     failure_counts[operation] += KEY_COUNT - counts.get(PRESENT, 0) if round_index >= 0 else 0

@@ -69,7 +69,7 @@ final class DiscardServer implements AutoCloseable {
     RequestDecoder decoder = new RequestDecoder();
     ByteBuf input = Unpooled.directBuffer(BUFFER_BYTES);
     ByteBuf output = Unpooled.directBuffer(BUFFER_BYTES);
-    // The replies of the handshake, to CLUSTER INFO and KV.UNORDERED, have no header.
+    // The replies of the handshake, up to KV.UNORDERED, have no header.
     long commandIndex = -3;
     try (connection) {
       connection.socket().setTcpNoDelay(true);

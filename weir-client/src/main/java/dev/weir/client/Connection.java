@@ -302,7 +302,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void handleHandshakeReply(Reply reply, long nowNanos) {
     String refusal =
         reply instanceof Reply.BulkString
-            ? dispatcher.config.cluster().findRefusal(ClusterIdentity.QUERY.parseReply(reply))
+            ? dispatcher
+                .config
+                .cluster()
+                .findRefusal(new Endpoint(node.address), ClusterIdentity.QUERY.parseReply(reply))
             : null;
     if (refusal != null) {
       close(refusal);

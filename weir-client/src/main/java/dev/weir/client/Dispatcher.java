@@ -6,7 +6,9 @@ import dev.weir.protocol.Reply;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.Slots;
 import io.netty.channel.SingleThreadEventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -105,10 +107,6 @@ final class Dispatcher {
   private void startOperation(Operation<?> operation, long nowNanos) {
     pending.add(operation);
     getBudget(operation).recordOperation(operation);
-    startFirstAttempt(operation, nowNanos);
-  }
-
-  private void startFirstAttempt(Operation<?> operation, long nowNanos) {
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
       return;
@@ -171,7 +169,7 @@ final class Dispatcher {
       getBudget(operation).refundAttempt(operation);
     }
     if (result instanceof MultiGetBatch.Results results) {
-      results.retryFailedKeys((key, failure) -> retryKey(operation, key, failure, nowNanos));
+      retryKeys(operation, node, results, nowNanos);
     }
     finishOperation(operation);
     operation.future.complete(result);
@@ -199,26 +197,44 @@ final class Dispatcher {
     }
   }
 
-  /** Reads one failed key of {@code batch} again, within the deadline of the batch. */
-  private CompletableFuture<ReadResult> retryKey(
-      Operation<?> batch, byte[] key, WeirException failure, long nowNanos) {
-    var read =
-        new Operation<>(
-            new GetCommand(key, /* allowsStale= */ false),
-            Slots.getSlot(key),
-            List.of(),
-            batch.startNanos);
-    if (!failure.isTemporary()
-        || !(hedgePolicy.tryReserveAttempt(read)
-            || failure.getCode() == ErrorCode.UNAVAILABLE
-            || failure.hasAdvice(RetryAdvice.READ_FEWER_KEYS))) {
-      return CompletableFuture.failedFuture(failure);
-    }
-    counters.retries.increment();
-    admission.reserveContinuation(read.command.getSizeBytes());
-    pending.addAfter(batch, read);
-    startFirstAttempt(read, nowNanos);
-    return read.future;
+  /** Reads the failed keys of {@code batch} in smaller batches, within the same deadline. */
+  private void retryKeys(
+      Operation<?> batch, Node node, MultiGetBatch.Results results, long nowNanos) {
+    Map<Node, MultiGetBatch> retriesByNode = new HashMap<>();
+    results.retryFailedKeys(
+        (key, failure) -> {
+          int slot = Slots.getSlot(key);
+          Node next = null;
+          if (failure.hasAdvice(RetryAdvice.READ_FEWER_KEYS) && results.getKeyCount() > 1) {
+            next = node;
+          } else if (failure.getCode() == ErrorCode.UNAVAILABLE
+              || (failure.isTemporary() && hedgePolicy.tryReserveAttempt(batch))) {
+            next =
+                router.findResponsiveReplica(
+                    slot, replica -> replica != node && !results.hasTried(replica), nowNanos);
+          }
+          if (next == null) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          MultiGetBatch retry =
+              retriesByNode.computeIfAbsent(next, unused -> results.createRetry(slot, node));
+          CompletableFuture<ReadResult> read = retry.addKey(key);
+          if (retry.isFull()) {
+            retriesByNode.remove(next);
+            startBatchRetry(batch, retry, next, nowNanos);
+          }
+          return read;
+        });
+    retriesByNode.forEach((next, retry) -> startBatchRetry(batch, retry, next, nowNanos));
+  }
+
+  private void startBatchRetry(Operation<?> batch, MultiGetBatch retry, Node node, long nowNanos) {
+    var operation =
+        new Operation<>(retry.createCommand(), retry.getFirstSlot(), List.of(), batch.startNanos);
+    operation.future.whenComplete(retry::completeFutures);
+    admission.reserveContinuation(operation.command.getSizeBytes());
+    pending.addAfter(batch, operation);
+    startRetry(operation, node, nowNanos);
   }
 
   private void handleError(

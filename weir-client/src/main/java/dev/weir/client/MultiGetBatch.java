@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one {@code KV.MGET} and their futures. Filled by one thread, then submitted. */
@@ -16,13 +17,27 @@ final class MultiGetBatch {
   /** Bounds the size of a reply, the cost of a hedge and the time that one reply holds a loop. */
   static final int MAX_KEY_COUNT = 256;
 
+  /** Half of the results at which a node ends a batch. */
+  private static final int RETRY_VALUE_BYTES = 512 << 10;
+
   private static final byte[] NAME = "KV.MGET".getBytes(UTF_8);
 
   private final int firstSlot;
+  private final int maxKeyCount;
+
+  /** The nodes that have already failed these keys. */
+  private final List<Node> triedNodes;
+
   private final List<byte[]> arguments = new ArrayList<>(List.of(NAME));
   private final List<CompletableFuture<ReadResult>> futures = new ArrayList<>();
 
   MultiGetBatch(int firstSlot) {
+    this(firstSlot, MAX_KEY_COUNT, List.of());
+  }
+
+  private MultiGetBatch(int firstSlot, int maxKeyCount, List<Node> triedNodes) {
+    this.maxKeyCount = maxKeyCount;
+    this.triedNodes = triedNodes;
     this.firstSlot = firstSlot;
   }
 
@@ -31,7 +46,7 @@ final class MultiGetBatch {
   }
 
   boolean isFull() {
-    return futures.size() == MAX_KEY_COUNT;
+    return futures.size() == maxKeyCount;
   }
 
   CompletableFuture<ReadResult> addKey(byte[] key) {
@@ -70,6 +85,7 @@ final class MultiGetBatch {
   final class Results {
     private final List<CompletableFuture<ReadResult>> reads = new ArrayList<>();
     private final Map<Integer, WeirException> failuresByIndex = new LinkedHashMap<>();
+    private long valueBytes;
 
     private Results(Reply reply) {
       List<Reply> elements = Replies.getElements(reply);
@@ -83,9 +99,27 @@ final class MultiGetBatch {
           failuresByIndex.put(reads.size(), failure);
           reads.add(CompletableFuture.failedFuture(failure));
         } else {
-          reads.add(CompletableFuture.completedFuture(Replies.parseReadResult(element)));
+          ReadResult result = Replies.parseReadResult(element);
+          result.siblings().forEach(sibling -> valueBytes += sibling.value().length);
+          reads.add(CompletableFuture.completedFuture(result));
         }
       }
+    }
+
+    int getKeyCount() {
+      return reads.size();
+    }
+
+    boolean hasTried(Node node) {
+      return triedNodes.contains(node);
+    }
+
+    /** Returns a batch of at most half the size, for keys that {@code failedNode} has failed. */
+    MultiGetBatch createRetry(int slot, Node failedNode) {
+      long bytesPerKey = 1 + valueBytes / Math.max(1, reads.size() - failuresByIndex.size());
+      int keyCount = (int) Math.max(1, Math.min(reads.size() / 2, RETRY_VALUE_BYTES / bytesPerKey));
+      return new MultiGetBatch(
+          slot, keyCount, Stream.concat(triedNodes.stream(), Stream.of(failedNode)).toList());
     }
 
     /** Replaces each failure with the read that {@code retry} returns for its key. */

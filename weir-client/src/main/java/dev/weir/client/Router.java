@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,17 @@ final class Router {
     // Any node accepts any key. The offset spreads the failed ranges over the members.
     return selectBest(
         best, members, operation.slot * members.length / Slots.SLOT_COUNT, operation, nowNanos);
+  }
+
+  @Nullable Node findResponsiveReplica(int slot, Predicate<Node> filter, long nowNanos) {
+    for (Node node : replicasBySlot[slot]) {
+      if (node.health.getState() != NodeHealth.State.UNRESPONSIVE
+          && node.canAccept(nowNanos)
+          && filter.test(node)) {
+        return node;
+      }
+    }
+    return null;
   }
 
   /** Returns the reason why {@link #selectNode} found no node for a first attempt. */

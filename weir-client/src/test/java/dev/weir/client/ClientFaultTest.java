@@ -13,9 +13,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
@@ -216,21 +218,19 @@ class ClientFaultTest extends ClientTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cluster_state:ok\r\nweir_cluster_id:0b\r\n", "cluster_state:fail\r\n"})
+  @ValueSource(
+      strings = {
+        "cluster_state:ok\r\nweir_cluster_id:0b\r\n",
+        "cluster_state:fail\r\n",
+        "cluster_state:ok\r\n"
+      })
   void sendsNothingToAForeignNodeAtAReusedAddress(String clusterInfo) {
     connectClient();
     firstNode.kill();
     firstNode.clusterInfo = clusterInfo;
     firstNode.restart();
 
-    waitUntil(
-        () ->
-            client
-                .getLocal(firstNode.address, key)
-                .handle(
-                    (result, failure) ->
-                        failure == null || failure.getMessage().contains("cluster"))
-                .join());
+    waitUntilFirstNodeIsIdentified();
 
     assertAcknowledged(putMany(10, WRITER));
     assertThat(firstNode.commands).isEmpty();
@@ -326,5 +326,44 @@ class ClientFaultTest extends ClientTestBase {
     firstNode.setFrozen(true);
 
     assertAcknowledged(putMany(1, WRITER));
+  }
+
+  @Test
+  void retriesUnavailableKeysInBatchesOnOtherReplicas() {
+    connectClient(builder -> builder.directRequests(false));
+    List<byte[]> keys =
+        IntStream.range(0, 200)
+            .mapToObj(index -> cluster.createKey(0, index + "unavailable"))
+            .toList();
+
+    client
+        .multiGet(keys)
+        .forEach(read -> assertFailure(read, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE));
+
+    // Seven batches, each with up to three hedges.
+    assertThat(getAllCommands()).hasSizeBetween(7, 28);
+  }
+
+  @Test
+  @ExpectedToFail("CL-2: a node of 0.2.0 cannot show its cluster")
+  void refusesAnUnidentifiedNodeAtAnAddressThatWasNeverReached() {
+    firstNode.kill();
+    client = cluster.createBuilder().timeout(Duration.ofSeconds(50)).build();
+    firstNode.clusterInfo = "cluster_state:ok\r\n";
+    firstNode.restart();
+    waitUntilFirstNodeIsIdentified();
+
+    assertThat(firstNode.commands).isEmpty();
+  }
+
+  private void waitUntilFirstNodeIsIdentified() {
+    waitUntil(
+        () ->
+            client
+                .getLocal(firstNode.address, key)
+                .handle(
+                    (result, failure) ->
+                        failure == null || failure.getMessage().contains("cluster"))
+                .join());
   }
 }

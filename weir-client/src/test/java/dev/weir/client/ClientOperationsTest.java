@@ -96,7 +96,7 @@ class ClientOperationsTest extends ClientTestBase {
     }
     assertFailure(futures.get(2000), OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
     assertFailure(futures.get(2001), RefusedException.class, ErrorCode.TOOLARGE);
-    String retry = "KV.GET " + new String(keys.get(2000), UTF_8);
+    String retry = "KV.MGET " + new String(keys.get(2000), UTF_8);
     assertThat(Set.copyOf(getAllCommands()))
         .contains(retry)
         .filteredOn(command -> !command.equals(retry))

@@ -46,14 +46,19 @@ record Connector(
     return dialFirstAddress(address, resolver.resolveHost(address.host()), trafficClass, validator);
   }
 
-  /** Starts one dial per IP address of {@code seed}, or one that fails if it has none. */
+  /**
+   * Starts one dial per IP address of {@code seed}, or one that fails if it has none. It uses one
+   * IP version, because the other names the same hosts again.
+   */
   CompletableFuture<List<CompletableFuture<Handshake.Result>>> dialAllAddresses(
       HostPort seed, Consumer<Hello> validator) {
     return resolver
         .resolveHost(seed.host())
         .thenApplyAsync(
             found ->
-                (found.isEmpty() ? Stream.of(found) : found.stream().map(List::of))
+                (found.isEmpty()
+                        ? Stream.of(found)
+                        : found.stream().filter(found.get(0).getClass()::isInstance).map(List::of))
                     .map(
                         each ->
                             dialFirstAddress(

@@ -219,15 +219,15 @@ public final class PeerNetwork implements Network {
    * cluster yet.
    */
   private void dialSeed(HostPort seed) {
-    var isSelf = new AtomicBoolean();
+    var selfCount = new AtomicInteger();
     Consumer<Hello> validator =
         remote -> {
-          isSelf.compareAndSet(false, remote.processId() == processId);
+          selfCount.addAndGet(remote.processId() == processId ? 1 : 0);
           validateHello(remote);
         };
     connector
         .dialAllAddresses(seed, validator)
-        .thenAccept(handshakes -> handleSeedOutcomes(seed, handshakes, isSelf))
+        .thenAccept(handshakes -> handleSeedOutcomes(seed, handshakes, selfCount))
         .exceptionally(
             cause -> {
               loop.failIfUnexpected(cause);
@@ -236,7 +236,9 @@ public final class PeerNetwork implements Network {
   }
 
   private void handleSeedOutcomes(
-      HostPort seed, List<CompletableFuture<Handshake.Result>> handshakes, AtomicBoolean isSelf) {
+      HostPort seed,
+      List<CompletableFuture<Handshake.Result>> handshakes,
+      AtomicInteger selfCount) {
     var failureCount = new AtomicInteger();
     var isRetryScheduled = new AtomicBoolean();
     Runnable retry =
@@ -258,7 +260,8 @@ public final class PeerNetwork implements Network {
                         }
                       }),
           reason -> {
-            if (failureCount.incrementAndGet() == handshakes.size() && !isSelf.get()) {
+            if (failureCount.incrementAndGet() == handshakes.size()
+                && selfCount.get() < handshakes.size()) {
               log.warn("cannot connect to seed " + seed + ": " + reason);
               retry.run();
             }

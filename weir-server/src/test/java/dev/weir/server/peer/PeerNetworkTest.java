@@ -81,10 +81,10 @@ class PeerNetworkTest {
       messenger.register(TEXT, (sender, text) -> received.add(text));
       messenger.addPeerIdentifiedListener(peer -> events.add("identified " + peer.id()));
       messenger.addPeerUnreachableListener(peer -> events.add("unreachable " + peer));
-      loop.execute(() -> network.start(messenger, seeds));
       InetSocketAddress address = HostPort.of(self).resolvePeerAddress();
-      new Listener("peer", address, loop.getGroup(), tls, loop.getFailure())
-          .startAccepting(network::acceptChannel);
+      var listener = new Listener("peer", address, loop.getGroup(), tls, loop.getFailure());
+      loop.execute(() -> network.start(messenger, seeds));
+      listener.startAccepting(network::acceptChannel);
       nodes.add(this);
     }
 
@@ -201,6 +201,23 @@ class PeerNetworkTest {
     var a = new TestNode(describeNode("a", findFreePorts()), "secret", 0, seeds);
 
     waitUntil("the seed is identified", () -> a.events.contains("identified seed"));
+  }
+
+  @Test
+  void keepsDiallingASeedThatIncludesItsOwnAddress() throws Exception {
+    int port = findFreePorts();
+    var a =
+        new TestNode(
+            describeNode("a", port), "secret", 0, List.of(new HostPort("seeds.test", port)));
+    waitUntil(
+        "both dials and the accepted connection have failed",
+        () -> a.callOnLoop(a.network::getStatus).failedHandshakeCount() >= 3);
+
+    var seed =
+        new TestNode(
+            new NodeDescriptor(new NodeId("seed"), "127.0.0.2", port, ""), "secret", 0, List.of());
+
+    waitUntil("a is identified", () -> seed.events.contains("identified a"));
   }
 
   @Test
