@@ -49,3 +49,4 @@ Returning some siblings as a success would be a wrong answer.
 
 `tools/reproducers/random_large_values.py` runs large values, 64 and 120 siblings, expiry, clients that take no replies, corruption, lost directories, pauses and stalled disks on five default nodes.
 Its first run failed through a mistake in the script: the final `KV.LOCAL` was itself the first read of three corrupt values. The script now reads that node's keys before it waits for convergence.
+Seeds 1, 2 and 3 then passed once each. `weir demo --rate 10000` passed on a busy host, with convergence after 57.3 of the allowed 60 s; no control was run.

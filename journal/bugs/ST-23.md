@@ -12,6 +12,6 @@ Status: fixed
 
 With bounded pages the catch-up needed 45 MiB, but still took over 120 s: a pass by write time lists a key once for each period and checkpoint. A pull now compares leaves if the differing periods hold more than 4 versions for each key of the partition, and took 16 s. Wide keys among many more ordinary ones are still listed repeatedly.
 
-**Tests.** `MetadataLimitTest`, `HandoffTest.refusesOffersBeyondItsLimitWhileItsDiskStalls` and `SequenceCheckTest.replicaWithSlowSyncsRefusesContextChecksBeyondItsLimit` fail without their limits. `wide_keys_exhaust_heap.py` passes, with at most 27 MiB after a collection.
+**Tests.** `MetadataLimitTest`, `HandoffTest.refusesOffersBeyondItsLimitWhileItsDiskStalls` and `SequenceCheckTest.replicaWithSlowSyncsRefusesContextChecksBeyondItsLimit` fail without their limits. `wide_keys_exhaust_heap.py` passes, with at most 27 MiB after a collection. The tester's load with 240 writers, and its backup and restore, passed once with no full collection; it takes 16 minutes and is not among the reproducers.
 
 **Cost.** A page of keys with 64 siblings has about 18 keys, also in `KV.RANGE`. A lookup in peer protocol 5 may answer a prefix of its keys.
