@@ -21,10 +21,13 @@ At first the reserve was refilled before hedges could resume, and a request on a
 The reserve now takes only the overflow, and failover revisits a request until it completes. That run then had no failure, and the table's runs had 6,028 and 8,096 resends with 3 and 2 failures, at a load average of 110.
 `HedgePolicyTest.hedgesResumeBeforeTheReserveIsRefilled` and `ClientFaultTest.movesAWriteOffAFrozenNodeAgainAfterItsFailoverIsRefused` failed before that.
 
+The independent reviewer of the client fixes (a model) saw 160 writes fail at an isolated node, in 1 of 7 isolations. A write's first retry after `UNAVAILABLE` therefore needs no budget if its node's last result is 500 ms older than the next node's.
+`ClientFaultTest.retriesMoreWritesThanTheBudgetWhenOnlyOneNodeFails` failed before that.
+
 The control of 0.2.0 had 97 resends. Of the remaining ones, 5,000 are the 5% and the burst.
 
 **Tests.** `ClientFaultTest.limitsRetriesOfWritesWhenEveryNodeMissesItsDeadline` and `ClientDirectTest.stopsDirectAttemptsWhoseFallbacksExceedTheBudget` failed before the fix. `movesMoreThanTheBudgetOffAFrozenNodeWhenTheOthersAreSlow` guards the failover that must stay.
 The script's first run after the fix failed 47,979 writes, because three nodes got a termination signal, 0.2 s after the shell that had started the run ended. Their logs show a clean shutdown.
 The tester's run of 36 nodes, which had not recovered 75 s after a fault, was not repeated.
 
-**Cost.** With the budget spent, requests leave a frozen node after up to 500 ms, and a write that gets `UNAVAILABLE` is not retried.
+**Cost.** With the budget spent, requests leave a frozen node after up to 500 ms, and a write that gets `UNAVAILABLE` from a node that serves others is not retried.

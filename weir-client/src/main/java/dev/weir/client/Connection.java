@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One TCP connection in {@code KV.UNORDERED} mode. Operations wait unsent until the handshake has
@@ -121,6 +122,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean isRequestLost(long index, long nowNanos) {
     return Math.min(nowNanos - inFlight.getSendNanos(index), nowNanos - lastResultNanos)
         >= RESULT_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether this node stopped coordinating requests while {@code other} went on. */
+  boolean hasStoppedBefore(@Nullable Connection other) {
+    return other != null && other.lastResultNanos - lastResultNanos >= RESULT_TIMEOUT_NANOS;
   }
 
   /** Returns whether a request was sent within {@code intervalNanos}. */

@@ -266,7 +266,7 @@ final class Dispatcher {
     Node next = failure.isTemporary() ? selectNextNode(operation, nowNanos) : null;
     if (next != null
         && next.health.getState() != NodeHealth.State.UNRESPONSIVE
-        && tryReserveRetry(operation, failure, isHealthier(next, node))) {
+        && tryReserveRetry(operation, failure, node, next)) {
       startRetry(operation, next, nowNanos);
     } else {
       failOperation(operation, failure);
@@ -274,17 +274,20 @@ final class Dispatcher {
   }
 
   private boolean tryReserveRetry(
-      Operation<?> operation, WeirException failure, boolean isNextNodeHealthier) {
+      Operation<?> operation, WeirException failure, Node node, Node next) {
     // If a replica is cut off from the other two, either of those has the quorum.
     boolean mayBeCutOff =
         failure.getCode() == ErrorCode.UNAVAILABLE && operation.sentAttemptCount == 1;
     HedgePolicy budget = getBudget(operation);
-    if (mayBeCutOff && !(operation.command instanceof WriteCommand)) {
-      // Reads of keys without any quorum must deny neither this retry nor the failover of writes.
+    Connection connection = node.getConnection();
+    if (mayBeCutOff
+        && (!(operation.command instanceof WriteCommand)
+            || (connection != null && connection.hasStoppedBefore(next.getConnection())))) {
+      // This retry needs no budget, and leaves the reserve to the failover of writes.
       budget.tryReserveAttempt(operation);
       return true;
     }
-    return (mayBeCutOff || isNextNodeHealthier)
+    return (mayBeCutOff || isHealthier(next, node))
         ? budget.tryReserveFailover(operation)
         : budget.tryReserveAttempt(operation);
   }

@@ -366,4 +366,27 @@ class ClientFaultTest extends ClientTestBase {
                         failure == null || failure.getMessage().contains("cluster"))
                 .join());
   }
+
+  @Test
+  void retriesMoreWritesThanTheBudgetWhenOnlyOneNodeFails() throws InterruptedException {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    firstNode.fixedReply = "-UNAVAILABLE no quorum\r\n";
+    Thread.sleep(600);
+    var replyGate = new CompletableFuture<Void>();
+    for (int index = 1; index < cluster.nodes.size(); index++) {
+      while (cluster.nodes.get(index).commands.isEmpty()) {
+        client.put(cluster.createKey(index, "k"), VALUE, WRITER).join();
+      }
+    }
+    cluster.nodes.stream().skip(1).forEach(node -> node.replyGate = replyGate);
+
+    List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>();
+    while (futures.size() < BACKLOG_COUNT) {
+      futures.addAll(putMany(200, WRITER));
+      waitForTicks(1);
+    }
+    replyGate.complete(null);
+
+    assertAcknowledged(futures);
+  }
 }

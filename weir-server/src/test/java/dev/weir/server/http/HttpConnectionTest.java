@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The memory of connections that have sent no password. */
 class HttpConnectionTest {
@@ -55,6 +56,18 @@ class HttpConnectionTest {
     channel.writeInbound(Unpooled.copiedBuffer(request.repeat(100), US_ASCII));
 
     assertThat(output.requestCount).isEqualTo(1);
+  }
+
+  /** After a half-close, the transport delivers all input although auto-read is off. */
+  @Test
+  @ExpectedToFail("CL-16: over 64 KiB of queued input closes the connection")
+  void keepsAHalfClosedConnectionWithALargePipeline() {
+    EmbeddedChannel channel = openChannel();
+    channel.pipeline().addFirst(new BlockedOutput());
+
+    channel.writeInbound(Unpooled.copiedBuffer("GET /x HTTP/1.1\r\n\r\n".repeat(5000), US_ASCII));
+
+    assertThat(channel.isOpen()).isTrue();
   }
 
   @Test
