@@ -108,7 +108,9 @@ class Cassandra:
         """Keeps the flushes and compactions of the peak trials out of the timeline."""
         self.run_on_every_node("flush", "fleet")
         deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
-        while not all(re.search(r"^pending tasks\s+0\b", text, re.M) for text in self.run_on_every_node("compactionstats")):
+        while not all(
+            re.search(r"^pending tasks\s+0\b", text, re.M) for text in self.run_on_every_node("compactionstats")
+        ):
             if time.monotonic() > deadline:
                 log_progress(f"cassandra: compactions still pending after {COMPACTION_TIMEOUT_SECONDS} s")
                 return

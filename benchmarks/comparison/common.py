@@ -55,6 +55,4 @@ def log_progress(message):
 
 
 def run_command(*arguments, timeout_seconds=600, check=True, **keywords):
-    return subprocess.run(
-        [str(argument) for argument in arguments], check=check, timeout=timeout_seconds, **keywords
-    )
+    return subprocess.run([str(argument) for argument in arguments], check=check, timeout=timeout_seconds, **keywords)

@@ -15,8 +15,16 @@ import subprocess
 import sys
 import time
 
-from lib.harness import (Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until,
-                         write_keys)
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 from lib.volumes import VALUE_BYTES, enter_mount_namespace, fill_volumes
 
 NODE_COUNT = int(os.environ.get("NODE_COUNT", 4))
@@ -35,8 +43,9 @@ def get_hint_counts(cluster):
 
 
 def is_rebalanced(cluster):
-    return (cluster.get_metric("n0", "weir_ring_transfers") == 0
-            and all(task["kind"] != "rebalance" for task in cluster.get_status()["tasks"]))
+    return cluster.get_metric("n0", "weir_ring_transfers") == 0 and all(
+        task["kind"] != "rebalance" for task in cluster.get_status()["tasks"]
+    )
 
 
 def run_scenario():
@@ -70,8 +79,10 @@ def run_scenario():
         log_message(f"{output}; all have moved; hints: {get_hint_counts(cluster)}")
         failures = []
         if not wait_until(lambda: not any(get_hint_counts(cluster)), 120, 2):
-            failures.append(f"120 s after the last transfer, the old nodes hold {get_hint_counts(cluster)} hints "
-                            f"and have {get_free_mib(cluster)} of {VOLUME_MIB} MiB free")
+            failures.append(
+                f"120 s after the last transfer, the old nodes hold {get_hint_counts(cluster)} hints "
+                f"and have {get_free_mib(cluster)} of {VOLUME_MIB} MiB free"
+            )
         else:
             time.sleep(60)
         log_message(cluster.run_cli("n0", "status")[1])

@@ -19,8 +19,16 @@ def run_scenario():
         cluster.form_cluster(3)
 
         def run_command(*arguments):
-            result = subprocess.run([LAUNCHER, *(argument.encode(ENCODING) for argument in arguments), "--host",
-                                     f"{HOST}:{cluster.ports['n0']}"], stdin=subprocess.DEVNULL, capture_output=True)
+            result = subprocess.run(
+                [
+                    LAUNCHER,
+                    *(argument.encode(ENCODING) for argument in arguments),
+                    "--host",
+                    f"{HOST}:{cluster.ports['n0']}",
+                ],
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+            )
             log_message(f"{arguments}: exit status {result.returncode}, output {result.stdout}")
             return result.stdout.strip() if result.returncode == 0 else None
 

@@ -6,7 +6,16 @@ must still hold its data after a restart. --control deletes nothing.
 """
 import time
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 from lib.storage_support import IS_CONTROL, list_exited_nodes, try_command
 
 
@@ -29,7 +38,9 @@ def run_scenario():
         cluster.start_node("n1")
         wait_until(lambda: "n1" in list_exited_nodes(cluster) or try_command(cluster.ports["n1"], "PING") == "PONG", 60)
         if "n1" in list_exited_nodes(cluster):
-            return [f"n1 acknowledged writes without a DISK_ERROR, and cannot start: {list_exited_nodes(cluster)['n1']}"]
+            return [
+                f"n1 acknowledged writes without a DISK_ERROR, and cannot start: {list_exited_nodes(cluster)['n1']}"
+            ]
         counts = read_keys(cluster.ports["n1"], keys, "KV.LOCAL")
         return [] if counts == {"present": len(keys)} else [f"n1 lacks writes: {counts}"]
 

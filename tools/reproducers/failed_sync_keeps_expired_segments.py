@@ -31,7 +31,9 @@ def run_scenario():
         disk.clear_fault()
         log_message("the fault has ended")
         is_freed = wait_until(lambda: get_value_mib(cluster, "n0") < 20, 60)
-        log_message(f"segment MiB: {[get_value_mib(cluster, name) for name in names]}; checks: {cluster.get_failed_checks()}")
+        log_message(
+            f"segment MiB: {[get_value_mib(cluster, name) for name in names]}; checks: {cluster.get_failed_checks()}"
+        )
         log_message(sorted(path.name for path in (cluster.directory / "n0/store/segments").iterdir())[:6])
         return [] if is_freed else [f"n0 keeps {get_value_mib(cluster, 'n0')} MiB of expired values"]
 

@@ -23,13 +23,22 @@ def run_scenario():
             require_precondition(reply == "OK", f"{arguments[:5]} got {reply}")
 
         def wait_for_watermark(time_s):
-            require_precondition(wait_until(lambda: get_watermark_ms(cluster) > time_s * 1000, 240), "the watermark did not advance")
+            require_precondition(
+                wait_until(lambda: get_watermark_ms(cluster) > time_s * 1000, 240), "the watermark did not advance"
+            )
             log_message(f"the watermark is {get_watermark_ms(cluster) / 1000 - last_write_s:.0f} s past sequence 6")
 
         original = ("replaced", "WRITER", "vehicle", "SEQ", 5)
         write_value(*original)
         for index in range(WRITER_COUNT):
-            write_value("other", "WRITER", f"writer{index}", "SEQ", 1, *(("CONTEXT", connection.read_key(KEY)[0]) if index % 50 == 0 else ()))
+            write_value(
+                "other",
+                "WRITER",
+                f"writer{index}",
+                "SEQ",
+                1,
+                *(("CONTEXT", connection.read_key(KEY)[0]) if index % 50 == 0 else ()),
+            )
         write_value("expiring", "WRITER", "vehicle", "SEQ", 6, "TTL", 60)
         last_write_s = time.time()
         wait_for_watermark(last_write_s)

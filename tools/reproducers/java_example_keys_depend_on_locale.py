@@ -20,9 +20,22 @@ def run_scenario():
     with Cluster() as cluster:
         cluster.form_cluster(3)
         port = cluster.ports["n0"]
-        result = subprocess.run([find_java(), f"-Duser.language={LANGUAGE}", f"-Duser.country={COUNTRY}", "-cp",
-                                 find_class_path(), "examples/java/Gateway.java", f"{HOST}:{port}", "reports",
-                                 str(VEHICLE_COUNT)], capture_output=True, text=True, timeout=60)
+        result = subprocess.run(
+            [
+                find_java(),
+                f"-Duser.language={LANGUAGE}",
+                f"-Duser.country={COUNTRY}",
+                "-cp",
+                find_class_path(),
+                "examples/java/Gateway.java",
+                f"{HOST}:{port}",
+                "reports",
+                str(VEHICLE_COUNT),
+            ],
+            capture_output=True,
+            text=True,
+            timeout=60,
+        )
         require_precondition(result.returncode == 0, f"the gateway failed: {result.stderr}")
         pages = execute_commands(port, [("KV.RANGE", vehicle_id) for vehicle_id in range(VEHICLE_COUNT)])
         require_precondition(all(isinstance(page, list) for page in pages), "a range read failed")

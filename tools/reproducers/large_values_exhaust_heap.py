@@ -15,8 +15,16 @@ import sys
 import threading
 import time
 
-from lib.harness import (HOST, Cluster, build_keys, encode_command, execute_commands, log_message,
-                         require_precondition, run_main)
+from lib.harness import (
+    HOST,
+    Cluster,
+    build_keys,
+    encode_command,
+    execute_commands,
+    log_message,
+    require_precondition,
+    run_main,
+)
 
 VALUE = b"x" * (250_000 if "--control" in sys.argv else int(os.environ.get("VALUE_BYTES", 1 << 20)))
 READER_COUNT, RESP_WRITER_COUNT, HTTP_WRITER_COUNT = map(int, os.environ.get("CLIENT_COUNTS", "8,80,60").split(","))
@@ -26,13 +34,15 @@ DURATION_S = 25
 
 def read_values(port):
     reply = execute_commands(port, [("KV.MGET", *random.sample(KEYS, 60))])[0]
-    return [item.split()[0] if isinstance(item, str) else "OK" for item in ([reply] if isinstance(reply, str) else reply)]
+    return [
+        item.split()[0] if isinstance(item, str) else "OK" for item in ([reply] if isinstance(reply, str) else reply)
+    ]
 
 
 def upload_request(port, request):
     with socket.create_connection((HOST, port), 15) as connection:
         for offset in range(0, len(request), 65536):
-            connection.sendall(request[offset:offset + 65536])
+            connection.sendall(request[offset : offset + 65536])
             time.sleep(0.08)
         reply = connection.recv(200)[:12].decode().strip()
     time.sleep(1)
@@ -40,12 +50,16 @@ def upload_request(port, request):
 
 
 def put_with_resp(port):
-    return upload_request(port, encode_command(("KV.PUT", random.choice(KEYS), VALUE, "WRITER", "w", "SEQ", time.time_ns())))
+    return upload_request(
+        port, encode_command(("KV.PUT", random.choice(KEYS), VALUE, "WRITER", "w", "SEQ", time.time_ns()))
+    )
 
 
 def put_with_http(port):
-    header = (f"PUT /v1/kv/{random.choice(KEYS)}?writer=w&seq={time.time_ns()} HTTP/1.1\r\nHost: localhost\r\n"
-              f"Content-Length: {len(VALUE)}\r\n\r\n")
+    header = (
+        f"PUT /v1/kv/{random.choice(KEYS)}?writer=w&seq={time.time_ns()} HTTP/1.1\r\nHost: localhost\r\n"
+        f"Content-Length: {len(VALUE)}\r\n\r\n"
+    )
     return upload_request(port + 1, header.encode() + VALUE)
 
 
@@ -69,10 +83,13 @@ def run_scenario():
         replies = execute_commands(port, [("KV.PUT", key, VALUE, "WRITER", "w", "SEQ", 1) for key in KEYS], 1)
         require_precondition(set(replies) <= {"OK", "HINTED"}, f"the initial writes got {set(replies)}")
         stop_event, counts = threading.Event(), collections.Counter()
-        operations = ([read_values] * READER_COUNT + [put_with_resp] * RESP_WRITER_COUNT
-                      + [put_with_http] * HTTP_WRITER_COUNT)
-        threads = [threading.Thread(target=run_client, args=(operation, port, stop_event, counts), daemon=True)
-                   for operation in operations]
+        operations = (
+            [read_values] * READER_COUNT + [put_with_resp] * RESP_WRITER_COUNT + [put_with_http] * HTTP_WRITER_COUNT
+        )
+        threads = [
+            threading.Thread(target=run_client, args=(operation, port, stop_event, counts), daemon=True)
+            for operation in operations
+        ]
         start_time = time.monotonic()
         for thread in threads:
             thread.start()
@@ -85,7 +102,9 @@ def run_scenario():
         for thread in threads:
             thread.join()
         log_message(f"results: {dict(counts)}")
-        return [f"{name} exited after {elapsed_s:.1f} s: {cluster.read_log(name).splitlines()[-1]}" for name in exited_names]
+        return [
+            f"{name} exited after {elapsed_s:.1f} s: {cluster.read_log(name).splitlines()[-1]}" for name in exited_names
+        ]
 
 
 if __name__ == "__main__":

@@ -15,8 +15,16 @@ import subprocess
 import sys
 import time
 
-from lib.harness import (LAUNCHER, Cluster, build_keys, log_message, require_precondition, run_main, wait_until,
-                         write_keys)
+from lib.harness import (
+    LAUNCHER,
+    Cluster,
+    build_keys,
+    log_message,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 
 HOSTS = {"n0": "127.0.0.1", "n1": "127.0.0.1", "n2": "127.0.0.2", "n3": "127.0.0.2", "n4": "127.0.0.3"}
 IS_CONTROL = "--control" in sys.argv
@@ -26,15 +34,33 @@ class MultiHostCluster(Cluster):
     def start_nodes(self, names):
         seeds = ",".join(f"{HOSTS[name]}:{port}" for name, port in self.ports.items())
         for name in names:
-            command = [LAUNCHER, "server", "--data-dir", self.directory / name, "--name", name, "--seeds", seeds,
-                       "--listen", f"{HOSTS[name]}:{self.ports[name]}", *(f"--set={setting}" for setting in self.settings)]
+            command = [
+                LAUNCHER,
+                "server",
+                "--data-dir",
+                self.directory / name,
+                "--name",
+                name,
+                "--seeds",
+                seeds,
+                "--listen",
+                f"{HOSTS[name]}:{self.ports[name]}",
+                *(f"--set={setting}" for setting in self.settings),
+            ]
             with open(self.directory / f"{name}.log", "ab") as log_file:
-                self.processes[name] = subprocess.Popen(command, env={**os.environ, "WEIR_FOOTPRINT": self.footprint},
-                                                        stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+                self.processes[name] = subprocess.Popen(
+                    command,
+                    env={**os.environ, "WEIR_FOOTPRINT": self.footprint},
+                    stdin=subprocess.DEVNULL,
+                    stdout=log_file,
+                    stderr=log_file,
+                )
         for name in names:
             address = (HOSTS[name], self.ports[name] + 1)
-            require_precondition(wait_until(lambda: socket.create_connection(address, 2).close() is None, 90),
-                                 f"{name} did not listen within 90 s")
+            require_precondition(
+                wait_until(lambda: socket.create_connection(address, 2).close() is None, 90),
+                f"{name} did not listen within 90 s",
+            )
 
 
 def run_scenario():
@@ -44,9 +70,14 @@ def run_scenario():
             log_message(cluster.run_cli("n0", "fault", "hang-transfer", "--node", "n4"))
         log_message(cluster.run_cli("n0", "node", "remove", "n4"))
         time.sleep(10)
-        require_precondition(wait_until(lambda: cluster.get_metric("n0", "weir_ring_transfers") <= 1
-                                        and len(cluster.get_status()["nodes"]) == (4 if IS_CONTROL else 5), 90),
-                             "the other transfers did not finish within 90 s")
+        require_precondition(
+            wait_until(
+                lambda: cluster.get_metric("n0", "weir_ring_transfers") <= 1
+                and len(cluster.get_status()["nodes"]) == (4 if IS_CONTROL else 5),
+                90,
+            ),
+            "the other transfers did not finish within 90 s",
+        )
         for name in ("n2", "n3"):
             cluster.stop_node(name, signal.SIGKILL)
         counts = collections.Counter()

@@ -17,7 +17,7 @@ from harness import log_message, run_main
 from lib.clients_java import run_java_source
 
 NEW_PASSWORD = "client-new-Kp55rs"
-SOURCE = r'''
+SOURCE = r"""
 import dev.weir.client.*;
 import java.nio.file.*;
 import java.util.*;
@@ -47,7 +47,7 @@ public class Rotation {
     System.out.println(errors);
   }
 }
-'''
+"""
 
 
 def run_scenario():
@@ -58,13 +58,22 @@ def run_scenario():
         (directory / "next_password").write_text(CLIENT_PASSWORD if "--control" in sys.argv else NEW_PASSWORD)
         cluster.form_cluster(5)
         tags = [f"{{{index}}}" for index in range(100)]
-        unavailable_tags = [tag for tag in tags if {b"n3", b"n4"} <= set(cluster.execute_command("n0", "KV.REPLICAS", tag))]
+        unavailable_tags = [
+            tag for tag in tags if {b"n3", b"n4"} <= set(cluster.execute_command("n0", "KV.REPLICAS", tag))
+        ]
         for name in ("n3", "n4"):
             cluster.stop_node(name, signal.SIGKILL)
         time.sleep(5)
-        errors = run_java_source(directory, "Rotation", SOURCE, f"127.0.0.1:{cluster.ports['n0']}",
-                                 directory / "client_password", directory / "next_password",
-                                 ",".join(tag for tag in tags if tag not in unavailable_tags), ",".join(unavailable_tags))
+        errors = run_java_source(
+            directory,
+            "Rotation",
+            SOURCE,
+            f"127.0.0.1:{cluster.ports['n0']}",
+            directory / "client_password",
+            directory / "next_password",
+            ",".join(tag for tag in tags if tag not in unavailable_tags),
+            ",".join(unavailable_tags),
+        )
         summary = f"errors of 1,600 writes to partitions with a quorum: {errors}"
         log_message(summary)
         return [] if errors == "{}" else [summary]

@@ -18,8 +18,12 @@ RUN_COUNT = 20
 
 
 def run_dispatcher(port):
-    return subprocess.run([sys.executable, "-B", "examples/python/dispatcher.py", f"{HOST}:{port}", "3", "parcel-1"],
-                          capture_output=True, text=True, timeout=90)
+    return subprocess.run(
+        [sys.executable, "-B", "examples/python/dispatcher.py", f"{HOST}:{port}", "3", "parcel-1"],
+        capture_output=True,
+        text=True,
+        timeout=90,
+    )
 
 
 def run_scenario():
@@ -32,8 +36,11 @@ def run_scenario():
             cluster.stop_node("n2", signal.SIGKILL)
             require_precondition(wait_until(lambda: "NODE_DOWN" in cluster.get_failed_checks(), 30), "no NODE_DOWN")
         time.sleep(5)
-        errors = [result.stderr.splitlines()[-1] for result in (run_dispatcher(port) for _ in range(RUN_COUNT))
-                  if result.returncode != 0]
+        errors = [
+            result.stderr.splitlines()[-1]
+            for result in (run_dispatcher(port) for _ in range(RUN_COUNT))
+            if result.returncode != 0
+        ]
         summary = f"{len(errors)} of {RUN_COUNT} runs failed: {set(errors)}"
         log_message(summary)
         return [summary] if errors else []

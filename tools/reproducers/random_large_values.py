@@ -54,7 +54,9 @@ class Workload:
 
     def put_value(self, port, key, writer, *options):
         sequence = time.monotonic_ns()
-        reply = try_command(port, "KV.PUT", key, create_value(key, writer, sequence), "WRITER", writer, "SEQ", sequence, *options)
+        reply = try_command(
+            port, "KV.PUT", key, create_value(key, writer, sequence), "WRITER", writer, "SEQ", sequence, *options
+        )
         self.count_reply("small put" if key.startswith("vehicle") else "put", reply)
         if reply in ("OK", "HINTED") and not options:
             with self.lock:
@@ -72,7 +74,13 @@ class Workload:
         self.put_value(port, key, f"w{generator.randrange(64) if key in SIBLING_KEYS else 0}")
 
     def write_expiring_value(self, generator, port):
-        self.put_value(port, generator.choice(EXPIRING_KEYS), f"w{generator.randrange(400)}", "TTL", generator.choice([1, 1, 5, 50]))
+        self.put_value(
+            port,
+            generator.choice(EXPIRING_KEYS),
+            f"w{generator.randrange(400)}",
+            "TTL",
+            generator.choice([1, 1, 5, 50]),
+        )
 
     def write_small_value(self, generator, port):
         self.put_value(port, f"vehicle:{generator.randrange(100)}", "w0")
@@ -93,8 +101,12 @@ class Workload:
 
     def ignore_replies(self, generator, port):
         keys = generator.choices(generator.choice([SIBLING_KEYS, SINGLE_KEYS]), k=60)
-        http_request = f"GET /v1/kv/%7B{generator.choice(LARGE_KEYS)[1:-1]}%7D HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
-        target_port, request = generator.choice([(port, encode_command(("KV.MGET", *keys)) * 2), (port + 1, http_request)])
+        http_request = (
+            f"GET /v1/kv/%7B{generator.choice(LARGE_KEYS)[1:-1]}%7D HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+        )
+        target_port, request = generator.choice(
+            [(port, encode_command(("KV.MGET", *keys)) * 2), (port + 1, http_request)]
+        )
         try:
             with socket.create_connection((HOST, target_port), 5) as connection:
                 connection.sendall(request)
@@ -142,7 +154,9 @@ def fill_keys(cluster, workload):
 
     def put_values(key, writer_indexes):
         for index in writer_indexes:
-            require_precondition(wait_until(lambda: workload.put_value(port, key, f"w{index}"), 20), f"cannot write {key}")
+            require_precondition(
+                wait_until(lambda: workload.put_value(port, key, f"w{index}"), 20), f"cannot write {key}"
+            )
 
     for key in SINGLE_KEYS + SIBLING_KEYS:
         put_values(key, range(64 if key in SIBLING_KEYS else 1))
@@ -189,9 +203,15 @@ def inject_fault(cluster, disks, generator):
 
 
 def run_faults(cluster, disks, workload):
-    clients = ([(workload.write_large_value, 1)] * 4 + [(workload.write_expiring_value, 0.4)] * 3
-               + [(workload.write_small_value, 0.02)] + [(workload.read_key, 1)] * 6 + [(workload.read_keys, 3)] * 3
-               + [(workload.read_range, 2)] + [(workload.ignore_replies, 3)] * 4)
+    clients = (
+        [(workload.write_large_value, 1)] * 4
+        + [(workload.write_expiring_value, 0.4)] * 3
+        + [(workload.write_small_value, 0.02)]
+        + [(workload.read_key, 1)] * 6
+        + [(workload.read_keys, 3)] * 3
+        + [(workload.read_range, 2)]
+        + [(workload.ignore_replies, 3)] * 4
+    )
     generator, end_time = random.Random(SEED), time.monotonic() + DURATION_S
     with ThreadPoolExecutor(len(clients)) as executor:
         futures = [executor.submit(workload.run_client, *client, index) for index, client in enumerate(clients)]
@@ -215,9 +235,15 @@ def run_test():
         run_faults(cluster, disks, workload)
         for key in workload.acknowledged:  # Finds the corrupt values that no read has touched.
             try_command(cluster.ports["n0"], "KV.LOCAL", key)
-        is_healthy = wait_until(lambda: list_exited_nodes(cluster) or (
-            cluster.is_healthy() and not any(cluster.get_metric(name, "weir_hints") for name in disks)
-            and cluster.run_cli("n1", "repair", "verify")[0] == 0), 60)
+        is_healthy = wait_until(
+            lambda: list_exited_nodes(cluster)
+            or (
+                cluster.is_healthy()
+                and not any(cluster.get_metric(name, "weir_hints") for name in disks)
+                and cluster.run_cli("n1", "repair", "verify")[0] == 0
+            ),
+            60,
+        )
         if list_exited_nodes(cluster):
             return False, f"nodes exited: {list_exited_nodes(cluster)}"
         if not is_healthy:

@@ -29,11 +29,21 @@ def run_scenario():
             cluster.call_api(replicas[1], "/v1/faults/disk-delay?delay_ms=60", "POST")
         deadline = time.monotonic() + 10
         while time.monotonic() < deadline:
-            cluster.execute_pipeline(replicas[0], [build_put(f"vehicle{index}", time.monotonic_ns()) for index in range(50)])
+            cluster.execute_pipeline(
+                replicas[0], [build_put(f"vehicle{index}", time.monotonic_ns()) for index in range(50)]
+            )
             time.sleep(0.02)
         log_message({node["name"]: node["state"] for node in cluster.get_status(replicas[0])["nodes"]})
-        codes = collections.Counter(cluster.execute_command(replicas[0], "KV.PUT", KEY, f"refused{index}",
-                                    *(("WRITER", f"writer{index}", "SEQ", 1) if HAS_WRITER else ())).split()[0] for index in range(100))
+        codes = collections.Counter(
+            cluster.execute_command(
+                replicas[0],
+                "KV.PUT",
+                KEY,
+                f"refused{index}",
+                *(("WRITER", f"writer{index}", "SEQ", 1) if HAS_WRITER else ()),
+            ).split()[0]
+            for index in range(100)
+        )
         cluster.call_api(replicas[1], "/v1/faults/clear", "POST")
         cluster.start_node(replicas[2])
         require_precondition(cluster.wait_until_healthy(90), "not HEALTHY 90 s after the restart")
@@ -44,8 +54,9 @@ def run_scenario():
         removed = before - {sibling[0] for sibling in cluster.read_key(0, KEY)[1]}
         log_message(f"a write with no writer and no context got {reply[:20]}, and removed {len(removed)} siblings")
         appeared_count = len(before) - 64 - codes["HINTED"] - codes["OK"] - codes["UNAVAILABLE"]
-        return ([f"at least {appeared_count} refused writes appeared"] * (appeared_count > 0)
-                + [f"a write without a context removed {len(removed)} values that a quorum read had returned"] * bool(removed))
+        return [f"at least {appeared_count} refused writes appeared"] * (appeared_count > 0) + [
+            f"a write without a context removed {len(removed)} values that a quorum read had returned"
+        ] * bool(removed)
 
 
 if __name__ == "__main__":

@@ -34,7 +34,9 @@ def measure_writes(connections, label, duration_s):
         time.sleep(max(0, start + 0.05 - time.monotonic()))
     latencies_s.sort()
     rate = (codes["OK"] + codes["HINTED"]) / (time.monotonic() - deadline + duration_s)
-    log_message(f"{label}: {rate:.0f} writes/s, p99 {latencies_s[len(latencies_s) * 99 // 100] * 1000:.0f} ms, {dict(codes)} {error}")
+    log_message(
+        f"{label}: {rate:.0f} writes/s, p99 {latencies_s[len(latencies_s) * 99 // 100] * 1000:.0f} ms, {dict(codes)} {error}"
+    )
     return rate
 
 

@@ -22,8 +22,9 @@ def run_scenario():
         exit_status, output = cluster.run_cli("n0", *REPLACE_COMMAND)
         cluster.stop_node("n2", signal.SIGKILL)
         require_precondition(exit_status == 0 and "by force" not in output, f"unexpected first replace: {output}")
-        require_precondition(not wait_until(lambda: "n2" not in cluster.get_node_states("n0"), 20),
-                             "n2 had left before it was destroyed")
+        require_precondition(
+            not wait_until(lambda: "n2" not in cluster.get_node_states("n0"), 20), "n2 had left before it was destroyed"
+        )
         exit_status, output = cluster.run_cli("n0", *REPLACE_COMMAND)
         log_message(f"repeated command: exit status {exit_status}: {output.splitlines()[0]}")
         if not wait_until(lambda: "n2" not in cluster.get_node_states("n0"), 60):

@@ -15,13 +15,23 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import (build_keys, build_put, execute_commands, log_message, read_keys, require_precondition, run_main,
-                     wait_until)
+from harness import (
+    build_keys,
+    build_put,
+    execute_commands,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+)
 from operator_tools import IS_CONTROL, ReleaseCluster
 
 
 def get_recorded_port(cluster):
-    return int(next(node for node in cluster.get_status()["nodes"] if node["name"] == "n2")["address"].rpartition(":")[2])
+    return int(
+        next(node for node in cluster.get_status()["nodes"] if node["name"] == "n2")["address"].rpartition(":")[2]
+    )
 
 
 def run_scenario():
@@ -31,8 +41,10 @@ def run_scenario():
         cluster.stop_node("n2", signal.SIGKILL)
         successor.ports = {**cluster.ports, "n2": cluster.base_port + 24}
         successor.start_nodes(["n2"])
-        require_precondition(wait_until(lambda: cluster.run_cli("n0", "node", "replace", "n2")[0] == 0, 60, 2),
-                             "node replace was refused for 60 s")
+        require_precondition(
+            wait_until(lambda: cluster.run_cli("n0", "node", "replace", "n2")[0] == 0, 60, 2),
+            "node replace was refused for 60 s",
+        )
         cluster.require_cli("n0", "status", "--wait", "--timeout", 90)
         keys = []
         if "--restart-only" in sys.argv:
@@ -51,7 +63,9 @@ def run_scenario():
             shutil.rmtree(cluster.directory / "n1")
             cluster.start_nodes(["n0", "n1", "n3", "n4"] + ([] if IS_CONTROL else ["n2"]))
         wait_until(lambda: get_recorded_port(cluster) == original_port, 30)
-        log_message(f"the ring lists n2 at port {get_recorded_port(cluster)}; the replaced node has port {original_port}")
+        log_message(
+            f"the ring lists n2 at port {get_recorded_port(cluster)}; the replaced node has port {original_port}"
+        )
         successor.start_nodes(["n2"])
         time.sleep(65)
         counts = read_keys(port, keys)
@@ -60,7 +74,9 @@ def run_scenario():
         if get_recorded_port(cluster) == original_port:
             failures.append("the replaced node is the member n2 again, and its successor cannot rejoin")
         if counts.get("absent"):
-            failures.append(f"quorum reads miss {counts['absent']} of {len(keys)} OK writes, 65 s after all nodes started")
+            failures.append(
+                f"quorum reads miss {counts['absent']} of {len(keys)} OK writes, 65 s after all nodes started"
+            )
         return failures
 
 

@@ -19,7 +19,7 @@ from lib.harness import HOST, Cluster, log_message, run_main
 
 WARM_UP_COUNT = 15_000
 WRITE_COUNT = 60_000
-SOURCE = r'''
+SOURCE = r"""
 import dev.weir.client.*;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -42,7 +42,7 @@ public class PacedWrites {
     System.out.println((stats.hedgeCount() + stats.retryCount()) + " " + failureCount);
   }
 }
-'''
+"""
 
 
 def throttle_process(process, seed, stop_event):
@@ -55,8 +55,14 @@ def throttle_process(process, seed, stop_event):
 
 def run_writes(cluster, write_count):
     """Return the resend count and the failure count."""
-    output = run_java_source(cluster.directory, "PacedWrites", SOURCE, f"{HOST}:{cluster.ports['n0']}", write_count,
-                             "--coordinated" not in sys.argv)
+    output = run_java_source(
+        cluster.directory,
+        "PacedWrites",
+        SOURCE,
+        f"{HOST}:{cluster.ports['n0']}",
+        write_count,
+        "--coordinated" not in sys.argv,
+    )
     return map(int, output.split())
 
 

@@ -9,8 +9,16 @@ All nodes then get SIGTERM and start again. The default mode sets ttl.count_down
 import sys
 import time
 
-from lib.harness import (Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until,
-                         write_keys)
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 
 IS_RETRY = "--retry" in sys.argv
 KEYS = build_keys("lease", 200)
@@ -49,8 +57,14 @@ def run_scenario():
             if present_count:
                 revived_count, max_delay_s = max(revived_count, present_count), start_time - expiry_time
             time.sleep(0.25)
-        return [f"quorum reads show {revived_count} of {len(KEYS)} expired values again, "
-                f"until {max_delay_s:.1f} s after their expiry"] if revived_count else []
+        return (
+            [
+                f"quorum reads show {revived_count} of {len(KEYS)} expired values again, "
+                f"until {max_delay_s:.1f} s after their expiry"
+            ]
+            if revived_count
+            else []
+        )
 
 
 if __name__ == "__main__":

@@ -6,23 +6,22 @@ The standby's backup is then restored into the primary. Every key must be absent
 
 --control omits the read-modify-write, so that the delete's context has no floor.
 """
-import os
-import shutil
-import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from harness import build_keys, require_precondition, run_main, wait_until
+from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
 
 SETTINGS = [] if "--default-grace" in sys.argv else ["tombstone.grace_ms=5000"]
 
 
 def wait_for_watermark(cluster):
     now_ms = time.time() * 1000
-    require_precondition(wait_until(lambda: min(cluster.get_watermarks_ms().values()) > now_ms, 300), "the watermark did not advance")
+    require_precondition(
+        wait_until(lambda: min(cluster.get_watermarks_ms().values()) > now_ms, 300), "the watermark did not advance"
+    )
 
 
 def run_scenario():
@@ -36,7 +35,13 @@ def run_scenario():
         standby.require_cli("n0", "restore", "--dir", primary.directory / "backup")
         wait_for_watermark(standby)
         if not IS_CONTROL:
-            require_ok(port, [("KV.PUT", key, "delivered", "CONTEXT", context) for key, context in zip(keys, read_contexts(port, keys))])
+            require_ok(
+                port,
+                [
+                    ("KV.PUT", key, "delivered", "CONTEXT", context)
+                    for key, context in zip(keys, read_contexts(port, keys))
+                ],
+            )
         require_ok(port, [("KV.DEL", key, "CONTEXT", context) for key, context in zip(keys, read_contexts(port, keys))])
         require_precondition(read_values(port, keys) == [[]] * len(keys), "the deletes had no effect in the standby")
         standby.require_cli("n0", "backup", "--dir", standby.directory / "backup")
@@ -44,7 +49,11 @@ def run_scenario():
         values = read_values(primary.ports["n0"], keys)
         require_precondition(not any(isinstance(value, str) for value in values), f"reads failed: {values}")
         present_count = sum(map(bool, values))
-        return [f"{present_count} of {len(keys)} keys that the backup holds as deleted have {max(values)}"] if present_count else []
+        return (
+            [f"{present_count} of {len(keys)} keys that the backup holds as deleted have {max(values)}"]
+            if present_count
+            else []
+        )
 
 
 run_main(run_scenario)

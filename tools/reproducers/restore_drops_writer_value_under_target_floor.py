@@ -5,16 +5,13 @@ No client of the target has seen the backed-up value, so it must become a siblin
 
 --control uses 200 writers.
 """
-import os
-import shutil
-import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from harness import build_keys, require_precondition, run_main, wait_until
+from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 WRITER_COUNT = 200 if IS_CONTROL else 300
@@ -32,10 +29,17 @@ def run_scenario():
         for index in range(WRITER_COUNT + 1):
             if index == WRITER_COUNT:
                 write_time_ms = time.time() * 1000
-                require_precondition(wait_until(lambda: min(target.get_watermarks_ms().values()) > write_time_ms, 120),
-                                     "the watermark did not advance")
-            require_ok(port, [("KV.PUT", key, f"value {index}", "WRITER", f"session-{index}", "SEQ", 1, "CONTEXT", context)
-                              for key, context in zip(keys, read_contexts(port, keys))])
+                require_precondition(
+                    wait_until(lambda: min(target.get_watermarks_ms().values()) > write_time_ms, 120),
+                    "the watermark did not advance",
+                )
+            require_ok(
+                port,
+                [
+                    ("KV.PUT", key, f"value {index}", "WRITER", f"session-{index}", "SEQ", 1, "CONTEXT", context)
+                    for key, context in zip(keys, read_contexts(port, keys))
+                ],
+            )
         target.require_cli("n0", "restore", "--dir", source.directory / "backup")
         values = read_values(port, keys)
         require_precondition(not any(isinstance(value, str) for value in values), f"reads failed: {values}")

@@ -39,8 +39,12 @@ def wait_for_requests(loads, phase):
     start_counts = {load: load.counts.copy() for load in loads}
 
     def list_missing_kinds():
-        return [f"{load.name} {kind}" for load in loads for kind in (*load.write_kinds, *load.client.read_kinds)
-                if load.counts[kind] < start_counts[load][kind] + SUCCESSES_PER_KIND]
+        return [
+            f"{load.name} {kind}"
+            for load in loads
+            for kind in (*load.write_kinds, *load.client.read_kinds)
+            if load.counts[kind] < start_counts[load][kind] + SUCCESSES_PER_KIND
+        ]
 
     if not wait_until(lambda: not list_missing_kinds(), 90):
         raise UpgradeError(f"{phase}: too few successes in 90 s of {list_missing_kinds()}")
@@ -85,17 +89,24 @@ def check_replicas(cluster, load):
         for name in map(bytes.decode, names):
             values = read_values(cluster.ports[name], [key], "KV.LOCAL")[0]
             require_precondition(isinstance(values, list), f"KV.LOCAL {key} on {name} got {values}")
-            load.check_values(f"the copy on {name}", key, [value.decode() for value in values], load.histories[key].hinted_number)
+            load.check_values(
+                f"the copy on {name}", key, [value.decode() for value in values], load.histories[key].hinted_number
+            )
 
 
 def run_scenario():
     previous_launcher = os.environ.get("PREVIOUS_WEIR_LAUNCHER", "")
-    require_precondition(os.access(previous_launcher, os.X_OK), "PREVIOUS_WEIR_LAUNCHER must name the bin/weir of release 0.2.0")
+    require_precondition(
+        os.access(previous_launcher, os.X_OK), "PREVIOUS_WEIR_LAUNCHER must name the bin/weir of release 0.2.0"
+    )
     with ReleaseCluster(["tombstone.grace_ms=20000"], launcher=previous_launcher) as cluster:
         cluster.form_cluster(5)
-        loads = [CheckedLoad("resp", RespClient(cluster)), CheckedLoad("http", HttpClient(cluster)),
-                 CheckedLoad("java-0.1.0", ReleasedJavaClient(cluster, get_old_launcher())),
-                 CheckedLoad("java-0.2.0", ReleasedJavaClient(cluster, previous_launcher))]
+        loads = [
+            CheckedLoad("resp", RespClient(cluster)),
+            CheckedLoad("http", HttpClient(cluster)),
+            CheckedLoad("java-0.1.0", ReleasedJavaClient(cluster, get_old_launcher())),
+            CheckedLoad("java-0.2.0", ReleasedJavaClient(cluster, previous_launcher)),
+        ]
         failures = []
         for load in loads:
             load.start()

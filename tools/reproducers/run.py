@@ -14,7 +14,17 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
 RESULT_BY_EXIT_STATUS = {0: "pass", 1: "fail"}
 # Each case has its own network, and the end of its PID namespace ends every process that it started.
-ISOLATION_COMMAND = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", 'ip link set lo up; "$@"; exit $?', "bash"]
+ISOLATION_COMMAND = [
+    "unshare",
+    "--net",
+    "--pid",
+    "--mount-proc",
+    "--kill-child",
+    "bash",
+    "-c",
+    'ip link set lo up; "$@"; exit $?',
+    "bash",
+]
 
 
 class Case(NamedTuple):
@@ -66,7 +76,9 @@ def run_case(case, output_directory, timeout_s):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="bug ids or script names, such as ST-1 or 'VE-*'")
-    parser.add_argument("--expected", choices=RESULT_BY_EXIT_STATUS.values(), help="only cases with this expected result")
+    parser.add_argument(
+        "--expected", choices=RESULT_BY_EXIT_STATUS.values(), help="only cases with this expected result"
+    )
     parser.add_argument("--jobs", type=int, default=1, help="concurrent cases; each needs about 4 cores")
     parser.add_argument("--timeout-s", type=int, default=900, help="the timeout of one case")
     parser.add_argument("--output-directory", type=Path, default=PROJECT_DIRECTORY / "target" / "reproducers")

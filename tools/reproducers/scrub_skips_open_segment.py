@@ -9,8 +9,17 @@ import shutil
 import sys
 import time
 
-from lib.harness import (Cluster, build_keys, build_value, log_message, read_keys, require_precondition, run_main,
-                         wait_until, write_keys)
+from lib.harness import (
+    Cluster,
+    build_keys,
+    build_value,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 
 KEYS = build_keys("vehicle", 1000)
 SCRUB_TIMEOUT_S = 70
@@ -29,13 +38,19 @@ def corrupt_values(directory):
 
 def run_scenario():
     with Cluster() as cluster:
-        cluster.settings = ["storage.value_cache_mib=0", "storage.segment_kib=8192", "storage.state_cache_mib=16",
-                            "storage.key_filter_mib=4"]
+        cluster.settings = [
+            "storage.value_cache_mib=0",
+            "storage.segment_kib=8192",
+            "storage.state_cache_mib=16",
+            "storage.key_filter_mib=4",
+        ]
         names = cluster.form_cluster(3)
         port = cluster.ports["n0"]
         write_keys(port, build_keys("warm-up", 500))
         time.sleep(10)
-        require_precondition(wait_until(lambda: write_keys(port, KEYS) == {"OK": len(KEYS)}, 30), "a write did not get OK")
+        require_precondition(
+            wait_until(lambda: write_keys(port, KEYS) == {"OK": len(KEYS)}, 30), "a write did not get OK"
+        )
         if "--control" in sys.argv:
             for batch_index in range(40):
                 if any(len(list((cluster.directory / name / "store/segments").glob("*.log"))) < 2 for name in names):

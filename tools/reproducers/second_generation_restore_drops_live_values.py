@@ -6,23 +6,22 @@ third, which has already accepted the delayed sequence 1. Each key must then hav
 
 --control restores the first cluster's backup into the third.
 """
-import os
-import shutil
-import signal
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import LAUNCHER, build_keys, build_put, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from operator_tools import IS_CONTROL, ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from harness import build_keys, build_put, log_message, read_keys, require_precondition, run_main
+from operator_tools import IS_CONTROL, ReleaseCluster, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 TTL_S = 90
 
 
 def run_scenario():
-    with ReleaseCluster(SETTINGS) as first, ReleaseCluster(SETTINGS, 12) as second, ReleaseCluster(SETTINGS, 24) as third:
+    with ReleaseCluster(SETTINGS) as first, ReleaseCluster(SETTINGS, 12) as second, ReleaseCluster(
+        SETTINGS, 24
+    ) as third:
         names = first.form_cluster(3)
         keys = build_keys("vehicle", 100)
         write_time_s = time.monotonic()
@@ -38,9 +37,13 @@ def run_scenario():
         third.require_cli("n0", "restore", "--dir", (first if IS_CONTROL else second).directory / "backup")
         counts = read_keys(third.ports["n0"], keys, sequence=2)
         log_message(f"reads of sequence 2: {counts}")
-        require_precondition(read_keys(second.ports["n0"], keys, sequence=2) == {"present": len(keys)}, "the values have expired")
+        require_precondition(
+            read_keys(second.ports["n0"], keys, sequence=2) == {"present": len(keys)}, "the values have expired"
+        )
         require_precondition(set(counts) <= {"present", "absent", "mismatch"}, f"reads failed: {counts}")
-        return [] if counts == {"present": len(keys)} else [f"live sequence 2 of the backup after its restore: {counts}"]
+        return (
+            [] if counts == {"present": len(keys)} else [f"live sequence 2 of the backup after its restore: {counts}"]
+        )
 
 
 run_main(run_scenario)

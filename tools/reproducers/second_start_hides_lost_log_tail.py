@@ -12,14 +12,23 @@ import signal
 import sys
 import time
 
-from lib.harness import (Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until,
-                         write_keys)
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 from lib.versions_client import get_watermark_ms
 
 RESTORES_STORE = "--restore-store" in sys.argv
 KEYS = build_keys("vehicle", 1000)
-SETTINGS = (([] if "--default-grace" in sys.argv else ["tombstone.grace_ms=5000"])
-            + ([] if RESTORES_STORE else ["storage.checkpoint_interval_ms=600000"]))
+SETTINGS = ([] if "--default-grace" in sys.argv else ["tombstone.grace_ms=5000"]) + (
+    [] if RESTORES_STORE else ["storage.checkpoint_interval_ms=600000"]
+)
 
 
 def roll_back_store(cluster, name):
@@ -42,9 +51,13 @@ def run_scenario():
             shutil.copytree(cluster.directory / name / "store", cluster.directory / f"{name}.copy")
             cluster.start_nodes([name])
             require_precondition(wait_until(cluster.is_healthy, 60), "not HEALTHY after a restart")
-        require_precondition(wait_until(lambda: write_keys(port, KEYS) == {"OK": len(KEYS)}, 30), "a write did not get OK")
+        require_precondition(
+            wait_until(lambda: write_keys(port, KEYS) == {"OK": len(KEYS)}, 30), "a write did not get OK"
+        )
         written_ms = time.time() * 1000
-        require_precondition(wait_until(lambda: get_watermark_ms(cluster) > written_ms + 1000, 300), "the watermark stalled")
+        require_precondition(
+            wait_until(lambda: get_watermark_ms(cluster) > written_ms + 1000, 300), "the watermark stalled"
+        )
         failures = []
         for name in names[1:]:
             cluster.stop_node(name)

@@ -14,13 +14,32 @@ MEMBER_NAMES = ["n0", "n1", "n2"]
 
 
 def start_node(cluster, name):
-    environment = {**os.environ, "WEIR_FOOTPRINT": "small", "WEIR_JAVA_OPTS": f"-Djdk.net.hosts.file={cluster.directory}/hosts"}
+    environment = {
+        **os.environ,
+        "WEIR_FOOTPRINT": "small",
+        "WEIR_JAVA_OPTS": f"-Djdk.net.hosts.file={cluster.directory}/hosts",
+    }
     cluster.ports[name] = port = cluster.base_port
     with open(cluster.directory / f"{name}.log", "ab") as log_file:
         cluster.processes[name] = subprocess.Popen(
-            [LAUNCHER, "server", "--data-dir", cluster.directory / name, "--name", name, "--listen", f"{HOSTS[name]}:{port}",
-             "--seeds", f"seeds.weir.test:{port}", *(f"--set={setting}" for setting in cluster.settings)],
-            env=environment, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+            [
+                LAUNCHER,
+                "server",
+                "--data-dir",
+                cluster.directory / name,
+                "--name",
+                name,
+                "--listen",
+                f"{HOSTS[name]}:{port}",
+                "--seeds",
+                f"seeds.weir.test:{port}",
+                *(f"--set={setting}" for setting in cluster.settings),
+            ],
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+        )
 
 
 def run_scenario():
@@ -29,8 +48,10 @@ def run_scenario():
         (cluster.directory / "hosts").write_text("".join(f"{HOSTS[name]} seeds.weir.test\n" for name in listed_names))
         for name in MEMBER_NAMES:
             start_node(cluster, name)
-        require_precondition(wait_until(lambda: execute_commands(cluster.base_port, [("PING",)]) == ["PONG"], 30),
-                             f"n0 did not start: {cluster.read_log('n0')[-400:]}")
+        require_precondition(
+            wait_until(lambda: execute_commands(cluster.base_port, [("PING",)]) == ["PONG"], 30),
+            f"n0 did not start: {cluster.read_log('n0')[-400:]}",
+        )
         output = cluster.run_cli("n0", "cluster", "init", "--expect-nodes", 3, "--partitions", 32)
         require_precondition(wait_until(cluster.is_healthy, 40), f"not healthy after init: {output}")
         stopped_names = [] if "--no-outage" in sys.argv else MEMBER_NAMES
@@ -40,7 +61,9 @@ def run_scenario():
         time.sleep(15)
         for name in stopped_names:
             cluster.processes[name].send_signal(signal.SIGCONT)
-        require_precondition(wait_until(lambda: cluster.run_cli("n0", "status")[0] == 0, 60), "the members did not return")
+        require_precondition(
+            wait_until(lambda: cluster.run_cli("n0", "status")[0] == 0, 60), "the members did not return"
+        )
         time.sleep(10)
         status, output = cluster.run_cli("n0", "node", "add", "n3")
         log_message(f"node add: status={status}: {output[-300:]}")

@@ -12,7 +12,16 @@ import signal
 import sys
 import time
 
-from lib.harness import Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 
 DELAY_MS = int(os.environ.get("DELAY_MS", 200))
 
@@ -21,7 +30,9 @@ def run_scenario():
     with Cluster(["fault_injection.enabled=true"]) as cluster:
         cluster.form_cluster(4, 64)
         port, keys = cluster.ports["n0"], build_keys("vehicle", 2000)
-        require_precondition(wait_until(lambda: write_keys(port, keys) == {"OK": len(keys)}, 30), "a write did not get OK")
+        require_precondition(
+            wait_until(lambda: write_keys(port, keys) == {"OK": len(keys)}, 30), "a write did not get OK"
+        )
         cluster.assign_port("n4", 4)
         cluster.start_nodes(["n4"])
         if "--control" not in sys.argv:

@@ -53,7 +53,11 @@ def run_scenario():
                 log_message(f"writes: {counts}; {states}; free MiB: {get_free_mib(cluster)}")
             time.sleep(1)
         log_message(cluster.get_status()["health"])
-        return [f"a node refused client values in {refusal_count} of 100 s; writes: {dict(totals)}"] if refusal_count else []
+        return (
+            [f"a node refused client values in {refusal_count} of 100 s; writes: {dict(totals)}"]
+            if refusal_count
+            else []
+        )
 
 
 enter_mount_namespace()

@@ -23,8 +23,9 @@ RECOVERY_TIMEOUT_S = 90
 
 
 def write_hosts_file(cluster, offset):
-    (cluster.directory / "hosts").write_text("".join(
-        f"127.0.0.{11 + (index + offset) % 3} {name}.weir.test\n" for index, name in enumerate(NAMES)))
+    (cluster.directory / "hosts").write_text(
+        "".join(f"127.0.0.{11 + (index + offset) % 3} {name}.weir.test\n" for index, name in enumerate(NAMES))
+    )
 
 
 def get_address(cluster, name):
@@ -34,21 +35,41 @@ def get_address(cluster, name):
 def start_nodes(cluster):
     directory = cluster.directory
     for name in NAMES:
-        tls_settings = [f"tls.certificate_file={directory}/{name}.pem", f"tls.key_file={directory}/{name}.key",
-                        f"tls.trust_file={directory}/ca.pem"]
-        command = [LAUNCHER, "server", "--data-dir", directory / name, "--name", name, "--listen",
-                   get_address(cluster, name), "--seeds", ",".join(get_address(cluster, seed) for seed in NAMES)]
+        tls_settings = [
+            f"tls.certificate_file={directory}/{name}.pem",
+            f"tls.key_file={directory}/{name}.key",
+            f"tls.trust_file={directory}/ca.pem",
+        ]
+        command = [
+            LAUNCHER,
+            "server",
+            "--data-dir",
+            directory / name,
+            "--name",
+            name,
+            "--listen",
+            get_address(cluster, name),
+            "--seeds",
+            ",".join(get_address(cluster, seed) for seed in NAMES),
+        ]
         for setting in cluster.settings + (tls_settings if USES_TLS else []):
             command += ["--set", setting]
         with open(directory / f"{name}.log", "ab") as log_file:
-            cluster.processes[name] = subprocess.Popen(command, env={**os.environ, "WEIR_FOOTPRINT": "small"},
-                                                       stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file)
+            cluster.processes[name] = subprocess.Popen(
+                command,
+                env={**os.environ, "WEIR_FOOTPRINT": "small"},
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+            )
 
 
 def run_until_success(cluster, *arguments):
     command = [LAUNCHER, *arguments, "--host", get_address(cluster, "n0")]
-    require_precondition(wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, 60),
-                         f"weir {' '.join(arguments)} failed: {cluster.read_log('n0')[-500:]}")
+    require_precondition(
+        wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0, 60),
+        f"weir {' '.join(arguments)} failed: {cluster.read_log('n0')[-500:]}",
+    )
 
 
 def run_scenario():
@@ -70,8 +91,10 @@ def run_scenario():
         run_until_success(cluster, "status", "--wait", "--timeout", "30")
         seeds = ",".join(get_address(cluster, name) for name in NAMES)
         with JavaClient(directory, seeds) as client:
-            require_precondition(wait_until(lambda: client.run_operation("put_with_writer", "before", 30) == {"OK": 30}, 20),
-                                 "the writes before the restart failed")
+            require_precondition(
+                wait_until(lambda: client.run_operation("put_with_writer", "before", 30) == {"OK": 30}, 20),
+                "the writes before the restart failed",
+            )
             for name in NAMES:
                 cluster.stop_node(name)
             write_hosts_file(cluster, 0 if "--control" in sys.argv else 1)
@@ -79,14 +102,18 @@ def run_scenario():
             run_until_success(cluster, "status", "--wait", "--timeout", "30")
             healthy_time = time.monotonic()
             with JavaClient(directory, seeds) as new_client:
-                log_message(f"the cluster is healthy; a new client gets {new_client.run_operation('put_with_writer', 'new', 30)}")
+                log_message(
+                    f"the cluster is healthy; a new client gets {new_client.run_operation('put_with_writer', 'new', 30)}"
+                )
             while time.monotonic() - healthy_time < RECOVERY_TIMEOUT_S:
                 counts = client.run_operation("put_with_writer", "after", 30)
                 if counts == {"OK": 30}:
                     log_message(f"the running client recovered after {time.monotonic() - healthy_time:.1f} s")
                     return []
                 time.sleep(2)
-            return [f"{RECOVERY_TIMEOUT_S} s after the cluster became healthy, 30 writes of the running client got {counts}"]
+            return [
+                f"{RECOVERY_TIMEOUT_S} s after the cluster became healthy, 30 writes of the running client got {counts}"
+            ]
 
 
 if __name__ == "__main__":

@@ -7,8 +7,16 @@ Clients read meanwhile, or with --no-reads only the scrub runs. --control leaves
 import sys
 import time
 
-from lib.harness import (Cluster, build_keys, log_message, read_keys, require_precondition, run_main, wait_until,
-                         write_keys)
+from lib.harness import (
+    Cluster,
+    build_keys,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 
 KEYS = build_keys("vehicle", 4000)
 VALUE_BYTES = 50_000
@@ -21,7 +29,7 @@ def run_scenario():
         names = cluster.form_cluster(3)
         port = cluster.ports["n0"]
         for offset in range(0, len(KEYS), 20):
-            replies = write_keys(port, KEYS[offset:offset + 20], value_bytes=VALUE_BYTES)
+            replies = write_keys(port, KEYS[offset : offset + 20], value_bytes=VALUE_BYTES)
             require_precondition(set(replies) <= {"OK", "HINTED"}, f"writes got {replies}")
         time.sleep(35)  # One checkpoint interval, so that the replay does not open the older segments.
         for name in names:
@@ -35,7 +43,7 @@ def run_scenario():
             end_time = time.monotonic() + OUTAGE_S
             for offset in range(1500, len(KEYS), 100):
                 if time.monotonic() < end_time and "--no-reads" not in sys.argv:
-                    read_keys(port, KEYS[offset:offset + 100])
+                    read_keys(port, KEYS[offset : offset + 100])
             time.sleep(70 if "--no-reads" in sys.argv else max(0, end_time - time.monotonic()))
         finally:
             if moved_directory.exists():

@@ -29,18 +29,37 @@ def scrape_series(cluster, names):
                 if line.startswith("weir_"):
                     selector, value = line.rsplit(" ", 1)
                     metric_name, _, labels = selector.partition("{")
-                    series.append({"series": f'{metric_name}{{job="weir-cluster",instance="{name}",{labels or "}"}',
-                                   "values": f"{value}+0x40"})
+                    series.append(
+                        {
+                            "series": f'{metric_name}{{job="weir-cluster",instance="{name}",{labels or "}"}',
+                            "values": f"{value}+0x40",
+                        }
+                    )
     return series
 
 
 def is_alert_firing(cluster, series, alert_name):
     test_path = cluster.directory / "alerts-test.json"
-    test_path.write_text(json.dumps({
-        "rule_files": [str(Path("deploy/prometheus/alerts.yml").resolve())],
-        "tests": [{"interval": "15s", "input_series": series, "promql_expr_test": [{
-            "expr": f'count(ALERTS{{alertname="{alert_name}",alertstate="firing"}}) > bool 0', "eval_time": "10m",
-            "exp_samples": [{"labels": "{}", "value": 1}]}]}]}))
+    test_path.write_text(
+        json.dumps(
+            {
+                "rule_files": [str(Path("deploy/prometheus/alerts.yml").resolve())],
+                "tests": [
+                    {
+                        "interval": "15s",
+                        "input_series": series,
+                        "promql_expr_test": [
+                            {
+                                "expr": f'count(ALERTS{{alertname="{alert_name}",alertstate="firing"}}) > bool 0',
+                                "eval_time": "10m",
+                                "exp_samples": [{"labels": "{}", "value": 1}],
+                            }
+                        ],
+                    }
+                ],
+            }
+        )
+    )
     result = subprocess.run(["promtool", "test", "rules", test_path], capture_output=True, text=True)
     output = result.stdout + result.stderr
     require_precondition(result.returncode == 0 or "got: nil" in output, f"promtool failed: {output}")
@@ -58,8 +77,11 @@ def run_scenario():
             cluster.start_nodes(["n3"])
         time.sleep(15)
         require_precondition(
-            wait_until(lambda: {"PARTITIONS_UNAVAILABLE", "METADATA_QUORUM_LOST"} <= set(cluster.get_failed_checks()), 30),
-            "n0 does not report the lost quorums")
+            wait_until(
+                lambda: {"PARTITIONS_UNAVAILABLE", "METADATA_QUORUM_LOST"} <= set(cluster.get_failed_checks()), 30
+            ),
+            "n0 does not report the lost quorums",
+        )
         log_message(f"quorum reads: {read_keys(cluster.ports['n0'], build_keys('vehicle', 20))}")
         series = scrape_series(cluster, names)
         return [f"{name} does not fire" for name in ALERT_NAMES if not is_alert_firing(cluster, series, name)]

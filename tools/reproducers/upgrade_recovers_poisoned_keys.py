@@ -57,16 +57,30 @@ def run_scenario():
         replace_values("n1", "new-to-old", execute_command("n0", "KV.GET", "new-to-old")[0])
 
         cluster_id = int(json.loads(cluster.fetch_http("n1", "/v1/backup/layout"))["cluster_id"], 16)
-        low_bound_body = b"\2" + encode_vector([encode_writer_coverage(b"w", [(0, 5, -2**63, 1, 5)])])
+        low_bound_body = b"\2" + encode_vector([encode_writer_coverage(b"w", [(0, 5, -(2**63), 1, 5)])])
         overflow_body = b"\1\1\1" + encode_bytes(b"w") + encode_varint(MAX_LONG) + b"\6\1" + bytes(8)
-        reply = execute_command("n1", "KV.PUT", "poisoned", "v", "WRITER", "w", "SEQ", 5,
-                                "CONTEXT", encode_token(cluster_id, b"poisoned", low_bound_body))
+        reply = execute_command(
+            "n1",
+            "KV.PUT",
+            "poisoned",
+            "v",
+            "WRITER",
+            "w",
+            "SEQ",
+            5,
+            "CONTEXT",
+            encode_token(cluster_id, b"poisoned", low_bound_body),
+        )
         require_precondition(reply == "OK", f"0.2.0 answered {reply}")
         try:
-            reply = execute_command("n1", "KV.PUT", "poisoned", "v", "CONTEXT", encode_token(cluster_id, b"poisoned", overflow_body))
+            reply = execute_command(
+                "n1", "KV.PUT", "poisoned", "v", "CONTEXT", encode_token(cluster_id, b"poisoned", overflow_body)
+            )
             require_precondition(reply == "OK", f"0.2.0 answered {reply}")
         except ConnectionError:  # 0.2.0 can decode the key, and stop, before it answers.
-            require_precondition(wait_until(lambda: "uncovered dot" in cluster.read_log("n1"), 10), "n1 closed the connection")
+            require_precondition(
+                wait_until(lambda: "uncovered dot" in cluster.read_log("n1"), 10), "n1 closed the connection"
+            )
         for name in names[1:]:
             cluster.stop_node(name, signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM)
             cluster.start_nodes([name])

@@ -36,9 +36,13 @@ def run_test():
         time.sleep(3)
         is_healthy = wait_until(cluster.is_healthy, 60)
         log_message("the catch-up has ended or timed out")
-        heap_mib = {name: max(map(int, re.findall(r"->(\d+)M", cluster.read_log(f"{name}-gc"))), default=0) for name in names}
-        return (is_healthy and max(heap_mib.values()) <= MAX_HEAP_MIB,
-                f"healthy: {is_healthy}; most MiB after a collection: {heap_mib}; exited: {list_exited_nodes(cluster)}")
+        heap_mib = {
+            name: max(map(int, re.findall(r"->(\d+)M", cluster.read_log(f"{name}-gc"))), default=0) for name in names
+        }
+        return (
+            is_healthy and max(heap_mib.values()) <= MAX_HEAP_MIB,
+            f"healthy: {is_healthy}; most MiB after a collection: {heap_mib}; exited: {list_exited_nodes(cluster)}",
+        )
 
 
 run_scenario(run_test)

@@ -16,9 +16,29 @@ def run_scenario():
         cluster.form_cluster(3)
         with open(cluster.directory / "ycsb.log", "w") as log_file:
             load = subprocess.Popen(
-                [find_java(), "-Xmx1g", "-cp", "weir-ycsb/target/weir-ycsb.jar:weir-ycsb/target/lib/*", "site.ycsb.Client", "-load",
-                 "-db", "dev.weir.ycsb.WeirBinding", "-threads", "32", "-target", "4000", "-p", f"weir.seeds={HOST}:{cluster.ports['n0']}",
-                 "-p", "workload=site.ycsb.workloads.CoreWorkload", "-p", f"recordcount={RECORD_COUNT}"], stdout=log_file, stderr=log_file)
+                [
+                    find_java(),
+                    "-Xmx1g",
+                    "-cp",
+                    "weir-ycsb/target/weir-ycsb.jar:weir-ycsb/target/lib/*",
+                    "site.ycsb.Client",
+                    "-load",
+                    "-db",
+                    "dev.weir.ycsb.WeirBinding",
+                    "-threads",
+                    "32",
+                    "-target",
+                    "4000",
+                    "-p",
+                    f"weir.seeds={HOST}:{cluster.ports['n0']}",
+                    "-p",
+                    "workload=site.ycsb.workloads.CoreWorkload",
+                    "-p",
+                    f"recordcount={RECORD_COUNT}",
+                ],
+                stdout=log_file,
+                stderr=log_file,
+            )
         try:
             time.sleep(7)
             require_precondition(load.poll() is None, f"YCSB ended early: {cluster.read_log('ycsb')[-500:]}")

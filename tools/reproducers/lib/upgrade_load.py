@@ -18,7 +18,7 @@ from .harness import HOST, HTTP_OPENER, execute_commands, require_precondition
 TRANSIENT_CODES = {"UNAVAILABLE", "OVERLOADED", "CONNECTION"}
 KEY_COUNT = 20
 LARGE_VALUE_BYTES = 900_000
-DRIVER_SOURCE = r'''
+DRIVER_SOURCE = r"""
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.client.*;
@@ -55,7 +55,7 @@ public class UpgradeDriver {
     return reply.toString();
   }
 }
-'''
+"""
 
 
 class RefusedError(Exception):
@@ -64,6 +64,7 @@ class RefusedError(Exception):
 
 class RespClient:
     """write_key returns the outcome, and deletes if value is None. read_key returns (context, values)."""
+
     read_kinds = ("get", "multi_get", "range", "stale")
 
     def __init__(self, cluster):
@@ -80,7 +81,12 @@ class RespClient:
         return reply
 
     def read_key(self, key, kind):
-        commands = {"get": ("KV.GET", key), "stale": ("KV.GET", key, "STALE"), "multi_get": ("KV.MGET", key), "range": ("KV.RANGE", key)}
+        commands = {
+            "get": ("KV.GET", key),
+            "stale": ("KV.GET", key, "STALE"),
+            "multi_get": ("KV.MGET", key),
+            "range": ("KV.RANGE", key),
+        }
         reply = self.execute_command(*commands[kind])
         if kind == "multi_get" and isinstance(reply, list):
             reply = reply[0]
@@ -110,7 +116,9 @@ class HttpClient:
             return reply
 
     def write_key(self, key, value, options):
-        return self.send_request("DELETE" if value is None else "PUT", key, options, value and value.encode())["outcome"]
+        return self.send_request("DELETE" if value is None else "PUT", key, options, value and value.encode())[
+            "outcome"
+        ]
 
     def read_key(self, key, _kind):
         reply = self.send_request("GET", key, {})
@@ -119,16 +127,26 @@ class HttpClient:
 
 class ReleasedJavaClient:
     """Runs the client jar of the release or checkout that has `launcher`. It exits when its input closes."""
+
     read_kinds = ("get", "multi_get")
 
     def __init__(self, cluster, launcher):
         root = Path(launcher).resolve().parent.parent
-        jars = [path for directory in ("lib", "weir-cli/target/lib") for path in glob.glob(f"{root}/{directory}/*.jar") if "logback" not in path]
+        jars = [
+            path
+            for directory in ("lib", "weir-cli/target/lib")
+            for path in glob.glob(f"{root}/{directory}/*.jar")
+            if "logback" not in path
+        ]
         source_path = cluster.directory / "UpgradeDriver.java"
         if not source_path.exists():
             source_path.write_text(DRIVER_SOURCE)
-        self.process = subprocess.Popen([find_java(), "-Xmx256m", "-cp", ":".join(jars), source_path, f"{HOST}:{cluster.ports['n0']}"],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.process = subprocess.Popen(
+            [find_java(), "-Xmx256m", "-cp", ":".join(jars), source_path, f"{HOST}:{cluster.ports['n0']}"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
 
     def execute_command(self, *words):
         print(*("-" if word is None else word for word in words), file=self.process.stdin, flush=True)
@@ -139,7 +157,9 @@ class ReleasedJavaClient:
         return reply[1:]
 
     def write_key(self, key, value, options):
-        return self.execute_command("write", key, options.get("seq"), options.get("context"), options.get("ttl"), value)[0]
+        return self.execute_command(
+            "write", key, options.get("seq"), options.get("context"), options.get("ttl"), value
+        )[0]
 
     def read_key(self, key, kind):
         context, *values = self.execute_command(kind, key)
@@ -157,11 +177,15 @@ class KeyHistory:
     def allows_values(self, key, values, min_number):
         if not values:
             return any(self.is_delete[min_number:])
-        return all(value.split("/")[0] == key and min_number <= int(value.split("/")[1]) < len(self.is_delete) for value in values)
+        return all(
+            value.split("/")[0] == key and min_number <= int(value.split("/")[1]) < len(self.is_delete)
+            for value in values
+        )
 
 
 class CheckedLoad(threading.Thread):
     """Writes and reads its own keys, one request at a time. Each write replaces all acknowledged ones."""
+
     write_kinds = ("writer", "writer_ttl", "writer_context", "context", "writer_large")
 
     def __init__(self, name, client):
@@ -201,7 +225,11 @@ class CheckedLoad(threading.Thread):
         options = {"writer": "gateway", "seq": number} if "writer" in kind else {}
         if "context" in kind:
             options["context"] = self.client.read_key(key, "get")[0]
-        value = None if random.random() < 0.15 else f"{key}/{number}/".ljust(LARGE_VALUE_BYTES if "large" in kind else 200, "x")
+        value = (
+            None
+            if random.random() < 0.15
+            else f"{key}/{number}/".ljust(LARGE_VALUE_BYTES if "large" in kind else 200, "x")
+        )
         if "ttl" in kind and value:
             options["ttl"] = 3600
         history.is_delete.append(value is None)
@@ -216,5 +244,7 @@ class CheckedLoad(threading.Thread):
 
     def check_values(self, description, key, values, min_number):
         if not self.histories[key].allows_values(key, values, min_number):
-            self.failures.append(f"at {time.strftime('%X')} {description} of {key} returned "
-                                 f"{[value.rstrip('x') for value in values]} after write {min_number} was acknowledged")
+            self.failures.append(
+                f"at {time.strftime('%X')} {description} of {key} returned "
+                f"{[value.rstrip('x') for value in values]} after write {min_number} was acknowledged"
+            )
