@@ -17,6 +17,6 @@ while only they run. The directory does not record the old grace period. Values 
 one step lower, and bypasses the segments' byte counts. Collecting at the complete time can revive a value.
 
 **Tests.** `Format1ConversionTest`, with an expected failure for the remainder. `FormatCompatibilityTest` failed on both format 1 archives without the conversion in the replay.
-`upgrade_loses_restarted_sequence.py` passed (one run); `--default-grace` was not run.
+`upgrade_loses_restarted_sequence.py` passed twice. A run in between was inconclusive: it ended 5 s after the upgrade, while all 320 reads still failed (see the cost). The script now waits for the reads. `--default-grace` was not run.
 
 **Cost.** The migration rewrites every index row instead of the tagged ones; the time was not measured. If a node was a step behind, quorum reads of such a key can fail until the watermark has passed the marker.

@@ -48,10 +48,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
 | [VE-20](VE-20.md) | A restart of all nodes revives expired values | partly fixed |
+| [VE-21](VE-21.md) | Writes to other keys fill a key's metadata | partly fixed |
+| [VE-22](VE-22.md) | An uncounted outage lifts the sibling limit | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
-| [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | fixed |
+| [BK-4](BK-4.md) | Restoring a 0.1.0 backup destroys newer writes | partly fixed |
 | [BK-5](BK-5.md) | A repeated restore destroys or revives values | fixed |
 | [BK-6](BK-6.md) | A restore drops floors, so a backup's deletes have no effect | fixed |
 | [BK-7](BK-7.md) | A restore revives a value below the writer floor | fixed |
@@ -60,8 +62,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-10](BK-10.md) | A node with an unfinished refill exits at every start after the upgrade | fixed |
 | [BK-11](BK-11.md) | One bad restore page stops all replicas | fixed |
 | [BK-12](BK-12.md) | Smaller defects of the commands | fixed |
-| [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | open (tried) |
+| [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | partly fixed |
 | [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | open (tried) |
+| [BK-15](BK-15.md) | One hand-built restore page exhausts the heap | partly fixed |
+| [BK-16](BK-16.md) | A replica that is down during a restore never gets a restored delete | fixed |
+| [BK-17](BK-17.md) | A standby drops the last writes of a degraded primary | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -81,9 +86,11 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-17](ME-17.md) | A read fails if its replies lack the lag of their stamps | fixed |
 | [ME-18](ME-18.md) | A replaced node takes its name back from its successor | fixed |
 | [ME-19](ME-19.md) | With one node down, a slow transfer target fails quorum reads | fixed |
+| [ME-20](ME-20.md) | A read without a quorum waits 1.5 s for a lease | fixed |
+| [ME-21](ME-21.md) | An added node revives deleted values on an old directory | fixed |
 | [ME-25](ME-25.md) | A repeated `node replace --with` never finished once the old node had died | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
-| [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
+| [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | partly fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
 | [CL-4](CL-4.md) | The commands of a failed transaction take effect | fixed |
 | [CL-5](CL-5.md) | Pipelined HTTP requests without a password kill a node | fixed |
@@ -97,7 +104,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-13](CL-13.md) | Failover sent a large put four times over a slow link | fixed |
 | [CL-14](CL-14.md) | HTTP refuses a context that it has just returned | fixed |
 | [CL-15](CL-15.md) | A new CA hides the expiry of the one in use | fixed |
-| [CL-16](CL-16.md) | Small protocol errors | fixed |
+| [CL-16](CL-16.md) | Small protocol errors | partly fixed |
 | [CL-17](CL-17.md) | Four small items of clients and guards | open (not reached) |
 | [CL-18](CL-18.md) | The YCSB binding lost an insert that followed an update | fixed |
 | [CL-19](CL-19.md) | The CLI used another key if an argument was not UTF-8 | fixed |
@@ -120,5 +127,6 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-12](TI-12.md) | One unjoined scrape target silences the alerts for lost quorums | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
+| [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
 | [CK-4](CK-4.md) | The long fault tests never passed whole, and default tests depend on timing or ports | partly fixed |
 | [CK-5](CK-5.md) | The documents gained 31 limits after failures, and contradicted themselves in 16 places | partly fixed |

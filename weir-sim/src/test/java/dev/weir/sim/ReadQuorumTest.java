@@ -73,6 +73,18 @@ class ReadQuorumTest {
   }
 
   @Test
+  void readDoesNotWaitForTheLeaseOfTheLastReplica() {
+    replicas.subList(1, 3).forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    Response<ReadResult> read = cluster.submitRead(coordinator, KEY, false);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(read.isDone()).isTrue();
+    assertThat(read.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void staleReadFindsAWriteThatOnlyFallbacksHold() {
     SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
     replicas.forEach(SimulatedHost::crash);

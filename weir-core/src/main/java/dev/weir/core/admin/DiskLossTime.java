@@ -80,6 +80,10 @@ final class DiskLossTime {
     }
     if (!hasRecord) {
       lossMs = membership.isNewMember() ? NO_LOSS_MS : UNKNOWN_MS;
+      // The earlier members have recorded the times of the finished removals.
+      long unfinishedCount =
+          view.getBannedIds().stream().filter(node -> view.getMember(node) != null).count();
+      forcedRemovalCount = countForcedRemovals(view) - (int) unfinishedCount;
       blob.requestWrite();
     }
     hasRecord = true;

@@ -65,6 +65,7 @@ final class ReadOperation extends Operation<ReadResult> {
   private long roundStartNanos;
   private int roundCount;
   private boolean isRetryUseful;
+  private boolean hasUncountedOwner;
   private int checkCount;
   private long nextCheckNanos;
   private boolean isStalled;
@@ -137,12 +138,14 @@ final class ReadOperation extends Operation<ReadResult> {
       return; // A replica of protocol version 4 sends a state only with all its values.
     }
     KeyState state = values == null ? reply.state() : values.detachValues(reply.state());
-    if (checkEpoch(attempt, reply.epoch()) && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
+    boolean isCurrent = checkEpoch(attempt, reply.epoch());
+    if (isCurrent && reply.status() == ReadStatus.CAUGHT_UP && isOwner) {
       attempt.result = Attempt.Result.COUNTED;
       countedCopies.add(new ReplicaCopy(node, state, reply.watermarkMs()));
       omittedBytes = Math.max(omittedBytes, reply.omittedBytes());
     } else {
-      isRetryUseful |= isOwner;
+      isRetryUseful |= isOwner && !isCurrent;
+      hasUncountedOwner |= isOwner;
     }
     // That a fallback lacks the key says nothing about it.
     if (allowsStale
@@ -299,15 +302,25 @@ final class ReadOperation extends Operation<ReadResult> {
       }
     }
     boolean isStaleDue = staleState != null && nowNanos - startNanos >= STALE_DELAY_NANOS;
-    if (isStaleDue || (!isRetryUseful && !expectsReply(nowNanos))) {
+    boolean needsRetry = isRetryUseful || (hasUncountedOwner && isQuorumReachable(nowNanos));
+    if (isStaleDue || (!needsRetry && !expectsReply(nowNanos))) {
       if (staleState != null && omittedBytes > 0) {
         waitForBudget(nowNanos);
       } else {
         expire();
       }
-    } else if (isRetryUseful && nowNanos - roundStartNanos >= RETRY_DELAY_NANOS << roundCount) {
+    } else if (needsRetry && nowNanos - roundStartNanos >= RETRY_DELAY_NANOS << roundCount) {
       startRound(nowNanos);
     }
+  }
+
+  /** A replica whose peers are silent neither catches up nor renews its lease. */
+  private boolean isQuorumReachable(long nowNanos) {
+    return placement.isQuorum(
+        placement.listQuorumMembers().stream()
+            .filter(owner -> !dispatcher.health.getPeer(owner).isSilent(nowNanos))
+            .mapToInt(placement::getOwnerBit)
+            .sum());
   }
 
   /** Only a read that has enough replies reserves, so that one without a quorum delays no other. */
@@ -350,6 +363,7 @@ final class ReadOperation extends Operation<ReadResult> {
       countedCopies.clear();
     }
     isRetryUseful = false;
+    hasUncountedOwner = false;
     roundStartNanos = nowNanos;
     roundCount++;
     nextCheckNanos = nowNanos;

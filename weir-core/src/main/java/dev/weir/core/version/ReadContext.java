@@ -116,11 +116,15 @@ public final class ReadContext {
         : timeMs;
   }
 
-  /** Counts ranges, not actors, because one actor can have any number of gaps. */
+  /**
+   * Counts ranges, not actors, because one actor can have any number of gaps. A floor also covers
+   * another cluster's concurrent writes, so origin dots cause none. An actor has one per cluster.
+   */
   private static long computeGeneratedFloorMs(VersionVector vector, long maxFloorMs) {
-    int rangeCount = 0;
+    long rangeCount = 0;
     for (Coverage coverage : listLatestFirst(vector, false)) {
-      rangeCount += coverage.getEntryCount();
+      rangeCount +=
+          coverage.getEntryCount() - SourceEntries.countOriginRanges((RangeCoverage) coverage);
       if (rangeCount > RETAINED_RANGE_COUNT && coverage.getLatestTimeMs() < maxFloorMs) {
         return coverage.getLatestTimeMs() + 1;
       }

@@ -34,6 +34,10 @@ record SourceEntries(long clusterId) {
         : new Dot(dot.actor(), MIN_ORIGIN_COUNTER + (hash >>> 3), 0);
   }
 
+  static long countOriginRanges(RangeCoverage ranges) {
+    return LongStream.of(ranges.limits()).filter(limit -> limit >= MIN_ORIGIN_COUNTER).count() / 2;
+  }
+
   boolean hasOriginDot(VersionVector vector, Dot dot) {
     return vector.hasEntry(Version.ofTombstone(deriveOriginDot(dot), 0));
   }

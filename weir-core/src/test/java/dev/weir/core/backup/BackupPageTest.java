@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,21 @@ class BackupPageTest {
     byte[] value = new byte[Limits.MAX_VALUE_BYTES + 1];
 
     assertRefused(createEntry(VALUE.withPayload(value.length, value, 0)), "value has byteCount");
+  }
+
+  @Test
+  void restoreRefusesMoreEntriesThanAnyBackupPageHas() {
+    KeyEntry entry = createEntry(VALUE);
+
+    assertThat(decodeRestorePage(Collections.nCopies(4096, entry)).page().entries()).hasSize(4096);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> decodeRestorePage(Collections.nCopies(4097, entry)))
+        .withMessageContaining("entryCount=4097");
+  }
+
+  private static RestorePage decodeRestorePage(List<KeyEntry> entries) {
+    return RestorePage.fromBytes(
+        new RestorePage(new BackupPage(entries, null), BackupSource.UNKNOWN).toBytes());
   }
 
   private static KeyEntry createEntry(Version version) {

@@ -12,6 +12,7 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteRuleTest {
   private static final long TIMESTAMP_MS = 1_000;
@@ -161,6 +162,22 @@ class WriteRuleTest {
         .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
     assertThat(decideWithTinyLimits(state, KeyState.ofWrite(late, VersionVector.EMPTY)).result())
         .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
+  @ExpectedToFail("VE-22: the limit ignores values that only ttl.count_downtime=false keeps live")
+  void siblingLimitCountsValuesThatReadsShowAfterUncountedDowntime() {
+    KeyState state = KeyState.EMPTY;
+    for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {
+      Dot dot = createWrite(writer, 1).versions().get(0).dot();
+      Version value = Version.ofValue(dot, 0, 30_000, new byte[1]);
+      state = state.merge(KeyState.ofWrite(value, VersionVector.EMPTY));
+    }
+    Dot dot = createWrite(9, 1).versions().get(0).dot();
+    Version late = Version.ofValue(dot, 3_600_000, 3_630_000, new byte[1]).withStamp(1_000, 1_000);
+
+    assertThat(decideWithTinyLimits(state, KeyState.ofWrite(late, VersionVector.EMPTY)).result())
+        .isEqualTo(ApplyResult.TOO_MANY_SIBLINGS);
   }
 
   @Test

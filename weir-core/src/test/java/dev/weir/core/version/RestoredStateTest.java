@@ -1,8 +1,13 @@
 package dev.weir.core.version;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
+import dev.weir.core.store.KeyEntry;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,6 +200,33 @@ class RestoredStateTest {
 
     assertThat(listLiveDots(first.merge(restoreState(KeyState.EMPTY, createWrite(restarted)))))
         .contains(restarted.dot());
+  }
+
+  @Test
+  void originDotsCauseNoFloorInAContext() {
+    KeyState state = KeyState.EMPTY;
+    for (int sourceId : List.of(1, 3)) {
+      source = new BackupSource(sourceId, NOW_MS, false);
+      state = restoreState(state, createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER)));
+    }
+
+    VersionVector context =
+        ReadContext.createContext(state, NOW_MS + HOUR_MS, ReadTime.ofWallTime(NOW_MS));
+
+    assertThat(context.floors.generatedMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("BK-15: the metadata of one entry has no limit")
+  void restoreRefusesEntryWithAMillionRanges() {
+    long[] limits = LongStream.range(0, 2_000_000).map(index -> 2 * index).toArray();
+    var ranges = new RangeCoverage(FIRST_NODE, limits, START_MS, Bounds.PERMANENT);
+    KeyState state =
+        KeyState.ofWrite(createValue(WRITER, 1, START_MS, NEVER), VersionVector.of(ranges));
+    var page = new BackupPage(List.of(new KeyEntry(Key.of("key"), state)), null);
+    byte[] bytes = new RestorePage(page, source).toBytes();
+
+    assertThatIllegalArgumentException().isThrownBy(() -> RestorePage.fromBytes(bytes));
   }
 
   private void setStampClockBehind() {

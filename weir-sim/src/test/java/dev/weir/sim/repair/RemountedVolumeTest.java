@@ -75,6 +75,40 @@ class RemountedVolumeTest extends SingleKeyScenario {
       unrelated.start();
       fixture.runSeconds(15);
     }
+    createOrphanOnUnmountedVolume();
+    if (isDeparture) {
+      cluster.callNode(
+          third, node -> node.getOperations().removeNode(unrelated.getId(), false, false));
+      cluster.runUntil(() -> cluster.getView().isBanned(unrelated.getId()), TIMEOUT);
+    }
+    mountVolume(first);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void addedNodeDoesNotCountAnEarlierForcedRemovalAsANewLoss() {
+    SimulatedHost removed = fallbacks.get(0);
+    removed.crash();
+    fixture.runSeconds(15);
+    cluster.callNode(
+        third, node -> node.getOperations().removeNode(removed.getId(), true, true, false));
+    cluster.runUntil(() -> cluster.getView().getMember(removed.getId()) == null, TIMEOUT);
+    fixture.runSeconds(15);
+    createOrphanOnUnmountedVolume();
+    SimulatedHost added = cluster.addHost();
+    fixture.runSeconds(2);
+    cluster.callNode(third, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    fixture.runSeconds(30);
+    assertThat(cluster.getReplicas(KEY)).contains(first);
+    mountVolume(first);
+
+    fixture.runSeconds(60);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  private void createOrphanOnUnmountedVolume() {
     waitUntilWatermarkPassesNow();
     cluster.isolateHost(first);
     assertThat(putSequence(first, 1, 0).isSuccess()).isFalse();
@@ -85,15 +119,6 @@ class RemountedVolumeTest extends SingleKeyScenario {
     first.start();
     putSequence(second, 2, 1).getResult();
     waitUntilCollected(replicas);
-    if (isDeparture) {
-      cluster.callNode(
-          third, node -> node.getOperations().removeNode(unrelated.getId(), false, false));
-      cluster.runUntil(() -> cluster.getView().isBanned(unrelated.getId()), TIMEOUT);
-    }
-    mountVolume(first);
-
-    cluster.waitUntilConverged();
-    assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
   private void runWithoutVolumes(int replicaCount) {

@@ -1,0 +1,15 @@
+# BK-17: A standby drops the last writes of a degraded primary
+
+Status: fixed
+
+**Found by.** the independent follow-up reviewer (a model). The fixes of [BK-6](BK-6.md) and [BK-7](BK-7.md) caused it; no release has it.
+
+**How it showed.** After a restore and two context writes through one node, a later restore exited with 0, and 100 of 100 keys lacked an acknowledged value. In a variant, a failback kept 100 of 100 deleted values.
+
+**Cause.** An origin dot counted as a range, so one coordinator sufficed for a floor. A floor covers the other cluster's concurrent writes ([BK-13](BK-13.md)).
+
+**Fix.** Origin dots do not count towards a floor. An actor has at most one per cluster. A key that three nodes wrote still gets a floor, which is BK-13.
+
+**Tests.** `RestoredStateTest.originDotsCauseNoFloorInAContext` failed without the fix. Its first form passed without it, because it used one source cluster. The three scripts are in `cases/BK.txt`.
+
+**Cost.** A context can have one more range per actor and cluster.

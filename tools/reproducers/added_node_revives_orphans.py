@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""A17: adding a node to a cluster that has ever banned one must not disable the orphan check.
+
+n4 is removed by force before any write. The isolated n2 stores sequence 1 without an acknowledgement, and then runs on an empty
+directory. A delete gets OK and is collected. n5 is added, and n2 starts on its old directory. The keys must stay absent.
+
+--control omits the addition. --graceful removes n4 without force.
+"""
+import sys
+import time
+
+from lib.harness import (
+    build_keys,
+    build_put,
+    count_reply_codes,
+    log_message,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from lib.history_cluster import FaultCluster
+from lib.namespaces import enter_private_namespaces
+
+
+def run_scenario():
+    enter_private_namespaces()
+    with FaultCluster(5, settings={"tombstone.grace_ms": 5000}) as cluster:
+
+        def require_health():
+            require_precondition(cluster.wait_until_healthy(90), f"not HEALTHY: {cluster.get_status(0).get('health')}")
+
+        def require_cli(*arguments):
+            require_precondition(
+                wait_until(lambda: cluster.run_cli(0, *arguments)[0] == 0, 40, 2), f"{arguments} failed"
+            )
+
+        cluster.form_ring()
+        if "--graceful" in sys.argv:
+            require_cli("node", "remove", "n4")
+        else:
+            cluster.kill_node(4)
+            require_cli("node", "remove", "n4", "--force")
+        cluster.members.remove(4)
+        require_health()
+        time.sleep(15)
+        keys = [
+            key for key, replicas in cluster.locate_replicas(0, build_keys("vehicle", 300)).items() if 2 in replicas
+        ][:80]
+        cluster.block_links([2], cluster.members)
+        log_message(f"sequence 1: {count_reply_codes(cluster.execute_pipeline(2, [build_put(key) for key in keys]))}")
+        require_precondition(
+            all(reply[1] for reply in cluster.execute_pipeline(2, [("KV.LOCAL", key) for key in keys])),
+            "n2 lacks values",
+        )
+        cluster.kill_node(2)
+        cluster.copy_data_directory(2, "old")
+        cluster.replace_data_directory(2)
+        cluster.unblock_links()
+        cluster.start_node(2)
+        require_health()
+        deletes = [("KV.DEL", key, "WRITER", "gateway", "SEQ", 2) for key in keys]
+        require_precondition(
+            wait_until(lambda: set(cluster.execute_pipeline(0, deletes)) == {"OK"}, 10), "the deletes did not get OK"
+        )
+        require_precondition(
+            wait_until(
+                lambda: not any(cluster.call_api(index, "/v1/node")["store"]["key_count"] for index in cluster.members),
+                120,
+                2,
+            ),
+            "the deletes were not collected",
+        )
+        if "--control" not in sys.argv:
+            cluster.start_node(5)
+            require_cli("node", "add", "n5")
+            cluster.members.append(5)
+            require_health()
+        cluster.kill_node(2)
+        cluster.replace_data_directory(2, "old")
+        cluster.start_node(2)
+        require_health()
+        time.sleep(20)
+        log_message(f"discard messages: {(cluster.directory / 'n2.log').read_text().count('discarding')}")
+        revived_count = sum(bool(cluster.read_key(0, key)[1]) for key in keys)
+        return [f"{revived_count} of {len(keys)} deleted keys have a value"] if revived_count else []
+
+
+run_main(run_scenario)
