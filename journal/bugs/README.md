@@ -113,6 +113,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-22](CL-22.md) | A password rotation during a fault failed writes | fixed |
 | [CL-23](CL-23.md) | A node dropped replies after a half-close | fixed |
 | [CL-24](CL-24.md) | The Java gateway example built its keys with the locale's digits | fixed |
+| [CL-25](CL-25.md) | A very large `multiGet` gets the same client's writes refused | open |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

@@ -13,6 +13,9 @@ Merging two copies to the lower stamp and the lower wall time was rejected by re
 
 **Remainder.** With `ttl.count_downtime=false`, a power loss of all hosts shows a value that expired since the last save or write again, for up to 10 s.
 
+The independent time-limit reviewer (a model) found a variant with default settings, which 0.2.0 has too: all processes restart with wall clocks that were set back meanwhile. The lesser of the two clock differences is then 0, and expired values were read up to 27 s late.
+The monotonic difference alone is unsafe, because a container can offset that clock; comparing the time namespace's offsets was not tried. `slow_clock_restart_revives_expired_values.py` is expected to fail.
+
 **Tests.** `DowntimeTest.retryAfterPowerLossOfAllHostsRevivesNoExpiredValue` failed without the fix, and `powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime` is expected to fail. The save at a clean stop has no test of its own.
 `restart_revives_expired_values.py` passes, also with `--retry`.
 
