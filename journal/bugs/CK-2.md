@@ -28,3 +28,9 @@ Status: partly fixed
 the undeclared node, and excused the 61 of the other. The old rule excused every write whose node was slow to answer a `PING`. `check.py --self-test` covers the rules of items 5, 10 and 14.
 
 **Cost.** With external faults, a pause must be declared with `--outage`. Records of the earlier promise check cannot be checked again.
+
+**Checks that a second reading found too loose** (the independent time-limit reviewer, a model). They are unchanged.
+
+- `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` deletes the spare segments first. With them it failed 11 of 60 runs, and that variant has no test.
+- The simulator's `Operator.readmitNode` accepts data loss for every address conflict that lasts 15 s, which could hide a broken automatic return.
+- `SimulatedHost` counts a plain crash as a loss of the clock once the host's skew has been lowered, which excuses the variant of [VE-20](VE-20.md).

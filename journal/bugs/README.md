@@ -126,6 +126,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-10](TI-10.md) | Stuck or growing tasks show a false rate and time left | fixed |
 | [TI-11](TI-11.md) | Nodes that lack nothing are briefly cooled as far behind | fixed |
 | [TI-12](TI-12.md) | One unjoined scrape target silences the alerts for lost quorums | fixed |
+| [TI-13](TI-13.md) | Every write waits 200 ms for a stalled replica that is not cooled down | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |

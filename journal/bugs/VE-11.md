@@ -12,6 +12,9 @@ it assumes no outage. A container that raises its monotonic clock while its wall
 **Remainder.** After a reboot of all hosts, no node can tell fast clocks from a long outage ([ttl-invariant.md](../ttl-invariant.md)). Nothing is freed, and the values return with correct clocks. It also affects values written up to 15 s after a node has measured
 the outage. Seed 280 of `LAGGING_CLOCKS`, the only failure in 800, is such a write just outside the oracle's window. The outage was measured under clocks 6,357 s fast, and the reader's wall time was 116 s fast.
 
+The independent time-limit reviewer (a model) found a variant without fast clocks at the reboot. While one member has not returned from it, each new process measures the outage again, so a later restart under fast clocks hid 50 of 50 values.
+Saving the first measurement was not tried. `fast_clock_restart_hides_values_with_member_down.py` is expected to fail.
+
 **Tests.** `DowntimeTest.restartOfAllProcessesUnderFastClocksChangesNoExpiryTime` failed without the fix, and `rebootOfAllHostsUnderFastClocksHidesNoValue` is expected to fail. The oracle no longer excuses anything for a plain crash;
 3,000 seeds then had no expiry failure. `fast_clocks_at_restart_hide_live_values.py` passes.
 

@@ -4,6 +4,7 @@
 After a restart, the parent of the three data directories is renamed for OUTAGE_S and renamed back. No file is changed.
 Clients read meanwhile, or with --no-reads only the scrub runs. --control leaves the rename out.
 """
+import contextlib
 import sys
 import time
 
@@ -43,7 +44,8 @@ def run_scenario():
             end_time = time.monotonic() + OUTAGE_S
             for offset in range(1500, len(KEYS), 100):
                 if time.monotonic() < end_time and "--no-reads" not in sys.argv:
-                    read_keys(port, KEYS[offset : offset + 100])
+                    with contextlib.suppress(ConnectionError):  # A node stops once it finds its directory missing.
+                        read_keys(port, KEYS[offset : offset + 100])
             time.sleep(70 if "--no-reads" in sys.argv else max(0, end_time - time.monotonic()))
         finally:
             if moved_directory.exists():

@@ -71,6 +71,23 @@ class ContextTest {
   }
 
   @Test
+  void onlyTheFirstWritesWaitForAStalledReplicaThatIsNotCooledDown() {
+    SimulatedHost fallback = cluster.getFallbacks(KEY).get(0);
+    replicas.get(0).crash();
+    replicas.subList(1, 3).forEach(host -> host.getDisk().setSyncLatency(Duration.ofMinutes(10)));
+    for (int index = 0; index < 500; index++) {
+      cluster.writeValue(fallback, "{" + KEY + "}" + index, "value");
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    long startNanos = fallback.getLoop().getNanos();
+
+    assertThat(cluster.writeValue(fallback, KEY, "value")).isEqualTo(WriteOutcome.HINTED);
+
+    assertThat(Duration.ofNanos(fallback.getLoop().getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(100));
+  }
+
+  @Test
   void madeUpContextThatCoversTheNextDotIsRefusedThroughAnotherCoordinator() {
     writeWithContext(coordinator, "first", null).getResult();
     Version first = getState().versions().get(0);

@@ -400,13 +400,21 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
   }
 
-  /** A fallback would store a write that the only usable replica is about to refuse. */
+  /**
+   * A fallback would store a write that the only usable replica is about to refuse. Once that
+   * replica has left any write unanswered for the whole wait, later writes do not repeat it.
+   */
   private boolean isAwaitingFirstReplica(long nowNanos) {
     return nowNanos - sentNanos < Dispatcher.MAX_HEDGE_DELAY_NANOS
         && countExpectedCopies(startNanos) == 1
         && attempts.stream()
             .anyMatch(
-                it -> it.isPending() && it.peer.isUsable() && placement.isReplica(it.peer.getId()));
+                it ->
+                    it.isPending()
+                        && it.peer.isUsable()
+                        && placement.isReplica(it.peer.getId())
+                        && getWindow(it.peer).getOldestAgeNanos(nowNanos)
+                            < Dispatcher.MAX_HEDGE_DELAY_NANOS);
   }
 
   /** A spare copy skips the check of the watermark. */
