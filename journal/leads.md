@@ -1,0 +1,21 @@
+# Leads
+
+The independent testers and the fixers (models) saw or suspected these on 0.3.0. None has been reproduced with a control, so none has a [bug's file](bugs/README.md).
+
+**Seen**
+
+- After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. The watermark may stall.
+- 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
+- A far-behind node returned while another disk became 20 times slower. The write p99 was 62 and 118 ms, against 40 and 71 ms on 0.2.0, on a busy host. This may be a cost of [TI-1](bugs/TI-1.md).
+- On a busy host, 2 of 10 reads of a 40 MiB key got `UNAVAILABLE`, as did the first read of a 10 MB key after a restore.
+- After the script of [ST-17](bugs/ST-17.md), `DISK_FULL` remained with 120 of 800 MiB free.
+- `ExamplesIT` failed once at a load average of 80, when a cold client's handshake took over 1.9 s.
+
+**By reading**
+
+- A failback may keep deleted values if three nodes of the standby wrote the key ([BK-17](bugs/BK-17.md)).
+- A metadata leader of 0.2.0 drops the replacement counts, so [ME-18](bugs/ME-18.md) may remain in a mixed cluster.
+- Rollback detection orders directories by wall time, and [ME-1](bugs/ME-1.md) relies on it.
+- A replay may ignore a refusal record.
+- A nearly full node scans its whole index once per damaged segment.
+- A coordinator's `SUPERSEDED` could say that two replicas refused. The Java client could then report it for a write without a context, instead of an [unknown outcome](cost-of-fixes.md).
