@@ -20,5 +20,6 @@ can be refused until the next measurement. A client's delete waits for that meas
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 
 **Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease`. `deletes_of_tiny_values_free_nothing.py` is the expected failure.
+Its control fails too, so it does not isolate the value size: on 64 MiB volumes, 80% of the later writes were refused with 16-byte values, and 16% with 4,000-byte values (one run each).
 
 **Cost.** A checkpoint on an exhausted file system can start one measurement later.
