@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
+import dev.weir.server.backup.FileOrphanArchive;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HostPort;
@@ -99,6 +100,9 @@ public final class WeirServer implements AutoCloseable {
     resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
     DiskLineage lineage =
         DiskEvidence.startRecording(new EvidenceFile(options.dataDirectory, self), store, blobs);
+    var archive =
+        new FileOrphanArchive(
+            directory.getDiscardedDirectory(), loop, startThreadPool(self.id() + "-archive", 1));
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 
@@ -117,7 +121,15 @@ public final class WeirServer implements AutoCloseable {
             () -> {
               var context =
                   NodeContext.create(
-                      self, settings, loop, network, store, blobs, lineage, KeyLimits.DEFAULT);
+                      self,
+                      settings,
+                      loop,
+                      network,
+                      store,
+                      blobs,
+                      archive,
+                      lineage,
+                      KeyLimits.DEFAULT);
               var started =
                   new NodeServices(context, credentials, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);

@@ -16,6 +16,7 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.disk.MemoryBlobStore;
+import dev.weir.sim.disk.MemoryOrphanArchive;
 import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.SimulatedNetwork;
@@ -417,6 +418,7 @@ class SchedulerTest {
                 new SimulatedNetwork(simulator).createEndpoint(self, loop),
                 createStore(),
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
+                new MemoryOrphanArchive(loop, new SimulatedDisk(simulator.getRandom())),
                 new DiskLineage(1, false),
                 KeyLimits.DEFAULT));
     scheduler.start(() -> role, () -> 0);

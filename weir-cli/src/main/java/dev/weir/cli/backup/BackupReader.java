@@ -7,6 +7,8 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.KeyTransfer;
+import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +37,7 @@ public final class BackupReader {
   /** Throws {@link CommandException} unless complete shards of one cluster cover {@code slots}. */
   public BackupReader(Path backupDirectory, SlotRange slots) {
     List<Shard> shards = readShards(backupDirectory, slots);
-    Shard.Manifest first = shards.get(0).manifest();
+    BackupManifest first = shards.get(0).manifest();
     Set<Integer> missingPartitions = new HashSet<>(slots.listPartitions(first.partitionCount()));
     Set<Integer> selectedPartitions = Set.copyOf(missingPartitions);
     for (Shard shard : shards) {
@@ -86,19 +88,20 @@ public final class BackupReader {
     try {
       for (Path directory : DurableFiles.listFiles(backupDirectory)) {
         String name = directory.getFileName().toString();
-        if (!name.matches(Shard.DIRECTORY_PREFIX + "[0-9]{5}-[0-9]{5}")) {
+        if (!name.matches(BackupManifest.DIRECTORY_PREFIX + "[0-9]{5}-[0-9]{5}")) {
           continue;
         }
-        SlotRange range = SlotRange.parse(name.substring(Shard.DIRECTORY_PREFIX.length()));
+        SlotRange range = SlotRange.parse(name.substring(BackupManifest.DIRECTORY_PREFIX.length()));
         if (range.last() < slots.first() || range.first() > slots.last()) {
           continue;
         }
-        if (!Files.exists(directory.resolve(Shard.MANIFEST_NAME)) && Files.isReadable(directory)) {
+        if (!Files.exists(directory.resolve(BackupManifest.FILE_NAME))
+            && Files.isReadable(directory)) {
           throw new CommandException(
               "the backup is incomplete: %s is missing"
-                  .formatted(directory.resolve(Shard.MANIFEST_NAME)));
+                  .formatted(directory.resolve(BackupManifest.FILE_NAME)));
         }
-        shards.add(Shard.read(directory, Shard.MANIFEST_NAME));
+        shards.add(Shard.read(directory, BackupManifest.FILE_NAME));
       }
     } catch (IOException e) {
       throw new CommandException("cannot read " + backupDirectory + ": " + e, e);
@@ -106,7 +109,7 @@ public final class BackupReader {
     if (shards.isEmpty()) {
       throw new CommandException(
           "%s has no directory %sFIRST-LAST for slots %s; pass the --dir of `weir backup`"
-              .formatted(backupDirectory, Shard.DIRECTORY_PREFIX, slots));
+              .formatted(backupDirectory, BackupManifest.DIRECTORY_PREFIX, slots));
     }
     return shards;
   }

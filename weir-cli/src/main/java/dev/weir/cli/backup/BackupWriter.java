@@ -5,14 +5,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,7 +23,7 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
   public BackupResult writeBackup(Path backupDirectory, SlotRange slots, boolean resumes) {
     // Refuses a bad range before anything is created.
     slots.listPartitions(cluster.getPartitionCount());
-    Path directory = Shard.getDirectory(backupDirectory, slots);
+    Path directory = BackupManifest.getDirectory(backupDirectory, slots);
     try {
       if (!Files.isDirectory(directory)) {
         DurableFiles.createDirectories(backupDirectory);
@@ -46,20 +46,16 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
 
   /** A directory is never reused by default, so that an old backup cannot pass for a new one. */
   private Shard openShard(Path directory, SlotRange slots, boolean resumes) throws IOException {
-    if (Files.exists(directory.resolve(Shard.MANIFEST_NAME))) {
+    if (Files.exists(directory.resolve(BackupManifest.FILE_NAME))) {
       throw new CommandException(
           "%s already holds the backup of %s; use a new --dir"
-              .formatted(directory, Shard.read(directory, Shard.MANIFEST_NAME).getStartTime()));
+              .formatted(
+                  directory, Shard.read(directory, BackupManifest.FILE_NAME).getStartTime()));
     }
     if (!Files.exists(directory.resolve(Shard.INCOMPLETE_NAME))) {
       return Shard.create(
           directory,
-          new Shard.Manifest(
-              Shard.FORMAT_VERSION,
-              cluster.getClusterId(),
-              cluster.getPartitionCount(),
-              slots,
-              Instant.now().truncatedTo(ChronoUnit.MILLIS).toString()));
+          BackupManifest.create(cluster.getClusterId(), cluster.getPartitionCount(), slots));
     }
     Shard shard = Shard.read(directory, Shard.INCOMPLETE_NAME);
     if (!shard.manifest().clusterId().equals(cluster.getClusterId())) {

@@ -8,12 +8,13 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.PartRequest;
+import dev.weir.server.backup.PartitionFileWriter;
 import java.net.HttpURLConnection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one partition from the cluster. A large key takes one page for each part. */
-final class PartitionSource implements PartitionFile.PageSource {
+final class PartitionSource implements PartitionFileWriter.PageSource {
   private final PageClient cluster;
   private final int partitionIndex;
   private @Nullable KeyTransfer transfer;

@@ -6,7 +6,7 @@ import dev.weir.cli.backup.BackupResult;
 import dev.weir.cli.backup.BackupWriter;
 import dev.weir.cli.backup.PageClient;
 import dev.weir.cli.backup.ParallelPass;
-import dev.weir.cli.backup.SlotRange;
+import dev.weir.server.backup.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Command;

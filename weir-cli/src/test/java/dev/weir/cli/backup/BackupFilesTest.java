@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.KeyPage;
+import dev.weir.core.store.StoreException;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.server.backup.BackupManifest;
+import dev.weir.server.backup.FileOrphanArchive;
+import dev.weir.server.backup.SlotRange;
+import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -22,6 +28,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +48,7 @@ class BackupFilesTest {
     assertRefused("2 of 4 partitions");
 
     Shard upper = writeShard(UPPER_SLOTS, "a");
-    assertRefused(upper.directory().resolve(Shard.MANIFEST_NAME) + " is missing");
+    assertRefused(upper.directory().resolve(BackupManifest.FILE_NAME) + " is missing");
 
     upper.markComplete();
     assertThat(countKeys(ALL_SLOTS)).isEqualTo(12);
@@ -78,7 +86,7 @@ class BackupFilesTest {
     PartitionFile file = shard.getFile(1);
     byte[] bytes = Files.readAllBytes(file.path());
     int blockBytes = Integer.BYTES + createPage("a", false).toBytes().length + Long.BYTES;
-    int firstBlockIndex = file.header().length();
+    int firstBlockIndex = shard.manifest().formatFileHeader(1).length();
     System.arraycopy(bytes, firstBlockIndex, bytes, firstBlockIndex + blockBytes, blockBytes);
     Files.write(file.path(), bytes);
     assertRefused(file.path() + " is damaged");
@@ -94,7 +102,7 @@ class BackupFilesTest {
   void damagedOrNewerManifestIsRefused() throws IOException {
     Shard shard = writeShard(ALL_SLOTS, "a");
     shard.markComplete();
-    Path file = shard.directory().resolve(Shard.MANIFEST_NAME);
+    Path file = shard.directory().resolve(BackupManifest.FILE_NAME);
     String intact = Files.readString(file);
 
     Files.writeString(file, intact.substring(0, 40));
@@ -108,6 +116,26 @@ class BackupFilesTest {
   }
 
   @Test
+  void orphanArchiveIsABackupOfItsPartitionAlsoAfterAFailedAttempt() throws IOException {
+    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run);
+    Iterator<KeyPage> pages =
+        Stream.of(createPage("a", false), createPage("b", true))
+            .map(page -> new KeyPage(page.entries(), page.lastKey()))
+            .iterator();
+
+    assertThat(
+            archive.savePages(
+                10, 2, 1, () -> CompletableFuture.failedFuture(new StoreException("read error"))))
+        .isCompletedExceptionally();
+    archive.savePages(10, 2, 1, () -> CompletableFuture.completedFuture(pages.next())).join();
+
+    List<Path> backups = DurableFiles.listFiles(directory);
+    assertThat(backups).hasSize(1);
+    directory = backups.get(0);
+    assertThat(countKeys(UPPER_SLOTS)).isEqualTo(2);
+  }
+
+  @Test
   void rangeThatSplitsPartitionIsRefused() {
     assertThatThrownBy(() -> SlotRange.parse("0-100").listPartitions(256))
         .hasMessageContaining("multiples of 64");
@@ -116,9 +144,13 @@ class BackupFilesTest {
   private Shard writeShard(SlotRange slots, String clusterId) throws IOException {
     Shard shard =
         Shard.create(
-            Files.createDirectory(Shard.getDirectory(directory, slots)),
-            new Shard.Manifest(
-                Shard.FORMAT_VERSION, clusterId, PARTITION_COUNT, slots, "2020-01-01T00:00:00Z"));
+            Files.createDirectory(BackupManifest.getDirectory(directory, slots)),
+            new BackupManifest(
+                BackupManifest.FORMAT_VERSION,
+                clusterId,
+                PARTITION_COUNT,
+                slots,
+                "2020-01-01T00:00:00Z"));
     for (int partitionIndex : shard.listPartitions()) {
       Iterator<BackupPage> pages =
           List.of(createPage("a", false), createPage("b", false), createPage("c", true)).iterator();

@@ -9,6 +9,7 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DiskLineage;
+import dev.weir.core.store.OrphanArchive;
 import dev.weir.core.store.Store;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
@@ -25,6 +26,7 @@ public record NodeContext(
     Rpc rpc,
     Store store,
     BlobStore blobs,
+    OrphanArchive orphanArchive,
     DiskLineage lineage,
     KeyLimits keyLimits) {
 
@@ -35,6 +37,7 @@ public record NodeContext(
       Network network,
       Store store,
       BlobStore blobs,
+      OrphanArchive orphanArchive,
       DiskLineage lineage,
       KeyLimits keyLimits) {
     var messenger = new Messenger(self.id(), loop, network);
@@ -51,6 +54,7 @@ public record NodeContext(
         rpc,
         store,
         blobs,
+        orphanArchive,
         lineage,
         keyLimits);
   }

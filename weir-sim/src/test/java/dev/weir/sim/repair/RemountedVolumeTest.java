@@ -2,13 +2,18 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.version.BackupSource;
+import dev.weir.core.version.KeyState;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +55,34 @@ class RemountedVolumeTest extends SingleKeyScenario {
   @Test
   @ExpectedToFail("ME-1: a rollback that no running peer can show looks like a reboot")
   void acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther() {
+    unmountOneVolumeAndRollBackTheOther();
+
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  void discardedWriteIsRestoredFromTheArchive() {
+    unmountOneVolumeAndRollBackTheOther();
+    mountVolume(first);
+    cluster.waitUntilConverged();
+    waitUntilWatermarkPassesNow();
+    var body =
+        new RestorePage(
+            new BackupPage(first.getDisk().getImage().getArchivedEntries(), null),
+            new BackupSource(cluster.getView().getClusterId(), fixture.getNowMs(), false));
+
+    cluster.callNode(
+        third,
+        node ->
+            node.getBackup()
+                .restoreEntries(cluster.getView(), fixture.getPartitionIndex(KEY), body));
+
+    assertReplicasHold("writer:1");
+  }
+
+  private void unmountOneVolumeAndRollBackTheOther() {
     waitUntilWatermarkPassesNow();
     separateHosts(List.of(first, second));
     fixture.runSeconds(5);
@@ -61,9 +94,6 @@ class RemountedVolumeTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     replicas.forEach(SimulatedHost::start);
     waitUntilWatermarkPassesNow();
-    mountVolume(first);
-
-    assertReplicasHold("writer:1");
   }
 
   @ParameterizedTest
@@ -106,6 +136,33 @@ class RemountedVolumeTest extends SingleKeyScenario {
 
     fixture.runSeconds(60);
     assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void volumeWhoseKeysExceedTheMetadataLimitOfOneLookupCatchesUp() {
+    waitUntilWatermarkPassesNow();
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "{" + KEY + "}" + index).toList();
+    keys.forEach(
+        key ->
+            fixture.storeState(
+                key,
+                RepairFixture.createWrite("writer", 1, fixture.getNowMs()),
+                first,
+                second,
+                third));
+    fixture.runSeconds(0.1);
+    volumes.put(first, first.getDisk().getImage().copy());
+    KeyState siblings =
+        IntStream.range(0, 60)
+            .mapToObj(index -> RepairFixture.createWrite("writer" + index, 1, fixture.getNowMs()))
+            .reduce(KeyState.EMPTY, KeyState::merge);
+    keys.forEach(key -> fixture.storeState(key, siblings, first, second, third));
+    waitUntilWatermarkPassesNow();
+
+    mountVolume(first);
+
+    fixture.waitUntilCaughtUp();
+    assertThat(keys).allMatch(key -> fixture.getValues(first, key).size() == 61);
   }
 
   private void createOrphanOnUnmountedVolume() {

@@ -7,6 +7,7 @@ import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.SyncProtocol.KeysRequest;
 import dev.weir.core.repair.sync.SyncProtocol.LookupResponse;
+import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
@@ -16,6 +17,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -260,7 +262,8 @@ public final class OrphanCheck {
           .thenCompose(
               page -> {
                 cursor = page.nextCursor();
-                return findOrphans(page.entries());
+                List<KeyEntry> entries = new ArrayList<>(page.entries());
+                return Futures.repeatUntilDone(context.loop(), () -> findOrphans(entries));
               })
           .thenCompose(
               unused ->
@@ -269,9 +272,13 @@ public final class OrphanCheck {
                       : completedFuture(false));
     }
 
-    private CompletableFuture<Void> findOrphans(List<KeyEntry> entries) {
+    /**
+     * Removes the prefix of {@code entries} that all replicas answer, and returns whether none is
+     * left.
+     */
+    private CompletableFuture<Boolean> findOrphans(List<KeyEntry> entries) {
       if (entries.isEmpty()) {
-        return completedFuture(null);
+        return completedFuture(true);
       }
       long costBytes = entries.size() * SyncProtocol.METADATA_COST_BYTES;
       var request =
@@ -293,15 +300,20 @@ public final class OrphanCheck {
                                   request,
                                   SourceWindow.computeTimeoutMs(costBytes)))
                   .toList())
-          .thenAccept(
+          .thenApply(
               responses -> {
-                if (responses.stream().anyMatch(it -> it.keyStates().size() != entries.size())) {
+                int stateCount =
+                    responses.stream().mapToInt(it -> it.keyStates().size()).min().orElseThrow();
+                if (stateCount < 1 || stateCount > entries.size()) {
                   throw new OperationException(
-                      "a lookup has the wrong count for keyCount=" + entries.size());
+                      "a lookup has stateCount=%d for keyCount=%d"
+                          .formatted(stateCount, entries.size()));
                 }
-                for (int index = 0; index < entries.size(); index++) {
+                for (int index = 0; index < stateCount; index++) {
                   recordOrphans(entries.get(index), index, responses);
                 }
+                entries.subList(0, stateCount).clear();
+                return entries.isEmpty();
               });
     }
 
@@ -335,7 +347,21 @@ public final class OrphanCheck {
       }
       return checkUnacknowledged(partitionIndex, minHorizonMs)
           .thenCompose(
-              isUnacknowledged -> isUnacknowledged ? discardOrphans() : completedFuture(null));
+              isUnacknowledged ->
+                  isUnacknowledged
+                      ? archiveOrphans().thenCompose(durable -> discardOrphans())
+                      : completedFuture(null));
+    }
+
+    /** A second disk that was rolled back unseen leaves no trace, so no discard is certain. */
+    private CompletableFuture<Void> archiveOrphans() {
+      ClusterView view = Objects.requireNonNull(context.topology().getView());
+      var loader = new KeyPageLoader(context, partitionIndex, orphansByKey.keySet());
+      return context
+          .node()
+          .orphanArchive()
+          .savePages(
+              view.getClusterId(), view.getPartitionCount(), partitionIndex, loader::loadNextPage);
     }
 
     /** The reset makes this copy fetch again what the orphans had replaced. */

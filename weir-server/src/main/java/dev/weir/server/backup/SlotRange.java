@@ -1,4 +1,4 @@
-package dev.weir.cli.backup;
+package dev.weir.server.backup;
 
 import dev.weir.protocol.Slots;
 import java.util.List;
@@ -23,12 +23,18 @@ public record SlotRange(int first, int last) {
     return new SlotRange(Integer.parseInt(bounds[0]), Integer.parseInt(bounds[1]));
   }
 
-  static int getPartitionIndex(int slot, int partitionCount) {
+  static SlotRange ofPartition(int partitionIndex, int partitionCount) {
+    int slotsPerPartition = Slots.SLOT_COUNT / partitionCount;
+    int first = partitionIndex * slotsPerPartition;
+    return new SlotRange(first, first + slotsPerPartition - 1);
+  }
+
+  public static int getPartitionIndex(int slot, int partitionCount) {
     return slot / (Slots.SLOT_COUNT / partitionCount);
   }
 
   /** Throws {@link IllegalArgumentException} unless the range consists of whole partitions. */
-  List<Integer> listPartitions(int partitionCount) {
+  public List<Integer> listPartitions(int partitionCount) {
     int slotsPerPartition = Slots.SLOT_COUNT / partitionCount;
     if (first % slotsPerPartition != 0 || (last + 1) % slotsPerPartition != 0) {
       throw new IllegalArgumentException(

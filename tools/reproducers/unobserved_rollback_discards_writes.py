@@ -1,0 +1,79 @@
+#!/usr/bin/env python3
+"""A returning volume discards acknowledged writes whose second disk was rolled back, unseen by any running peer.
+
+n2 is stopped, and n0 and n1 acknowledge 1,000 writes and a key with five siblings of 1 MB. n1 is restored from an earlier copy,
+and n0 starts on an empty mount point. After the watermark has advanced, n0 gets its intact volume back.
+
+--restore first restores what n0 has saved, as the runbook says. --control leaves the rollback out.
+"""
+import json
+import shutil
+import sys
+import time
+
+from lib.harness import (
+    Cluster,
+    build_keys,
+    execute_commands,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
+
+LARGE_VALUES = [bytes([index]) * 1_000_000 for index in range(5)]
+
+
+def get_oldest_watermark_ms(cluster):
+    nodes = json.loads(cluster.run_cli("n2", "repair", "status", "--json")[1])["nodes"]
+    return min(node["repair"].get("oldest_watermark_millis") or 0 for node in nodes)
+
+
+def run_scenario():
+    with Cluster(["tombstone.grace_ms=5000"]) as cluster:
+        names = cluster.form_cluster(3, 8)
+        directory, port = cluster.directory, cluster.ports["n0"]
+        cluster.stop_node("n2")
+        cluster.stop_node("n1")
+        shutil.copytree(directory / "n1", directory / "n1-snapshot")
+        cluster.start_nodes(["n1"])
+        keys = build_keys("vehicle", 1000)
+        require_precondition(wait_until(lambda: write_keys(port, keys) == {"OK": len(keys)}, 20), "a write failed")
+        for index, value in enumerate(LARGE_VALUES):
+            put = ("KV.PUT", "large", value, "WRITER", f"writer{index}", "SEQ", 1)
+            require_precondition(wait_until(lambda: execute_commands(port, [put]) == ["OK"], 20), "a write failed")
+        write_time_ms = time.time() * 1000
+        cluster.stop_node("n0")
+        cluster.stop_node("n1")
+        (directory / "n0").rename(directory / "n0-volume")
+        if "--control" not in sys.argv:
+            shutil.rmtree(directory / "n1")
+            (directory / "n1-snapshot").rename(directory / "n1")
+        cluster.start_nodes(names)
+        require_precondition(
+            wait_until(lambda: get_oldest_watermark_ms(cluster) > write_time_ms, 90, 5), "the watermark stalls"
+        )
+        cluster.stop_node("n0")
+        shutil.rmtree(directory / "n0")
+        (directory / "n0-volume").rename(directory / "n0")
+        cluster.start_nodes(["n0"])
+        require_precondition(wait_until(cluster.is_healthy, 60), f"failed checks: {cluster.get_failed_checks()}")
+
+        failures = []
+        for shard in directory.glob("n0/discarded/*/slots-*") if "--restore" in sys.argv else []:
+            slots = shard.name.removeprefix("slots-")
+            exit_status, output = cluster.run_cli("n0", "restore", "--dir", shard.parent, "--slots", slots)
+            failures += [output] if exit_status else []
+        counts = read_keys(port, keys)
+        log_message(f"quorum reads: {counts}")
+        if counts != {"present": len(keys)}:
+            failures.append(f"quorum reads of {len(keys)} OK writes: {counts}")
+        reply = execute_commands(port, [("KV.GET", "large")])[0]
+        if isinstance(reply, str) or sorted(sibling[0] for sibling in reply[1]) != LARGE_VALUES:
+            failures.append("the large key lacks siblings")
+        return failures
+
+
+run_main(run_scenario)

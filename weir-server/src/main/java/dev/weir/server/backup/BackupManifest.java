@@ -1,0 +1,74 @@
+package dev.weir.server.backup;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.version.BackupSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.Locale;
+
+/**
+ * Describes one directory of a backup, and names its files.
+ *
+ * @param startedAt an ISO-8601 instant
+ */
+public record BackupManifest(
+    int formatVersion, String clusterId, int partitionCount, SlotRange slots, String startedAt) {
+  /** Version 1 has states of either format, and each key in one entry. */
+  public static final int FORMAT_VERSION = 2;
+
+  public static final String DIRECTORY_PREFIX = "slots-";
+  public static final String FILE_NAME = "manifest.json";
+
+  public static final ObjectMapper JSON =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
+
+  public BackupManifest {
+    ClusterView.checkPartitionCount(partitionCount);
+    slots.listPartitions(partitionCount);
+  }
+
+  /** Describes a backup that starts now. */
+  public static BackupManifest create(String clusterId, int partitionCount, SlotRange slots) {
+    String startedAt = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
+    return new BackupManifest(FORMAT_VERSION, clusterId, partitionCount, slots, startedAt);
+  }
+
+  public static Path getDirectory(Path backupDirectory, SlotRange slots) {
+    return backupDirectory.resolve(DIRECTORY_PREFIX + slots);
+  }
+
+  public static Path getFile(Path directory, int partitionIndex) {
+    return directory.resolve(String.format(Locale.ROOT, "partition-%05d.weir", partitionIndex));
+  }
+
+  public String formatFileHeader(int partitionIndex) {
+    return String.format(
+        Locale.ROOT,
+        "weir backup %d cluster=%s partition=%d/%d started=%s\n",
+        formatVersion,
+        clusterId,
+        partitionIndex,
+        partitionCount,
+        startedAt);
+  }
+
+  public BackupSource toSource(boolean isFormat1) {
+    return new BackupSource(
+        HexFormat.fromHexDigitsToLong(clusterId),
+        Instant.parse(startedAt).toEpochMilli(),
+        isFormat1);
+  }
+
+  public byte[] toBytes() throws IOException {
+    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+  }
+}
