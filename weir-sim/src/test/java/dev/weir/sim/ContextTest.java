@@ -40,6 +40,10 @@ class ContextTest {
       writeWithContext(coordinator, "merged", readContext()).getResult();
     }
 
+    // The third refusal of the last append can arrive after the next write has its dot.
+    assertThat(getState().countMetadataEntries()).isLessThanOrEqualTo(3);
+    writeWithContext(coordinator, "merged", readContext()).getResult();
+    cluster.waitUntilConverged();
     assertThat(getState().countMetadataEntries()).isEqualTo(2);
   }
 

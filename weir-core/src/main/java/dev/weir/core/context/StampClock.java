@@ -66,6 +66,8 @@ public final class StampClock {
   private final boolean countsDowntime;
   private final LagTracker lags;
   private final DowntimeTracker downtimes;
+  private final JumpDetector lagJumps;
+  private final JumpDetector suspensionJumps;
   private final List<Runnable> suspensionListeners = new ArrayList<>();
   private Runnable lagListener = () -> {};
 
@@ -79,6 +81,8 @@ public final class StampClock {
 
   /** Whether a step of the wall clock has ended a confirmation since the last jump. */
   private boolean wasConfirmed;
+
+  private int suspensionCount;
 
   /** A lower stamp was issued before the last suspension, and after contact with a peer. */
   private long checkedUntilMs;
@@ -106,6 +110,8 @@ public final class StampClock {
     this.loop = loop;
     this.wallClock = wallClock;
     this.blobs = blobs;
+    lagJumps = new JumpDetector(LagTracker.TOLERANCE_MS, loop.getNanos());
+    suspensionJumps = new JumpDetector(Version.MAX_CLOCK_SKEW_MS, loop.getNanos());
     graceMs = settings.get(GRACE);
     countsDowntime = settings.get(COUNT_DOWNTIME);
     byte[] bytes = blobs.get(BLOB_NAME);
@@ -175,6 +181,11 @@ public final class StampClock {
     suspensionListeners.add(listener);
   }
 
+  /** Counts the runs of the suspension listeners. */
+  public int getSuspensionCount() {
+    return suspensionCount;
+  }
+
   public WriteTime getWriteTime() {
     return new WriteTime(getMillis(), horizonMs, wallClock.getWriteMillis());
   }
@@ -231,7 +242,8 @@ public final class StampClock {
       return false;
     }
     // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
-    if (isStarted() && (leadMs <= LagTracker.TOLERANCE_MS || !lags.hasUnconfirmedWrites())) {
+    if (isStarted()
+        && (!lags.hasUnconfirmedWrites() || lagJumps.computeJumpMs(leadMs, loop.getNanos()) == 0)) {
       raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id());
       raiseHorizon(writeHorizonMs);
     }
@@ -376,18 +388,21 @@ public final class StampClock {
   }
 
   private void raiseClock(long timeMs, long leadMs, long peerTimelineId) {
-    if (leadMs > 0) {
-      setMillis(timeMs);
+    if (leadMs <= 0) {
+      return;
     }
-    if (leadMs > LagTracker.TOLERANCE_MS) {
+    setMillis(timeMs);
+    long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
+    if (jumpMs > 0) {
       long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
-      lags.recordJump(leadMs, maxUsedMs, peerTimelineId, createTimelineId());
+      lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, createTimelineId());
       downtimes.discardMeasurement();
     }
-    if (leadMs > Version.MAX_CLOCK_SKEW_MS) {
+    if (suspensionJumps.recordLead(leadMs, baseNanos) > 0) {
       wallClock.suspectSuspension();
       if (wasConfirmed || lags.isConfirmed()) {
         wasConfirmed = false;
+        suspensionCount++;
         suspensionListeners.forEach(Runnable::run);
       }
     }

@@ -13,6 +13,10 @@ import java.util.Set;
  * version before the lag of its stamp. A sender that does not know its lag yet has its message
  * dropped, and gets this node's state instead.
  *
+ * <p>A message that counts towards a quorum always has the state. Invariant: no quorum combines a
+ * node that has resumed from a memory snapshot with one that kept running. The first learns of its
+ * suspension before it handles such a message, and the second drops one whose stamp lags.
+ *
  * <p>Thread ownership: the event loop.
  */
 public final class StampTrailer implements FrameTrailer {
@@ -38,8 +42,11 @@ public final class StampTrailer implements FrameTrailer {
   }
 
   @Override
-  public void writeTrailer(ByteBuf output) {
-    StampState state = stamps.getStateIfLagging();
+  public void writeTrailer(int messageId, ByteBuf output) {
+    StampState state =
+        stamps.isStarted() && messenger.isQuorumMessage(messageId)
+            ? stamps.getState()
+            : stamps.getStateIfLagging();
     if (state != null) {
       StampState.CODEC.encode(state, output);
     }
@@ -49,7 +56,13 @@ public final class StampTrailer implements FrameTrailer {
   @Override
   public boolean handleTrailer(NodeId sender, int messageId, ByteBuf input) {
     StampState state = StampState.CODEC.decode(input);
-    if (!stamps.isStarted() || stamps.adoptState(state) || safeMessageIds.contains(messageId)) {
+    if (!stamps.isStarted()) {
+      return true;
+    }
+    boolean isOutdated =
+        messenger.isQuorumMessage(messageId)
+            && stamps.getMillis() - state.stampMs() > StampClock.FLOOR_LAG_MS;
+    if ((stamps.adoptState(state) && !isOutdated) || safeMessageIds.contains(messageId)) {
       return true;
     }
     messenger.send(sender, STATE, stamps.getState());

@@ -19,10 +19,34 @@ final class Attempt extends RequestWindow.Slot {
   final Operation<?> operation;
   Result result = Result.NONE;
 
+  /** A delayed attempt counts as pending since {@link #delayStartNanos}, but is in no window. */
+  private boolean isDelayed;
+
+  private long delayStartNanos;
+
   Attempt(long requestId, Peer peer, Operation<?> operation) {
     this.requestId = requestId;
     this.peer = peer;
     this.operation = operation;
+  }
+
+  void markDelayed(long nowNanos) {
+    isDelayed = true;
+    delayStartNanos = nowNanos;
+  }
+
+  @Override
+  public boolean isPending() {
+    return isDelayed || isInFlight();
+  }
+
+  boolean isInFlight() {
+    return super.isPending();
+  }
+
+  @Override
+  public long getSentNanos() {
+    return isDelayed ? delayStartNanos : super.getSentNanos();
   }
 
   RequestWindow getWindow() {

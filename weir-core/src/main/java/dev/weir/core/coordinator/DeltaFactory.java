@@ -55,7 +55,7 @@ final class DeltaFactory {
    * @throws RefusedException if {@code replaced} covers the write itself
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
-    return createDelta(request, replaced, time, null, /* extendsTtl= */ false);
+    return createDelta(request, replaced, time, null, /* renewsDot= */ false);
   }
 
   /**
@@ -63,8 +63,8 @@ final class DeltaFactory {
    * that a context which saw an earlier copy replaces it. Only a generated dot with a new horizon
    * does not, because a floor may already cover it; no node may then hold {@code previous}.
    *
-   * @param extendsTtl whether the TTL grows by 1 ms, so that this copy's times win a merge. They
-   *     then also win against an earlier request for the same write.
+   * @param renewsDot whether a generated dot may have been used before a memory snapshot was
+   *     restored; no node may then hold {@code previous} either
    * @throws RefusedException as {@link #createDelta(WriteRequest, VersionVector, WriteTime)} does
    */
   KeyState restampDelta(
@@ -72,8 +72,8 @@ final class DeltaFactory {
       VersionVector replaced,
       KeyState previous,
       WriteTime time,
-      boolean extendsTtl) {
-    return createDelta(request, replaced, time, previous, extendsTtl);
+      boolean renewsDot) {
+    return createDelta(request, replaced, time, previous, renewsDot);
   }
 
   private KeyState createDelta(
@@ -81,7 +81,7 @@ final class DeltaFactory {
       VersionVector replaced,
       WriteTime time,
       @Nullable KeyState previous,
-      boolean extendsTtl) {
+      boolean renewsDot) {
     byte[] value = request.value();
     byte[] writer = request.writer();
     long ttlMs =
@@ -89,7 +89,9 @@ final class DeltaFactory {
             ? Version.NEVER_EXPIRES
             : TimeUnit.SECONDS.toMillis(request.ttlSeconds());
     Dot dot;
-    if (previous != null && previous.versions().get(0).horizonMs() == time.horizonMs()) {
+    if (previous != null
+        && !renewsDot
+        && previous.versions().get(0).horizonMs() == time.horizonMs()) {
       dot = previous.versions().get(0).dot();
     } else if (writer == null) {
       if (previous != null) {
@@ -105,9 +107,6 @@ final class DeltaFactory {
       dot =
           DotGenerator.createWriterDot(
               writer, request.epoch(), request.sequence(), value, request.context());
-    }
-    if (previous != null && value != null && ttlMs != Version.NEVER_EXPIRES) {
-      ttlMs = previous.versions().get(0).getTtlMs() + (extendsTtl ? 1 : 0);
     }
     long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : time.wallMs() + ttlMs;
     Version version =

@@ -56,6 +56,8 @@ final class Dispatcher {
   }
 
   void start() {
+    context.messenger().markQuorumMessage(ReplicaProtocol.READ_REPLY.id());
+    context.messenger().markQuorumMessage(ReplicaProtocol.LIVE_READ_REPLY.id());
     context.messenger().register(ReplicaProtocol.WRITE_REPLY, this::handleWriteReply);
     context
         .messenger()

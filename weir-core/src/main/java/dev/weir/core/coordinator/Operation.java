@@ -214,7 +214,7 @@ abstract sealed class Operation<T> permits WriteOperation, ReadOperation, Direct
 
   final boolean hasPendingAttempt() {
     for (int i = 0; i < attempts.size(); i++) {
-      if (attempts.get(i).isPending()) {
+      if (attempts.get(i).isInFlight()) {
         return true;
       }
     }

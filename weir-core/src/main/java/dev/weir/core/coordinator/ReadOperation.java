@@ -64,6 +64,7 @@ final class ReadOperation extends Operation<ReadResult> {
 
   private long roundStartNanos;
   private int roundCount;
+  private int suspensionCount = dispatcher.context.stamps().getSuspensionCount();
   private boolean isRetryUseful;
   private boolean hasUncountedOwner;
   private int checkCount;
@@ -94,6 +95,7 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   void handleReply(Attempt attempt, ReadReply reply, long nowNanos) {
+    discardRepliesBeforeSuspension();
     if (isActive() && attempts.contains(attempt)) {
       try {
         recordReply(attempt, reply);
@@ -128,6 +130,16 @@ final class ReadOperation extends Operation<ReadResult> {
       }
     } catch (RuntimeException e) {
       failWithInternalError("read coordination", e);
+    }
+  }
+
+  /** This node may have answered from a memory snapshot, or accepted a reply from one. */
+  private void discardRepliesBeforeSuspension() {
+    int currentCount = dispatcher.context.stamps().getSuspensionCount();
+    if (isActive() && suspensionCount != currentCount) {
+      suspensionCount = currentCount;
+      attempts.clear();
+      countedCopies.clear();
     }
   }
 

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * cluster spans three. {@code SUPERSEDED} follows {@link SupersededRule}, and a write with a
  * context gets no refusal if a node can have stored it. A spare copy is sent only after a replica
  * has stored the write, because a fallback would store what the replicas refuse.
+ *
+ * <p>Invariant: this node stores a generated dot or a TTL only after another node has accepted the
+ * stamp. Nothing local shows a memory snapshot, after which the dot is reused, or a pause of both
+ * host clocks, after which the stamp lags.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
 
@@ -46,7 +50,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private KeyState delta;
   private final boolean sendsSpareCopy;
 
-  /** The stamp clock was confirmed at the start, so no node tracks a lag of the first stamp. */
+  /** The stamp clock was confirmed at the start, so only a suspension explains a jump. */
   private final boolean wasClockConfirmed;
 
   /** False while {@link SequenceChecker} holds the write. */
@@ -54,6 +58,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** When {@link SequenceChecker} released the write. Hedge delays count from here. */
   private long sentNanos;
+
+  /** When {@link #delta} got its stamp. */
+  private long stampNanos = startNanos;
 
   /** The write waits for the first clock samples, for at most half of its timeout. */
   private boolean isAwaitingWallClock;
@@ -78,6 +85,12 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
   private @Nullable Attempt deferredOwnAttempt;
+
+  /** Stands for this node's own copy until another node has accepted the stamp. */
+  private @Nullable Attempt delayedOwnAttempt;
+
+  /** Another node has accepted the current stamp. */
+  private boolean isStampAccepted;
 
   /** The owners whose watermark refused a restarted sequence. They count for no quorum. */
   private int laggingOwnerMask;
@@ -131,7 +144,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     replaced = verified;
     delta =
         deltaFactory.restampDelta(
-            Objects.requireNonNull(request), replaced, delta, time, /* extendsTtl= */ false);
+            Objects.requireNonNull(request), replaced, delta, time, /* renewsDot= */ false);
   }
 
   /** Returns the time from the start to the deadline. */
@@ -157,7 +170,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // The horizon decides what replaces the write, so its copies keep the same one if they can.
     long horizonMs = delta.versions().get(0).horizonMs();
+    boolean renewsDot =
+        Objects.requireNonNull(request).writer() == null && hasClockJumped(time, nowNanos);
     if (possibleCopyCount > 0
+        && !renewsDot
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
       time = new WriteTime(time.stampMs(), horizonMs, time.wallMs());
     } else if (possibleCopyCount > 0 && Objects.requireNonNull(request).writer() == null) {
@@ -170,18 +186,17 @@ final class WriteOperation extends Operation<WriteOutcome> {
     attempts.clear();
     refusal = null;
     deferredOwnAttempt = null;
+    delayedOwnAttempt = null;
+    isStampAccepted = false;
     supersedingOwnerMask = 0;
+    stampNanos = nowNanos;
     laggingOwnerMask = 0;
     resentOwnerMask = 0;
     isSpareCopyDue = false;
     try {
       delta =
           deltaFactory.restampDelta(
-              Objects.requireNonNull(request),
-              replaced,
-              delta,
-              time,
-              mayHaveUntrackedLag(time, nowNanos));
+              Objects.requireNonNull(request), replaced, delta, time, renewsDot);
     } catch (RefusedException e) {
       failAsRefused(e.code, e.reason);
       return;
@@ -189,16 +204,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
     sendToOwners(nowNanos);
   }
 
-  /**
-   * Returns whether a stored copy may have a stamp that lags {@code time} with no record of it,
-   * after a pause that stopped all clocks of this host. That copy would shorten the TTL.
-   */
-  private boolean mayHaveUntrackedLag(WriteTime time, long nowNanos) {
+  /** Returns whether this process may have resumed from a memory snapshot before the last stamp. */
+  private boolean hasClockJumped(WriteTime time, long nowNanos) {
     long jumpMs =
         time.stampMs()
             - delta.versions().get(0).timestampMs()
-            - TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos);
-    return possibleCopyCount > 0 && wasClockConfirmed && jumpMs > Version.MAX_CLOCK_SKEW_MS;
+            - TimeUnit.NANOSECONDS.toMillis(nowNanos - stampNanos);
+    return wasClockConfirmed && jumpMs > Version.MAX_CLOCK_SKEW_MS;
   }
 
   /** Sends the write to the usable replicas, with a fallback in place of each other one. */
@@ -245,10 +257,16 @@ final class WriteOperation extends Operation<WriteOutcome> {
       restampWrite(nowNanos);
       return;
     }
-    isHorizonConfirmed |=
+    isStampAccepted |=
         status != ApplyResult.Status.FAILED
             && status != ApplyResult.Status.NOT_ADMITTED
             && !attempt.peer.getId().equals(dispatcher.context.selfId());
+    isHorizonConfirmed |= isStampAccepted;
+    if (isStampAccepted && delayedOwnAttempt != null) {
+      attempts.remove(delayedOwnAttempt);
+      delayedOwnAttempt = null;
+      sendOwnCopy(nowNanos);
+    }
     switch (status) {
       case DURABLE -> {
         boolean isCurrent =
@@ -339,7 +357,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (deferredOwnAttempt != null && dispatcher.context.stamps().hasHeardFromPeer()) {
       attempts.remove(deferredOwnAttempt);
       deferredOwnAttempt = null;
-      sendIfPresent(findAvailablePeer(dispatcher.context.selfId()), false, nowNanos);
+      sendOwnCopy(nowNanos);
     }
     // A caught-up replica stores a restarted sequence only once a watermark has passed the marker.
     if (refusal != null
@@ -410,7 +428,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         && attempts.stream()
             .anyMatch(
                 it ->
-                    it.isPending()
+                    it.isInFlight()
                         && it.peer.isUsable()
                         && placement.isReplica(it.peer.getId())
                         && getWindow(it.peer).getOldestAgeNanos(nowNanos)
@@ -524,7 +542,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       boolean isExpected =
           attempt.isPending()
               && attempt.peer.isUsable()
-              && attempt.getSentNanos() - sinceNanos >= 0;
+              && (!attempt.isInFlight() || attempt.getSentNanos() - sinceNanos >= 0);
       count += isDurable(attempt) || isExpected ? 1 : 0;
     }
     return count;
@@ -565,7 +583,18 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return peer != null;
   }
 
+  private void sendOwnCopy(long nowNanos) {
+    sendIfPresent(findAvailablePeer(dispatcher.context.selfId()), false, nowNanos);
+  }
+
   private void sendWrite(Peer peer, boolean isSpare, long nowNanos) {
+    if (!isStampAccepted
+        && peer.getId().equals(dispatcher.context.selfId())
+        && (!delta.versions().get(0).dot().actor().isWriter() || delta.hasExpiringVersion())) {
+      delayedOwnAttempt = addAttempt(peer);
+      delayedOwnAttempt.markDelayed(nowNanos);
+      return;
+    }
     Attempt attempt = sendDelta(peer, delta, isSpare, nowNanos);
     possibleCopyCount += attempt.isPending() ? 1 : 0;
   }

@@ -17,11 +17,11 @@ public final class RequestWindow {
     private int sizeBytes;
     private boolean isPending;
 
-    public final long getSentNanos() {
+    public long getSentNanos() {
       return sentNanos;
     }
 
-    public final boolean isPending() {
+    public boolean isPending() {
       return isPending;
     }
 

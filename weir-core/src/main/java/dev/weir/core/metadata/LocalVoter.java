@@ -47,6 +47,7 @@ final class LocalVoter {
     this.numbers = new RecoveryNumbers(context);
     this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
     context.stamps().addSuspensionListener(this::restartRecovery);
+    context.messenger().markQuorumMessage(MetadataLog.RAFT_MESSAGE.id());
     context
         .messenger()
         .register(

@@ -5,6 +5,7 @@ import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -43,6 +44,7 @@ public final class Messenger {
   private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
+  private final BitSet quorumMessageIds = new BitSet();
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private IntPredicate sendFilter = id -> true;
@@ -72,6 +74,15 @@ public final class Messenger {
   public void setFilters(IntPredicate sendFilter, ReceiveFilter receiveFilter) {
     this.sendFilter = sendFilter;
     this.receiveFilter = receiveFilter;
+  }
+
+  /** Tells the {@link FrameTrailer} that messages with this id count towards a quorum. */
+  public void markQuorumMessage(int messageId) {
+    quorumMessageIds.set(messageId);
+  }
+
+  public boolean isQuorumMessage(int messageId) {
+    return quorumMessageIds.get(messageId);
   }
 
   public void setTrailer(FrameTrailer trailer) {
@@ -117,7 +128,7 @@ public final class Messenger {
               int startIndex = output.writerIndex();
               type.codec().encode(message, output.writeByte(type.id()).writeLong(clusterId));
               if (trailer != null) {
-                trailer.writeTrailer(output);
+                trailer.writeTrailer(type.id(), output);
               }
               output.writeInt(computeChecksum(output, startIndex, output.writerIndex()));
             });

@@ -41,6 +41,7 @@ final class RangeOperation {
   private final long timeoutNanos;
   private final boolean isClockConfirmed;
   private final ReadTime time;
+  private final int suspensionCount;
   private final PageLimit.Counter counter;
   private final List<RangeResult.Entry> entries = new ArrayList<>();
   private int scanCount;
@@ -62,6 +63,7 @@ final class RangeOperation {
     tag = query.tagKey().getTag();
     isClockConfirmed = context.stamps().canDetectExpiry();
     time = context.stamps().getReadTime();
+    suspensionCount = context.stamps().getSuspensionCount();
     counter =
         new PageLimit.Counter(
             new PageLimit(query.maxKeyCount(), query.maxKeyCount(), MAX_PAGE_BYTES, time));
@@ -88,6 +90,10 @@ final class RangeOperation {
   }
 
   private CompletableFuture<RangeResult> addScan(QuorumScan.Result scan) {
+    if (suspensionCount != context.stamps().getSuspensionCount()) {
+      throw new RangeException(
+          ErrorCode.UNAVAILABLE, "node " + context.selfId() + " was suspended; retry the request");
+    }
     if (!time.lag().merge(context.stamps().getLag()).equals(time.lag())) {
       throw new RangeException(
           ErrorCode.UNAVAILABLE, "a replica reported a lag of its stamp clock; retry the request");

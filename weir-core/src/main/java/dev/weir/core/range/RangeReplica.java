@@ -2,6 +2,7 @@ package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.range.RangeProtocol.Request;
 import dev.weir.core.range.RangeProtocol.Response;
 import dev.weir.core.replica.CopyGuard;
@@ -30,6 +31,7 @@ public final class RangeReplica {
   }
 
   public void start() {
+    context.messenger().markQuorumMessage(RangeProtocol.READ.id() + Rpc.RESPONSE_ID_OFFSET);
     context
         .rpc()
         .registerQuery(

@@ -14,7 +14,6 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
@@ -255,12 +254,6 @@ class KeyStateTest {
     resumed.followClocks(stampJumpMs, wallJumpMs);
 
     assertThat(usedDots).doesNotContain(generateDot(resumed));
-  }
-
-  @Test
-  @ExpectedToFail("VE-16: a snapshot that restores both clocks shows no gap before the first write")
-  void generatorThatResumesWithRestoredClocksReusesNoDot() {
-    generatorThatResumesFromASnapshotReusesNoDot(0, 0);
   }
 
   @Test

@@ -21,6 +21,7 @@ abstract class SingleKeyScenario {
   static final String KEY = "key";
   static final int WRITE_MESSAGE_ID = 1;
   static final int GET_TIME_MESSAGE_ID = 19;
+  static final int RAFT_MESSAGE_ID = 25;
   static final int HORIZON_MESSAGE_ID = 65;
   static final long HOUR_MS = 3_600_000;
   static final Duration TIMEOUT = Duration.ofSeconds(60);

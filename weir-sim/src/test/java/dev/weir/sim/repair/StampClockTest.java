@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
 class StampClockTest extends SingleKeyScenario {
@@ -200,7 +199,11 @@ class StampClockTest extends SingleKeyScenario {
     putSequence(first, 1, 3).getResult();
     first.cutPower();
     fixture.runSeconds(6);
-    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.DESCRIBE_MESSAGE_ID);
+    dropMessages(
+        GET_TIME_MESSAGE_ID,
+        HORIZON_MESSAGE_ID,
+        RepairFixture.DESCRIBE_MESSAGE_ID,
+        RAFT_MESSAGE_ID);
     first.start();
     fixture.runSeconds(2);
 
@@ -210,8 +213,6 @@ class StampClockTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      "VE-7: the copy that must win against the lagging one also wins against the original")
   void retryJustAfterHiddenPauseDoesNotReviveExpiredValue() {
     putSequence(first, 1, 3).getResult();
     first.getLoop().suspend();
@@ -231,7 +232,11 @@ class StampClockTest extends SingleKeyScenario {
     second.getStore().pauseCollection();
     fixture.deleteKey(second, KEY, 101);
     fixture.runSeconds(40);
-    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.DESCRIBE_MESSAGE_ID);
+    dropMessages(
+        GET_TIME_MESSAGE_ID,
+        HORIZON_MESSAGE_ID,
+        RepairFixture.DESCRIBE_MESSAGE_ID,
+        RAFT_MESSAGE_ID);
     first.replaceDisk(oldImage);
     first.start();
     fixture.runSeconds(2);
@@ -256,19 +261,26 @@ class StampClockTest extends SingleKeyScenario {
                     || id == ReplicaProtocol.WRITE_REPLY.id()
                     || lagging.contains(cluster.getHost(sender))
                         == lagging.contains(cluster.getHost(receiver)));
-    cluster.getNetwork().delayFrames(first.getId(), ReplicaProtocol.WRITE.id(), 400);
-    second.getDisk().setCondition(SimulatedDisk.Condition.FULL);
+    cluster.getHosts().stream()
+        .filter(host -> !lagging.contains(host))
+        .forEach(
+            host ->
+                cluster
+                    .getNetwork()
+                    .delayFrames(host.getId(), ReplicaProtocol.WRITE_REPLY.id(), 400));
+    first.getDisk().setCondition(SimulatedDisk.Condition.FULL);
     lagging.forEach(SimulatedHost::start);
     fixture.runSeconds(2);
 
     var write =
         cluster.submitWrite(
             first, new WriteRequest(Key.of(KEY), new byte[] {'a'}, null, 0, null, 0));
+    fixture.runSeconds(0.05);
     ReadResult read = cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult();
     assertThat(read.siblings()).hasSize(1);
     cluster.waitForResponse(write).getResult();
     cluster.getNetwork().heal();
-    second.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    first.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
     writeKey(first, null, 0, "merged", read.context(), 0).getResult();
 
     assertReplicasHold("merged");

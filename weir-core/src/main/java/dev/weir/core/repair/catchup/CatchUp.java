@@ -113,6 +113,7 @@ public final class CatchUp {
       inheritedIncarnations.putAll(saved.incarnationsByPartition());
     }
     context.partitions().addResetListener(this::resetPartition);
+    context.node().stamps().addSuspensionListener(this::resetAllPartitions);
   }
 
   public void start() {

@@ -1,0 +1,112 @@
+package dev.weir.sim.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.range.RangeQuery;
+import dev.weir.core.range.RangeResult;
+import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.Origin;
+import dev.weir.core.version.Dot;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.sim.Response;
+import dev.weir.sim.SimulatedHost;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The first replica resumes with the memory, disk and clocks of an earlier time. A suspension keeps
+ * that state, and the test gives the other replicas what the node wrote after the snapshot.
+ */
+class MemorySnapshotTest extends SingleKeyScenario {
+  private static final int SNAPSHOT_AGE_SECONDS = 20;
+  private static final Set<Integer> READ_MESSAGE_IDS = Set.of(3, 4, 112, 240);
+
+  MemorySnapshotTest() {
+    super(5);
+    fixture.runSeconds(15);
+  }
+
+  @Test
+  void resumedCoordinatorReusesNoDot() {
+    // A member that is down stops the horizon. A new horizon would renew the dot too.
+    fallbacks.get(0).crash();
+    fixture.runSeconds(10);
+    resumeFromSnapshot(List.of(second, third));
+    cluster.getNetwork().heal();
+
+    writeKey(first, null, 0, "after", null, 0).getResult();
+
+    fallbacks.get(0).start();
+    assertReplicasHold("before", "forgotten", "after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void resumedReplicaCountsForNoQuorumRead(int coordinatorIndex) {
+    resumeWithReadMessagesOnly();
+
+    var read = cluster.submitRead(replicas.get(coordinatorIndex), KEY, false);
+
+    assertThat(cluster.waitForResponse(read).isSuccess()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void resumedReplicaCountsForNoRangeRead(int coordinatorIndex) {
+    resumeWithReadMessagesOnly();
+    SimulatedHost coordinator = replicas.get(coordinatorIndex);
+    var read = new Response<RangeResult>();
+    var query = new RangeQuery(Key.of(KEY), KeyRange.ALL, 3);
+
+    coordinator.getNode().getRanges().readRange(query, coordinator.getLoop().getNanos(), read);
+
+    assertThat(cluster.waitForResponse(read).isSuccess()).isFalse();
+  }
+
+  /** Only the second replica, which is down, has the acknowledged value. */
+  private void resumeWithReadMessagesOnly() {
+
+    resumeFromSnapshot(List.of(second));
+    second.crash();
+    cluster.getNetwork().heal();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                READ_MESSAGE_IDS.contains(id) || !List.of(from, to).contains(first.getId()));
+  }
+
+  private void resumeFromSnapshot(List<SimulatedHost> holders) {
+    writeKey(first, null, 0, "before", null, 0).getResult();
+    fixture.runSeconds(0.1);
+    Version before = getState(first).versions().get(0);
+    cluster.getNetwork().setFrameFilter((from, to, id) -> !to.equals(first.getId()));
+    fixture.runSeconds(0.01);
+    first.getLoop().suspend();
+    fixture.runSeconds(SNAPSHOT_AGE_SECONDS);
+
+    Version forgotten =
+        Version.ofValue(
+                new Dot(before.dot().actor(), before.dot().sequence() + 1, 0),
+                before.writtenAtMs() + 1_000,
+                Version.NEVER_EXPIRES,
+                "forgotten".getBytes(UTF_8))
+            .withStamp(before.timestampMs() + 1_000, before.horizonMs());
+    KeyState write = KeyState.ofWrite(forgotten, VersionVector.EMPTY);
+    for (SimulatedHost host : holders) {
+      host.getStore()
+          .apply(fixture.getPartitionIndex(KEY), Key.of(KEY), write, Origin.REPAIR, result -> {});
+    }
+
+    fixture.runSeconds(0.01);
+    first.setClockSkewMs(-SNAPSHOT_AGE_SECONDS * 1_000L);
+    first.getLoop().resume();
+  }
+}
