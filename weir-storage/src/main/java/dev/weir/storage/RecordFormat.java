@@ -4,6 +4,7 @@ import dev.weir.core.codec.Wire;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
+import dev.weir.protocol.Limits;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.StateEncoder;
 import dev.weir.storage.log.CommitLog;
@@ -79,6 +80,16 @@ final class RecordFormat {
     int start = FrameFormat.FRAME_HEADER_BYTES + FIXED_HEAD_BYTES;
     byte[] keyBytes = key.getBytes();
     return Arrays.equals(frame, start, start + keyBytes.length, keyBytes, 0, keyBytes.length);
+  }
+
+  /** Returns whether a payload can start with the remaining bytes of {@code prefix}. */
+  static boolean isPayloadPrefix(ByteBuffer prefix) {
+    if (prefix.remaining() < FIXED_HEAD_BYTES) {
+      return false;
+    }
+    byte type = prefix.get();
+    int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
+    return type >= VALUE && type <= VALUE_SEGMENT && keyBytes <= Limits.MAX_KEY_BYTES;
   }
 
   static Frame decodeFrame(ByteBuffer payload) {

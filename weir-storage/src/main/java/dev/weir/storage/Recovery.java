@@ -36,6 +36,8 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -47,7 +49,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A commit is written only after its predecessor is durable, and a new incarnation reuses the
  * sequence of an incomplete last commit. An incomplete commit is therefore a torn tail, unless a
- * higher sequence follows it: then it was durable, and data is lost.
+ * higher sequence follows it: then it was durable, and data is lost. Either way, every write whose
+ * own frames are intact is replayed.
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -68,6 +71,9 @@ final class Recovery {
    * REFUSAL record. The deltas themselves can be as large as the replayed log.
    */
   private final Map<PartitionKey, LongList> deferredAddresses = new LinkedHashMap<>();
+
+  /** The start and end addresses of the current commit's unreadable parts. */
+  private final NavigableMap<Long, Long> damagedRanges = new TreeMap<>();
 
   private final SegmentReader deferredReader;
 
@@ -113,8 +119,10 @@ final class Recovery {
     for (int segmentId : replayIds) {
       resources.files.syncSegment(segmentId); // A killed process may have left unsynced commits.
       reader.seek(Math.max(manifest.replayStart().address(), Addresses.of(segmentId, 0)));
+      replayFramesAfterDamage(reader, segmentId);
       while (reader.nextCommit()) {
         replayCommit(reader, segmentId);
+        replayFramesAfterDamage(reader, segmentId);
       }
       if (resources.files.hasBadSector(segmentId)) {
         // It may have held the last commit, whose loss leaves no gap in the sequences.
@@ -221,14 +229,20 @@ final class Recovery {
       if (Addresses.isLogSegment(segmentId)) {
         continue;
       }
-      if (!fileIds.contains(segmentId)
-          || resources.segments.getFileBytes(segmentId)
-              <= Addresses.getOffset(version.location())) {
+      if (isValueSegmentMissing(version)) {
         return false;
       }
       resources.segments.recordLogReference(segmentId, nextSequence);
     }
     return true;
+  }
+
+  private boolean isValueSegmentMissing(Version version) {
+    int segmentId = Addresses.getSegmentId(version.location());
+    return !Addresses.isLogSegment(segmentId)
+        && (!fileIds.contains(segmentId)
+            || resources.segments.getFileBytes(segmentId)
+                <= Addresses.getOffset(version.location()));
   }
 
   private void replayCommit(SegmentReader reader, int segmentId) throws IOException {
@@ -245,13 +259,47 @@ final class Recovery {
     for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
       replayFrame(RecordFormat.decodeFrame(payload), reader.getFrameAddress());
     }
-    stagedValues.clear();
-    awaitValueWriter();
     if (reader.isCommitComplete()) {
       resources.segments.setFileBytes(segmentId, Addresses.alignUp(reader.getOffset()));
     }
     replayedBytes += reader.getOffset() - startOffset;
     nextSequence = reader.getCommitSequence() + (reader.isCommitComplete() ? 1 : 0);
+  }
+
+  /** Replays the intact frames up to the next valid commit header, and ends the commit. */
+  private void replayFramesAfterDamage(SegmentReader reader, int segmentId) throws IOException {
+    for (int startOffset = reader.getOffset();
+        reader.skipToIntactFrame(RecordFormat::isPayloadPrefix);
+        startOffset = reader.getOffset()) {
+      damagedRanges.put(
+          Addresses.of(segmentId, startOffset), Addresses.of(segmentId, reader.getOffset()));
+      for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
+        Frame frame = RecordFormat.decodeFrame(payload);
+        // A watermark vouches for the records before it.
+        if (frame.type() != RecordFormat.WATERMARK) {
+          replayFrame(frame, reader.getFrameAddress());
+        }
+      }
+      replayedBytes += reader.getOffset() - startOffset;
+    }
+    damagedRanges.clear();
+    stagedValues.clear();
+    awaitValueWriter();
+  }
+
+  private KeyState discardDamagedVersions(KeyState delta) {
+    return delta.discardVersions(
+        delta.versions().stream()
+            .filter(this::isValueDamaged)
+            .map(Version::dot)
+            .collect(Collectors.toSet()));
+  }
+
+  /** The damage may also have held the record of a value segment. */
+  private boolean isValueDamaged(Version version) {
+    Map.Entry<Long, Long> range = damagedRanges.floorEntry(version.location());
+    return (range != null && version.location() < range.getValue())
+        || isValueSegmentMissing(version);
   }
 
   private void replayFrame(Frame frame, long address) throws IOException {
@@ -267,6 +315,12 @@ final class Recovery {
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         byte[] body = frame.copyBody();
         KeyState delta = Rows.decodeState(body);
+        if (!damagedRanges.isEmpty()) {
+          delta = discardDamagedVersions(delta);
+          if (delta.equals(KeyState.EMPTY)) {
+            return;
+          }
+        }
         if (!retainValueSegments(delta)) {
           dataLoss.recordLoss();
           return;

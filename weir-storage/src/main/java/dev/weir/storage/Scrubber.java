@@ -153,7 +153,7 @@ final class Scrubber {
 
   /**
    * Moves the first listed values, and returns their size. The cleaner cannot do this: a scan does
-   * not find the frames after a corrupt one in a commit.
+   * not find the key of a corrupt frame.
    */
   private CompletableFuture<Long> evacuateValues() {
     var locations = new LongOpenHashSet();

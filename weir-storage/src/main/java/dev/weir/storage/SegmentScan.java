@@ -100,6 +100,12 @@ final class SegmentScan {
     while (!isLast && reader.getOffset() - startOffset < maxBytes) {
       ByteBuffer payload = reader.nextFrame();
       if (payload == null) {
+        // A replay keeps the intact writes of a torn commit.
+        if (needsValues
+            && mayBeReplayed
+            && reader.skipToIntactFrame(RecordFormat::isPayloadPrefix)) {
+          continue;
+        }
         hasGap |= !reader.isCommitComplete();
         if (!hasGap) {
           verifiedBytes = Addresses.alignUp(reader.getOffset());

@@ -7,17 +7,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.storage.io.DurableFiles;
+import dev.weir.storage.log.Addresses;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionTest extends StoreTestBase {
   private record ValuePosition(Path file, int offset) {}
@@ -389,7 +399,6 @@ class CorruptionTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-18: a replay drops the rest of a commit after a corrupt frame")
   void replaysIntactWritesAfterCorruptValueOfTheSameCommit() throws IOException {
     fixture.writeKeysInBursts(0, 10, 10, StoreTestBase::createFirstPut);
     fixture.writeKeys(10, 11, StoreTestBase::createFirstPut);
@@ -398,6 +407,66 @@ class CorruptionTest extends StoreTestBase {
     fixture.restart();
 
     fixture.verifyKeys(0, 11, number -> number == 4 ? KeyState.EMPTY : createFirstPut(number));
+  }
+
+  /** Writes keys 0 to 39 in the log's first commit, and zeroes one block of it. */
+  private IntPredicate zeroBlockOfFirstCommit(int blockIndex, boolean isLastCommit)
+      throws IOException {
+    fixture.writeKeysInBursts(0, 40, 40, StoreTestBase::createFirstPut);
+    assertThat(fixture.loop.get(fixture.store::getDurablePosition).offset()).isEqualTo(1);
+    if (!isLastCommit) {
+      fixture.writeKeys(40, 41, StoreTestBase::createFirstPut);
+    }
+    fixture.close();
+    int start = 4096 * blockIndex;
+    var unaffectedNumbers = new HashSet<Integer>();
+    for (int number = 0; number < 40; number++) {
+      // The value's frame header precedes it, and its delta follows it.
+      int offset = findValue(number).offset();
+      if (offset + 1200 < start || offset - 100 > start + 4096) {
+        unaffectedNumbers.add(number);
+      }
+    }
+    try (var channel = FileChannel.open(findValue(0).file(), StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(4096), start);
+    }
+    return unaffectedNumbers::contains;
+  }
+
+  private void verifyUnaffectedKeys(IntPredicate isUnaffected) {
+    IntStream.range(0, 40)
+        .filter(isUnaffected)
+        .forEach(number -> fixture.verifyKeys(number, number + 1, StoreTestBase::createFirstPut));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void replaysWritesAroundZeroedBlockAndReportsLoss(int blockIndex) throws IOException {
+    IntPredicate isUnaffected = zeroBlockOfFirstCommit(blockIndex, false);
+    fixture.restart();
+    assertThat(fixture.store.getRecoveredPosition()).isEqualTo(LogPosition.EMPTY);
+    verifyUnaffectedKeys(isUnaffected);
+    fixture.verifySummary(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void keepsIntactWritesOfLastCommitAndCleansThemWithoutReportingDamage(int blockIndex)
+      throws IOException {
+    IntPredicate isUnaffected = zeroBlockOfFirstCommit(blockIndex, true);
+    fixture.restart();
+    emptyCaches();
+    verifyUnaffectedKeys(isUnaffected);
+    Set<Key> storedKeys = fixture.scanPartition(0).keySet();
+    storedKeys.forEach(key -> assertThat(fixture.read(0, key).versions()).hasSize(1));
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
+
+    long location = fixture.scanPartition(0).get(getKey(39)).versions().get(0).location();
+    var scan = new SegmentScan(fixture.store.resources);
+    scan.selectSegment(Addresses.getSegmentId(location));
+    assertThat(fixture.loop.call(() -> scan.readSlice(1 << 20, true)).values())
+        .extracting(value -> value.owner().key())
+        .containsAll(storedKeys);
   }
 
   @Test

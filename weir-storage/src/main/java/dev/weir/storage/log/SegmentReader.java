@@ -6,17 +6,24 @@ import static dev.weir.storage.log.FrameFormat.FRAME_HEADER_BYTES;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the valid commits and frames of a segment. After an invalid frame it continues at
- * the next block that holds a commit header. Blocking; one thread at a time.
+ * the next block that holds a commit header, or with {@link #skipToIntactFrame}. Blocking; one
+ * thread at a time.
  */
 public final class SegmentReader {
   private static final int WINDOW_BYTES = 1 << 20;
 
   /** Exceeds every value frame, and bounds the read that a corrupt length can cause. */
   private static final int MAX_SEEK_RANGE_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  /** Bounds one search, since a damaged value may consist of what looks like frame headers. */
+  private static final long MAX_SEARCH_CHECKSUM_BYTES = 1 << 30;
+
+  private static final int PAYLOAD_PREFIX_BYTES = 16;
 
   private final SegmentFiles files;
   private final FrameFormat format;
@@ -29,6 +36,7 @@ public final class SegmentReader {
   private int readAheadEnd;
   private long commitSequence;
   private long frameAddress;
+  private boolean hasSkippedDamage;
 
   public SegmentReader(SegmentFiles files, FrameFormat format) {
     this.files = files;
@@ -42,6 +50,7 @@ public final class SegmentReader {
     offset = Addresses.getOffset(address);
     commitEnd = offset;
     readAheadEnd = fileBytes;
+    hasSkippedDamage = false;
     window.limit(0);
   }
 
@@ -71,12 +80,12 @@ public final class SegmentReader {
 
   /** Advances to the next commit with a valid header; returns false at the end of the segment. */
   public boolean nextCommit() throws IOException {
+    hasSkippedDamage = false;
     for (offset = Addresses.alignUp(commitEnd);
         offset + COMMIT_HEADER_BYTES <= fileBytes;
         offset += Addresses.BLOCK_BYTES) {
-      ByteBuffer header = loadBytes(COMMIT_HEADER_BYTES);
-      if (header.getInt(Integer.BYTES) == FrameFormat.COMMIT_PAYLOAD_BYTES
-          && format.isValid(Addresses.of(segmentId, offset), header)) {
+      if (isAtCommitHeader()) {
+        ByteBuffer header = loadBytes(COMMIT_HEADER_BYTES);
         byte version = header.position(FRAME_HEADER_BYTES).get();
         if (version != FrameFormat.FORMAT_VERSION) {
           throw new IOException(
@@ -90,6 +99,52 @@ public final class SegmentReader {
       }
     }
     commitEnd = offset;
+    return false;
+  }
+
+  private boolean isAtCommitHeader() throws IOException {
+    if (offset % Addresses.BLOCK_BYTES != 0 || offset + COMMIT_HEADER_BYTES > fileBytes) {
+      return false;
+    }
+    ByteBuffer header = loadBytes(COMMIT_HEADER_BYTES);
+    return header.getInt(Integer.BYTES) == FrameFormat.COMMIT_PAYLOAD_BYTES
+        && format.isValid(Addresses.of(segmentId, offset), header);
+  }
+
+  /**
+   * Positions the reader before the next valid frame that precedes the next valid commit header,
+   * after {@link #nextFrame} has returned null. That frame follows damage in the current commit, or
+   * belongs to a commit with a damaged header.
+   *
+   * @param isPayloadPrefix rejects most false frames by their first bytes, without a checksum
+   * @return false, with the position unchanged, if there is none
+   */
+  public boolean skipToIntactFrame(Predicate<ByteBuffer> isPayloadPrefix) throws IOException {
+    int previousOffset = offset;
+    offset = isCommitComplete() ? Addresses.alignUp(offset) : offset;
+    int searchEnd =
+        Math.min(
+            fileBytes - FRAME_HEADER_BYTES, Math.max(offset, commitEnd) + MAX_SEEK_RANGE_BYTES);
+    for (long checksumBytes = 0;
+        offset < searchEnd && checksumBytes < MAX_SEARCH_CHECKSUM_BYTES && !isAtCommitHeader();
+        offset++) {
+      int payloadBytes = loadBytes(FRAME_HEADER_BYTES).getInt(Integer.BYTES);
+      if (payloadBytes <= 0
+          || payloadBytes > Math.min(MAX_SEEK_RANGE_BYTES, fileBytes - offset - FRAME_HEADER_BYTES)
+          || !isPayloadPrefix.test(
+              loadBytes(FRAME_HEADER_BYTES + Math.min(payloadBytes, PAYLOAD_PREFIX_BYTES))
+                  .position(FRAME_HEADER_BYTES))) {
+        continue;
+      }
+      checksumBytes += payloadBytes;
+      int frameBytes = FRAME_HEADER_BYTES + payloadBytes;
+      if (format.isValid(Addresses.of(segmentId, offset), loadBytes(frameBytes))) {
+        commitEnd = Math.max(commitEnd, offset + frameBytes);
+        hasSkippedDamage = true;
+        return true;
+      }
+    }
+    offset = previousOffset;
     return false;
   }
 
@@ -117,7 +172,7 @@ public final class SegmentReader {
 
   /** Returns whether every frame of the current commit has been read and was valid. */
   public boolean isCommitComplete() {
-    return offset == commitEnd;
+    return offset == commitEnd && !hasSkippedDamage;
   }
 
   public long getCommitSequence() {

@@ -25,7 +25,6 @@ class SegmentReaderTest {
   private final FrameFormat format = new FrameFormat(42);
   private final Random random = new Random(1);
   private final Map<Long, ByteBuffer> writtenFrames = new HashMap<>();
-  private final Map<Long, Commit> commitsByFrame = new HashMap<>();
   @TempDir private Path directory;
   @AutoClose private SegmentFiles files;
   private Path file;
@@ -45,7 +44,6 @@ class SegmentReaderTest {
             appender.appendFrame(payload, payload.length, new byte[0]), ByteBuffer.wrap(payload));
       }
       Commit commit = appender.sealCommit(sequence);
-      writtenFrames.keySet().forEach(address -> commitsByFrame.putIfAbsent(address, commit));
       files.writeCommit(commit);
     }
   }
@@ -54,7 +52,7 @@ class SegmentReaderTest {
       throws IOException {
     var frames = new HashMap<Long, ByteBuffer>();
     reader.seek(Addresses.of(segmentId, 0));
-    while (reader.nextCommit()) {
+    while (reader.skipToIntactFrame(prefix -> true) || reader.nextCommit()) {
       for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
         frames.put(
             reader.getFrameAddress(), ByteBuffer.allocate(payload.remaining()).put(payload).flip());
@@ -73,7 +71,7 @@ class SegmentReaderTest {
 
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void returnsOnlyWrittenFramesAndAllUndamagedCommitsOfFuzzedSegment() throws IOException {
+  void returnsOnlyWrittenFramesAndAllUndamagedFramesOfFuzzedSegment() throws IOException {
     byte[] original = Files.readAllBytes(file);
     long[] addresses =
         writtenFrames.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
@@ -111,8 +109,8 @@ class SegmentReaderTest {
           .as("iteration %d", iteration)
           .isTrue();
       for (long address : addresses) {
-        int start = Addresses.getOffset(commitsByFrame.get(address).address());
-        int end = start + commitsByFrame.get(address).byteCount();
+        int start = Addresses.getOffset(address);
+        int end = start + FrameFormat.FRAME_HEADER_BYTES + writtenFrames.get(address).remaining();
         if (end <= damaged.length && Arrays.equals(original, start, end, damaged, start, end)) {
           assertThat(frames).as("iteration %d", iteration).containsKey(address);
         }
