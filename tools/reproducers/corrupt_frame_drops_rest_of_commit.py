@@ -31,7 +31,7 @@ def run_test():
             require_precondition(flip_byte(cluster.directory / "n0", build_value(key)), f"no value of key={key}")
         cluster.start_nodes(names)
         intact_keys = [key for key in keys if key not in corrupt_keys]
-        is_correct = wait_until(lambda: set(read_keys(port, intact_keys)) == {"current"}, 90)
+        is_correct = wait_until(lambda: set(read_keys(port, intact_keys)) == {"present"}, 90)
         return is_correct, f"reads of {len(intact_keys)} intact values: {read_keys(port, intact_keys)}"
 
 

@@ -190,8 +190,20 @@ final class ClientWrites {
                   resources.translateFailure(e);
                   resources.loop.scheduleMillis(LOOKUP_RETRY_DELAY_MS, () -> lookUpKeys(keys));
                 });
+          } catch (RuntimeException e) {
+            resources.mailbox.post(() -> isolateUnreadableKey(keys, e));
           }
         });
+  }
+
+  /** Fails only the writes of the key whose stored state caused {@code cause}. */
+  private void isolateUnreadableKey(List<PartitionKey> keys, RuntimeException cause) {
+    if (keys.size() > 1) {
+      keys.forEach(key -> lookUpKeys(List.of(key)));
+    } else {
+      resources.errors.recordReadError(cause);
+      mergeWrites(keys.get(0), null);
+    }
   }
 
   private void mergeBatch(List<PartitionKey> keys, List<KeyState> states, long generation) {
@@ -208,7 +220,7 @@ final class ClientWrites {
    * Finishing a write runs barriers, which may start a checkpoint. So {@link #firstWriteByKey}
    * lists exactly the unmerged writes at each such point.
    */
-  private void mergeWrites(PartitionKey key, KeyState storedState) {
+  private void mergeWrites(PartitionKey key, @Nullable KeyState storedState) {
     for (Write write; (write = firstWriteByKey.remove(key)) != null; ) {
       if (write.nextOfKey != null) {
         write.nextOfKey.lastOfKey = write.lastOfKey;
@@ -218,8 +230,8 @@ final class ClientWrites {
     }
   }
 
-  private void mergeWrite(Write write, KeyState storedState) {
-    if (!tryDecideWithinBudget(write, storedState)) {
+  private void mergeWrite(Write write, @Nullable KeyState storedState) {
+    if (storedState == null || !tryDecideWithinBudget(write, storedState)) {
       resources.records.appendRefusal(log, write.deltaAddress);
       // A replay has no budget and may store it, so its outcome is unknown.
       writer.answerWhenDurable(

@@ -27,7 +27,13 @@ final class DiskSpace {
   private static final long REMOVAL_RETRY_DELAY_MS = 5_000;
   private static final long MAX_RESERVE_GROWTH_BYTES = 8 << 20;
 
-  private record Measurement(long freeBytes, long reserveBytes, DiskUsage indexUsage) {}
+  /** {@code checkpointBytes} belong to the checkpoint that follows {@code durableGeneration}. */
+  private record Measurement(
+      long freeBytes,
+      long reserveBytes,
+      DiskUsage indexUsage,
+      long durableGeneration,
+      long checkpointBytes) {}
 
   private interface FileRemoval {
     void removeFile(int segmentId, boolean shouldRecycle) throws IOException;
@@ -72,12 +78,21 @@ final class DiskSpace {
             / 8;
     chargedBytes = getUnwrittenBytes();
     unitBytes = computeUnitBytes();
-    measurement = measureDisk();
+    measurement =
+        measureDisk(index.cache.getDurableGeneration(), resources.database.getIngestedBytes());
   }
 
   boolean hasQuota(SpaceUse use) {
     // The reserve file's part of a quota can be used only once it is released.
-    return getQuotaBytes(use) >= 0 && getFreeBytes() >= getHeadroomBytes() - unitBytes / 2;
+    return getQuotaBytes(use) >= 0
+        && getFreeBytes() + getWrittenCheckpointBytes() >= getHeadroomBytes() - unitBytes / 2;
+  }
+
+  /** Returns the part of the headroom that the running checkpoint had used when it was measured. */
+  private long getWrittenCheckpointBytes() {
+    return measurement.durableGeneration() == index.cache.getDurableGeneration()
+        ? measurement.checkpointBytes()
+        : 0;
   }
 
   /** Returns what {@code use} may still take. It is negative below the floor of {@code use}. */
@@ -238,12 +253,17 @@ final class DiskSpace {
         .reduce(minUnitBytes, Math::max);
   }
 
-  private Measurement measureDisk() throws IOException {
+  private Measurement measureDisk(long durableGeneration, long ingestedBytes) throws IOException {
     DiskUsage indexUsage = resources.database.measureUsage();
     // In this order, a concurrent release is never counted twice.
     long freeBytes = resources.files.getFreeBytes();
     long reserveBytes = Math.max(0, resources.reserve.getFileBytes() - ReserveFile.START_BYTES);
-    return new Measurement(freeBytes, reserveBytes, indexUsage);
+    return new Measurement(
+        freeBytes,
+        reserveBytes,
+        indexUsage,
+        durableGeneration,
+        resources.database.measureCheckpointBytes(ingestedBytes));
   }
 
   /** Charges are upper bounds, so near a floor they must not accumulate for a whole tick. */
@@ -275,6 +295,8 @@ final class DiskSpace {
                     + 2 * index.estimateCheckpointBytes()
                     + unitBytes
                     + unwrittenBytes);
+    long durableGeneration = index.cache.getDurableGeneration();
+    long ingestedBytes = resources.database.getIngestedBytes();
     long lowBytes = getFreeBytes() - getQuotaBytes(SpaceUse.BACKGROUND_VALUE);
     refresh =
         resources
@@ -289,7 +311,7 @@ final class DiskSpace {
                   resources.reserve.claimSpace(
                       ReserveFile.START_BYTES + reserveBytes, growthHeadroomBytes);
                   resources.database.adjustCompactionRate();
-                  return measureDisk();
+                  return measureDisk(durableGeneration, ingestedBytes);
                 })
             .thenAccept(
                 result -> {

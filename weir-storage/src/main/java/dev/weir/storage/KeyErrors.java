@@ -1,6 +1,7 @@
 package dev.weir.storage;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -10,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confines a bug in computing a key's next state to that key. All replicas hold the same state, so
- * an exception would stop them all, again after each restart. Event loop only.
+ * Confines a bug in reading a key's state or computing its next one to that key. All replicas hold
+ * the same state, so an exception would stop them all, again after each restart. Event loop only.
  */
 final class KeyErrors {
   private static final long REPORT_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -49,13 +50,24 @@ final class KeyErrors {
     }
   }
 
+  /** Handles what a read has thrown. Only an {@link Error} stops the node. */
+  void recordReadError(Throwable cause) {
+    if (!(loop.reportIfUnexpected("a store read", cause) instanceof OperationException)) {
+      setLatestError("failed in a read of stored keys");
+    }
+  }
+
   @Nullable String findRecentError() {
     return loop.getNanos() - latestErrorNanos < REPORT_PERIOD_NANOS ? latestError : null;
   }
 
   private void recordError(String step, PartitionKey key, RuntimeException cause) {
     loop.reportRequestFailure(step, cause);
-    latestError = "failed in %s of a key of partition %d".formatted(step, key.partitionIndex());
+    setLatestError("failed in %s of a key of partition %d".formatted(step, key.partitionIndex()));
+  }
+
+  private void setLatestError(String error) {
+    latestError = error;
     latestErrorNanos = loop.getNanos();
   }
 }

@@ -72,7 +72,7 @@ final class KeyIndex {
 
   KeyIndex(StoreResources resources, Manifest manifest, int nextValueSegmentId) throws IOException {
     this.resources = resources;
-    errors = new KeyErrors(resources.loop);
+    errors = resources.errors;
     withheldMarkers = new WithheldMarkers(manifest.withheldStates());
     cache =
         new StateCache(

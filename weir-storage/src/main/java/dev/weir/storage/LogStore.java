@@ -229,7 +229,7 @@ public final class LogStore implements Store, AutoCloseable {
             failure -> {
               Throwable cause = OperationException.unwrap(failure);
               if (cause instanceof RuntimeException && !(cause instanceof OperationException)) {
-                resources.loop.reportRequestFailure("store read", cause);
+                resources.errors.recordReadError(cause);
                 cause = new StoreException("internal error in a store read; see the node's log");
               }
               return CompletableFuture.failedFuture(cause);

@@ -327,7 +327,13 @@ final class Recovery {
         }
         PartitionKey key = frame.owner();
         boolean isNewKey = frame.type() == RecordFormat.FIRST_DELTA;
-        KeyState current = isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key);
+        KeyState current;
+        try {
+          current = isNewKey ? index.getCurrentState(key, KeyState.EMPTY) : loadState(key);
+        } catch (RuntimeException e) {
+          index.errors.recordReadError(e); // The write's own lookup failed too, and refused it.
+          return;
+        }
         replayDelta(
             new LoggedDelta(key, delta.mapVersions(this::attachStagedValue), address), current);
         if (Format1.isFormatOf(Wire.wrapBytes(body))) {

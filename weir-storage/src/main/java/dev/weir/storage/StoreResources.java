@@ -48,6 +48,7 @@ final class StoreResources implements AutoCloseable {
   final Settings settings;
   final ValueBudget valueBudget = new ValueBudget(Runtime.getRuntime().maxMemory());
   final EventLoop loop;
+  final KeyErrors errors;
   final DiskFaults faults;
   final Mailbox mailbox;
 
@@ -92,6 +93,7 @@ final class StoreResources implements AutoCloseable {
     this.settings = settings;
     this.loop = loop;
     this.faults = faults;
+    errors = new KeyErrors(loop);
     mailbox = new Mailbox(loop::runWithCachedTime);
     backgroundMailbox = new Mailbox(loop::executeBackground);
     Path segmentDirectory = directory.resolve("segments");
@@ -157,16 +159,12 @@ final class StoreResources implements AutoCloseable {
 
   /** Its tasks change no state, so a bug in one fails that read alone. */
   private IoExecutor createReadExecutor(String name, int threadCount, ThreadClass threadClass) {
-    return createExecutor(
-        name,
-        threadCount,
-        threadClass,
-        mailbox,
-        bug -> loop.reportIfUnexpected("disk " + name, bug));
+    return createExecutor(name, threadCount, threadClass, mailbox, errors::recordReadError);
   }
 
   private IoExecutor createBackgroundExecutor(String name, int threadCount) {
-    return createExecutor(name, threadCount, ThreadClass.BACKGROUND, backgroundMailbox, loop::fail);
+    return createExecutor(
+        name, threadCount, ThreadClass.BACKGROUND, backgroundMailbox, errors::recordReadError);
   }
 
   private IoExecutor createExecutor(

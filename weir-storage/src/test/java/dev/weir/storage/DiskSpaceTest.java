@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskSpaceTest extends StoreTestBase {
   private static final KeyState PUT = Writes.createPut("writer", 1);
@@ -142,11 +144,15 @@ class DiskSpaceTest extends StoreTestBase {
                 fileThreads.run(threadBarrier::arriveAndAwaitAdvance)));
   }
 
-  @Test
-  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease() throws IOException {
+  /** With a spare segment, the commits take its space, and a checkpoint runs instead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease(boolean hasSpare) throws IOException {
     fixture.writeKeys(0, 1000, number -> PUT);
     stopBackgroundWork();
-    fixture.store.resources.files.deleteSpares(); // Or the commits take its space, and no trial.
+    if (!hasSpare) {
+      fixture.store.resources.files.deleteSpares();
+    }
     measureDisk(2);
     fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
     for (int i = 0; i < 2; i++) {
@@ -196,5 +202,18 @@ class DiskSpaceTest extends StoreTestBase {
           assertThat(fixture.volume.getFreeBytes()).isGreaterThan(1 << 20);
           return fixture.getStatus().fault() == null;
         });
+  }
+
+  @Test
+  @ExpectedToFail("ST-15: a process that never stops takes each trial release, and so the reserve")
+  void acceptsDeleteAfterAnotherProcessTookEveryFreeByteAThousandTimes() {
+    fixture.writeKeys(0, 1000, number -> PUT);
+    stopBackgroundWork();
+    for (int attempt = 0; attempt < 1000; attempt++) {
+      measureDisk(1);
+      fixture.volume.writeForeignBytes(fixture.volume.getFreeBytes());
+    }
+    measureDisk(2);
+    assertThat(isAccepted(0, DELETE, Origin.CLIENT)).isTrue();
   }
 }

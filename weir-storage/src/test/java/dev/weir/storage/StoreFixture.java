@@ -66,7 +66,9 @@ final class StoreFixture implements AutoCloseable {
   /** Opens the store, after closing it as a killed process would. */
   void restart() throws IOException {
     close();
+    boolean toleratesRequestFailures = loop != null && loop.toleratesRequestFailures;
     loop = new ThreadLoop();
+    loop.toleratesRequestFailures = toleratesRequestFailures;
     FaultyDisk previousDisk = disk;
     disk = new FaultyDisk(seed++, volume);
     if (previousDisk != null) {

@@ -144,7 +144,15 @@ final class QuorumScan {
 
   private void askOwner(NodeId owner) {
     pendingMask |= placement.getOwnerBit(owner);
-    var request = new Request(placement.partitionIndex(), placement.epoch(), range, limit);
+    boolean acceptsTagKey =
+        dependencies.context().messenger().getProtocolVersion(owner)
+            >= RangeProtocol.TAG_KEY_VERSION;
+    var request =
+        new Request(
+            placement.partitionIndex(),
+            placement.epoch(),
+            acceptsTagKey ? range : range.withTagKey(null),
+            limit);
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(getRemainingNanos());
     CompletableFuture<Response> call =
         dependencies.context().rpc().call(owner, RangeProtocol.READ, request, timeoutMs);

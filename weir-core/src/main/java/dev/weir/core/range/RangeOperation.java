@@ -82,7 +82,7 @@ final class RangeOperation {
     return new QuorumScan(
             dependencies,
             partitionIndex,
-            query.range().startAfter(key),
+            query.range().withTagKey(query.tagKey()).startAfter(key),
             limit,
             receivedNanos + timeoutNanos)
         .start()

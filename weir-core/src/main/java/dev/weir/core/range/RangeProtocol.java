@@ -7,9 +7,13 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.PageLimit;
+import dev.weir.core.version.Key;
 
 /** The request from a {@link QuorumScan} to a {@link RangeReplica}. */
 final class RangeProtocol {
+  /** The first peer protocol version whose requests may end with {@link KeyRange#tagKey}. */
+  static final int TAG_KEY_VERSION = 5;
+
   record Request(int partitionIndex, long placementEpoch, KeyRange range, PageLimit limit) {}
 
   /**
@@ -29,13 +33,19 @@ final class RangeProtocol {
                 Wire.writeVarLong(output, request.partitionIndex());
                 KeyRange.CODEC.encode(request.range(), output.writeLong(request.placementEpoch()));
                 PageLimit.CODEC.encode(request.limit(), output);
+                Key tagKey = request.range().tagKey();
+                if (tagKey != null) {
+                  Key.CODEC.encode(tagKey, output);
+                }
               },
-              input ->
-                  new Request(
-                      Wire.readVarInt(input),
-                      input.readLong(),
-                      KeyRange.CODEC.decode(input),
-                      PageLimit.CODEC.decode(input))),
+              input -> {
+                int partitionIndex = Wire.readVarInt(input);
+                long placementEpoch = input.readLong();
+                KeyRange range = KeyRange.CODEC.decode(input);
+                PageLimit limit = PageLimit.CODEC.decode(input);
+                Key tagKey = input.isReadable() ? Key.CODEC.decode(input) : null;
+                return new Request(partitionIndex, placementEpoch, range.withTagKey(tagKey), limit);
+              }),
           Codec.of(
               (response, output) -> {
                 output.writeLong(response.watermarkMs());

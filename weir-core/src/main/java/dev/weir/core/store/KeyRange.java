@@ -5,8 +5,13 @@ import dev.weir.core.version.Key;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of a partition between two bounds, and the direction in which a scan visits them. */
-public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed) {
+/**
+ * The keys of a partition between two bounds, and the direction in which a scan visits them.
+ *
+ * @param tagKey a key with the hash tag of all keys in the range, if known. A page can then end
+ *     between deleted keys of any shape. {@link #CODEC} omits it.
+ */
+public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed, @Nullable Key tagKey) {
   public static final KeyRange ALL = ofHashes(0, -1);
 
   public static final Codec<KeyRange> CODEC =
@@ -20,6 +25,10 @@ public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed) {
               new KeyRange(
                   KeyBound.CODEC.decode(input), KeyBound.CODEC.decode(input), input.readBoolean()));
 
+  public KeyRange(KeyBound lower, KeyBound upper, boolean isReversed) {
+    this(lower, upper, isReversed, null);
+  }
+
   /** Both order hashes are unsigned and inclusive. */
   public static KeyRange ofHashes(long firstHash, long lastHash) {
     return new KeyRange(
@@ -31,12 +40,16 @@ public record KeyRange(KeyBound lower, KeyBound upper, boolean isReversed) {
         new KeyBound(orderHash, prefix), KeyBound.abovePrefix(orderHash, prefix), isReversed);
   }
 
+  public KeyRange withTagKey(@Nullable Key key) {
+    return new KeyRange(lower, upper, isReversed, key);
+  }
+
   public KeyRange raiseLower(KeyBound bound) {
-    return lower.isBelow(bound) ? new KeyRange(bound, upper, isReversed) : this;
+    return lower.isBelow(bound) ? new KeyRange(bound, upper, isReversed, tagKey) : this;
   }
 
   public KeyRange reduceUpper(KeyBound bound) {
-    return bound.isBelow(upper) ? new KeyRange(lower, bound, isReversed) : this;
+    return bound.isBelow(upper) ? new KeyRange(lower, bound, isReversed, tagKey) : this;
   }
 
   /** Returns the part that a scan visits after {@code key}, or the whole range for null. */

@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.EnvOptions;
@@ -206,6 +207,10 @@ public final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  private Path getCheckpointFile() {
+    return directory.resolveSibling("checkpoint.sst");
+  }
+
   /** Returns a second name of the checkpoint file, from its ingestion until that succeeds. */
   private Path getIngestionLink() {
     return directory.resolve("ingesting");
@@ -388,7 +393,7 @@ public final class IndexDatabase implements AutoCloseable {
 
   /** Atomically and durably applies the rows of {@code source}. One thread at a time. */
   void ingestRows(RowSource source, Runnable beforeSync) throws IOException {
-    Path file = directory.resolveSibling("checkpoint.sst");
+    Path file = getCheckpointFile();
     // A crash can leave this name as a hard link to a file that the database uses.
     Files.deleteIfExists(file);
     try (var environment = new EnvOptions();
@@ -417,9 +422,19 @@ public final class IndexDatabase implements AutoCloseable {
             return true;
           });
     }
+    ingestedBytes.addAndGet(fileBytes);
     Files.delete(getIngestionLink());
     needsReopening = false;
-    ingestedBytes.addAndGet(fileBytes);
+  }
+
+  /** Returns what the checkpoint that follows {@code earlierIngestedBytes} has written so far. */
+  public long measureCheckpointBytes(long earlierIngestedBytes) {
+    // In the order in which the file passes through them.
+    return LongStream.of(
+            getCheckpointFile().toFile().length(),
+            getIngestionLink().toFile().length(),
+            getIngestedBytes() - earlierIngestedBytes)
+        .reduce(0, Math::max);
   }
 
   /** Returns the size of all files that this object has ingested. */

@@ -7,6 +7,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.Limits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,16 @@ public record StoredPageReader(IndexDatabase database, int partitionIndex) {
         && database.estimateStateBytes(partitionIndex, KeyRange.ofPrefix(orderHash, prefix, false))
             > MAX_SKIP_BYTES / 4);
     var splitKey = new Key(prefix);
-    return range.contains(splitKey) ? splitKey : null;
+    Key tagKey = range.tagKey();
+    if (tagKey != null && splitKey.getOrderHash() != orderHash) {
+      byte[] suffix = tagKey.getBytes();
+      splitKey =
+          new Key(
+              ByteBuffer.allocate(prefix.length + suffix.length).put(prefix).put(suffix).array());
+    }
+    return range.contains(splitKey) && splitKey.getBytes().length <= Limits.MAX_KEY_BYTES
+        ? splitKey
+        : null;
   }
 
   /** Appends the highest byte that keeps {@code prefix} below the position of the split. */

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredPageReaderTest {
   private static final int KEY_COUNT = 300_000;
@@ -25,17 +24,17 @@ class StoredPageReaderTest {
 
   @Test
   void pagesThroughLongRunsOfDeletedRows(@TempDir Path directory) throws IOException {
-    assertPagesAreShort(directory, "vehicle:{17}:%d");
+    assertPagesAreShort(directory, "vehicle:{17}:%d", null);
   }
 
   @Test
-  @ExpectedToFail("ST-16: a page ends within deleted rows only if the keys vary after their tag")
   void pagesThroughDeletedRowsOfKeysThatEndWithTheirTag(@TempDir Path directory)
       throws IOException {
-    assertPagesAreShort(directory, "%d:vehicle:{17}");
+    assertPagesAreShort(directory, "%d:vehicle:{17}", Key.of("{17}"));
   }
 
-  private static void assertPagesAreShort(Path directory, String keyFormat) throws IOException {
+  private static void assertPagesAreShort(Path directory, String keyFormat, Key tagKey)
+      throws IOException {
     IntFunction<Key> keyFactory =
         number ->
             Key.of(keyFormat.replace("%d", Long.toString(1_800_000_000_000L + 137L * number)));
@@ -58,7 +57,8 @@ class StoredPageReaderTest {
       }
       for (boolean isReversed : List.of(false, true)) {
         KeyRange range =
-            KeyRange.ofPrefix(keyFactory.apply(0).getOrderHash(), new byte[0], isReversed);
+            KeyRange.ofPrefix(keyFactory.apply(0).getOrderHash(), new byte[0], isReversed)
+                .withTagKey(tagKey);
         var keys = new ArrayList<Key>();
         Key lastKey = null;
         int pageCount = 0;
