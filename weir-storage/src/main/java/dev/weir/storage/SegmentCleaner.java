@@ -97,10 +97,13 @@ final class SegmentCleaner {
       double allowedBytes = Math.max(allowedGarbageBytes, isLog ? liveBytes : liveBytes / 2);
       Segment emptiest =
           candidates.stream().min(Comparator.comparingDouble(this::getLiveFraction)).orElse(null);
+      // Otherwise a burst of writes can outrun the cleaning that begins at the low mark.
+      boolean exceedsRoom =
+          victimId == 0 && garbageBytes > diskSpace.getQuotaBytes(SpaceUse.CLIENT_VALUE);
       if (emptiest != null
           && getLiveFraction(emptiest) < MAX_LIVE_FRACTION
-          && garbageBytes / allowedBytes > Math.max(1, pressure)) {
-        pressure = garbageBytes / allowedBytes;
+          && (exceedsRoom || garbageBytes / allowedBytes > Math.max(1, pressure))) {
+        pressure = Math.max(1, garbageBytes / allowedBytes);
         victimId = emptiest.id();
       }
     }

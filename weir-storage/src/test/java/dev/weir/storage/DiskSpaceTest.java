@@ -216,4 +216,19 @@ class DiskSpaceTest extends StoreTestBase {
     measureDisk(2);
     assertThat(isAccepted(0, DELETE, Origin.CLIENT)).isTrue();
   }
+
+  @Test
+  void reclaimsGarbageThatExceedsTheRoomForValuesBeforeTheDiskIsLow() {
+    fixture.writeKeysInBursts(0, 10_000, 100, number -> PUT);
+    fixture.writeKeysInBursts(0, 10_000, 100, number -> number % 10 == 0 ? PUT : DELETE);
+    fixture.writeCheckpoint();
+    DiskSpace space = fixture.store.diskSpace;
+    waitUntil(
+        () -> {
+          fixture.runMaintenance();
+          fixture.writeCheckpoint();
+          measureDisk(1);
+          return fixture.loop.get(() -> space.getQuotaBytes(SpaceUse.CLIENT_VALUE)) > 5 << 20;
+        });
+  }
 }
