@@ -52,7 +52,7 @@ class RandomSimulationTest {
 
     assertThat(summary.failures()).extracting(Throwable::getMessage).isEmpty();
     assertThat(summary.counters().get("error SIBLINGS")).isPositive();
-    assertThat(summary.counters().get("copy with a writer floor")).isPositive();
+    assertThat(summary.counters().get("copy with markers that a context may omit")).isPositive();
   }
 
   @ParameterizedTest

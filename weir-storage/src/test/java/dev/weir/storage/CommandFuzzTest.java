@@ -55,6 +55,12 @@ class CommandFuzzTest extends StoreTestBase {
       boolean hasOnlyExpiredValues =
           state.versions().stream().allMatch(version -> version.expiresAtMs() <= nowMs);
       int oldEntryCount = state.countMetadataEntries();
+      long replacedMarkerCount =
+          state.vector().countMarkers()
+              - state.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
+      // The limit counts at most 256 markers of replaced writes.
+      int maxEntryCount =
+          Limits.MAX_METADATA_ENTRY_COUNT + (int) Math.max(0, replacedMarkerCount - 256);
       state = fixture.read(0, KEY);
 
       // A context or a rising sequence may add its own version and marker beyond the limit.
@@ -63,8 +69,7 @@ class CommandFuzzTest extends StoreTestBase {
               || write.versions().get(0).dot().actor().equals(TRACKER)
               || hasOnlyExpiredValues;
       assertThat(state.countMetadataEntries())
-          .isLessThanOrEqualTo(
-              Math.max(Limits.MAX_METADATA_ENTRY_COUNT, oldEntryCount + (isReplacing ? 2 : 0)));
+          .isLessThanOrEqualTo(Math.max(maxEntryCount, oldEntryCount + (isReplacing ? 2 : 0)));
       assertThat(KeyStateCodec.METADATA.toBytes(state).length)
           .isLessThan(Limits.MAX_METADATA_ENTRY_COUNT * MAX_BYTES_PER_ENTRY);
     }

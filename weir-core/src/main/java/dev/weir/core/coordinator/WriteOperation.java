@@ -10,6 +10,7 @@ import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -323,7 +324,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
             + " siblings; read it and write with its context to resolve them"
         : "the key has "
             + Limits.MAX_METADATA_ENTRY_COUNT
-            + " metadata entries; reuse writer ids, or read it later and write with its context";
+            + " metadata entries or "
+            + KeyLimits.DEFAULT.getMaxMarkerCount()
+            + " markers of writers; write with its context, and with a known writer id or none";
   }
 
   private void recordRefusal(ApplyResult result) {

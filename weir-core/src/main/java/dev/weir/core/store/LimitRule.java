@@ -11,7 +11,7 @@ import dev.weir.core.version.Version;
  * Decides whether the client write {@code write}, which turns {@code current} into {@code merged},
  * exceeds a limit.
  *
- * <p>Invariant: no limit refuses the write that would reduce the key.
+ * <p>Invariant: no limit refuses a write that has the key's current context and adds no marker.
  */
 record LimitRule(KeyState current, KeyState merged, Version write, KeyLimits limits) {
   boolean hasTooManySiblings() {
@@ -25,10 +25,32 @@ record LimitRule(KeyState current, KeyState merged, Version write, KeyLimits lim
   /** Both states are collected. */
   boolean hasTooMuchMetadata() {
     int entryCount = merged.countMetadataEntries();
-    return entryCount > current.countMetadataEntries()
-        && countSiblings(merged) >= countSiblings(current)
-        && entryCount
-            > (isReplacing() ? limits.getMaxReplacingEntryCount() : limits.maxEntryCount());
+    boolean lowersSiblingCount = countSiblings(merged) < countSiblings(current);
+    return hasTooManyMarkers(lowersSiblingCount)
+        || (entryCount > current.countMetadataEntries()
+            && entryCount - countExemptMarkers() > limits.maxEntryCount()
+            && !lowersSiblingCount
+            && !isReplacing());
+  }
+
+  /** New writers fill only half of the capacity, so that deletes and known writers have room. */
+  private boolean hasTooManyMarkers(boolean lowersSiblingCount) {
+    int markerCount = merged.vector().countMarkers();
+    boolean usesReserve =
+        lowersSiblingCount
+            || !write.dot().actor().isWriter()
+            || current.vector().isSuccessor(write.dot());
+    return markerCount > current.vector().countMarkers()
+        && markerCount > (usesReserve ? 2 : 1) * limits.getMaxMarkerCount();
+  }
+
+  /**
+   * Counts the markers of replaced writes beyond {@code retainedWriterCount}. No context reduces
+   * them, so they would refuse every write without one for ever.
+   */
+  private long countExemptMarkers() {
+    long heldCount = current.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
+    return Math.max(0, current.vector().countMarkers() - heldCount - limits.retainedWriterCount());
   }
 
   /** The last case is the current context of a key that has only expired values. */

@@ -7,8 +7,10 @@ package dev.weir.core.version;
  * <p>Invariant: a floor is at most the watermark of the read that produced the context. That read
  * reflected every acknowledged write below the watermark, so a floor covers none unseen.
  *
- * <p>Invariant: a marker below the floor has no effect, whichever side of a merge holds it. A state
- * with the floor accepts a lower sequence of that writer, which the marker must not replace later.
+ * <p>Only release 0.2.0 raises {@code writerMs}, because a retry of a dropped marker's write counts
+ * as a new write. Invariant: a marker below that floor has no effect, whichever side of a merge
+ * holds it. A state with the floor accepts a lower sequence of that writer, which the marker must
+ * not replace later.
  *
  * @param boundMs the highest bound of the dropped actors
  */

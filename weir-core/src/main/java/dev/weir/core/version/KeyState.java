@@ -48,9 +48,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * Returns the join of both states. It is commutative, associative and idempotent. Where both hold
    * an equal version, the result has this state's object.
    *
-   * <p>A write that meets a higher marker before the floor that drops that marker leaves no trace.
-   * It is then absent but not replaced, so the next merge of that write gives the order-independent
-   * result.
+   * <p>The exception is a writer floor of release 0.2.0. A write that meets a higher marker before
+   * the floor that drops that marker leaves no trace. It is then absent but not replaced, so the
+   * next merge of that write gives the order-independent result.
    *
    * @return this object if {@code other} adds nothing
    */

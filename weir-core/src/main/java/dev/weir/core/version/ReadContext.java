@@ -3,6 +3,7 @@ package dev.weir.core.version;
 import dev.weir.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,12 +34,32 @@ public final class ReadContext {
     KeyState collected = state.collect(watermarkMs);
     Predicate<Version> isHidden =
         version -> version.kind() != Version.Kind.TOMBSTONE && !time.isLive(version);
-    KeyState floored =
-        collected.applyFloors(computeFloors(collected, watermarkMs, isHidden, limits));
-    VersionVector context = removeVersions(floored, isHidden);
+    KeyState floored = collected.applyFloors(computeFloors(collected, watermarkMs, isHidden));
+    VersionVector context =
+        removeVersions(omitOldWriters(floored, limits.retainedWriterCount()), isHidden);
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
         ? context
         : createMinimalContext(floored.retainVersions(isHidden.negate()));
+  }
+
+  /**
+   * Bounds a context, which must fit an HTTP header. The omitted writes are already replaced, and
+   * the replicas keep their markers.
+   */
+  private static KeyState omitOldWriters(KeyState state, int retainedCount) {
+    VersionVector vector = state.vector();
+    if (vector.getActorCount() <= retainedCount) {
+      return state;
+    }
+    Set<Actor> omittedActors =
+        listLatestFirst(vector, true).stream()
+            .skip(retainedCount)
+            .map(Coverage::actor)
+            .collect(Collectors.toCollection(HashSet::new));
+    state.versions().forEach(version -> omittedActors.remove(version.dot().actor()));
+    List<Coverage> coverages =
+        vector.coverages.stream().filter(it -> !omittedActors.contains(it.actor())).toList();
+    return new KeyState(new VersionVector(coverages, vector.floors), state.versions());
   }
 
   private static VersionVector removeVersions(KeyState state, Predicate<Version> filter) {
@@ -84,7 +105,7 @@ public final class ReadContext {
   }
 
   private static Floors computeFloors(
-      KeyState state, long watermarkMs, Predicate<Version> isHidden, KeyLimits limits) {
+      KeyState state, long watermarkMs, Predicate<Version> isHidden) {
     VersionVector vector = state.vector();
     if (vector.countEntries() <= RETAINED_RANGE_COUNT) {
       return vector.floors;
@@ -92,28 +113,16 @@ public final class ReadContext {
     long maxFloorMs =
         state.dropPassedVersions(watermarkMs).versions().stream()
             .filter(isHidden)
-            .mapToLong(version -> getMaxFloorMs(vector, version))
+            .mapToLong(Floors::getTimeMs)
             .reduce(watermarkMs, Math::min);
-    var raised =
-        new Floors(
-            computeGeneratedFloorMs(vector, maxFloorMs),
-            computeWriterFloorMs(vector, limits.retainedWriterCount(), maxFloorMs),
-            0);
+    var raised = new Floors(computeGeneratedFloorMs(vector, maxFloorMs), 0, 0);
     long boundMs =
         vector.coverages.stream()
             .filter(coverage -> !coverage.equals(coverage.applyFloors(raised, state::hasVersion)))
             .mapToLong(Coverage::getBoundMs)
             .max()
             .orElse(0);
-    return vector.floors.merge(new Floors(raised.generatedMs(), raised.writerMs(), boundMs));
-  }
-
-  /** Returns the highest floor that does not replace {@code heldVersion}. */
-  private static long getMaxFloorMs(VersionVector vector, Version heldVersion) {
-    long timeMs = Floors.getTimeMs(heldVersion);
-    return vector.findCoverage(heldVersion.dot().actor()) instanceof WriterCoverage writer
-        ? Math.min(timeMs, writer.markers.get(writer.findIndex(heldVersion.dot())).timestampMs())
-        : timeMs;
+    return vector.floors.merge(new Floors(raised.generatedMs(), 0, boundMs));
   }
 
   /**
@@ -130,22 +139,6 @@ public final class ReadContext {
       }
     }
     return 0;
-  }
-
-  /** Returns the least floor that drops all droppable writers but the latest ones, or 0. */
-  private static long computeWriterFloorMs(
-      VersionVector vector, int retainedCount, long maxFloorMs) {
-    List<Coverage> writers = listLatestFirst(vector, true);
-    if (writers.size() <= retainedCount) {
-      return 0;
-    }
-    long limitMs = Math.min(maxFloorMs, writers.get(retainedCount - 1).getLatestTimeMs());
-    return writers.stream()
-        .mapToLong(Coverage::getLatestTimeMs)
-        .filter(timeMs -> timeMs < limitMs)
-        .map(timeMs -> timeMs + 1)
-        .findFirst()
-        .orElse(0);
   }
 
   private static List<Coverage> listLatestFirst(VersionVector vector, boolean isWriter) {

@@ -69,6 +69,13 @@ public final class VersionVector {
     return count;
   }
 
+  public int countMarkers() {
+    return coverages.stream()
+        .filter(coverage -> coverage.actor().isWriter())
+        .mapToInt(Coverage::getEntryCount)
+        .sum();
+  }
+
   public boolean hasWriterFloor() {
     return floors.writerMs() > 0;
   }

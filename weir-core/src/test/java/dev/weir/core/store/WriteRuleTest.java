@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadContext;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -140,10 +144,64 @@ class WriteRuleTest {
       Version version = createWrite(writer, 1).versions().get(0);
       full = decideWithTinyLimits(full, KeyState.ofWrite(version, full.vector())).state();
     }
-    assertThat(full.countMetadataEntries()).isEqualTo(TINY_LIMITS.getMaxReplacingEntryCount());
+    assertThat(full.vector().countMarkers()).isEqualTo(TINY_LIMITS.getMaxMarkerCount());
     Version delete = createDelete(-1, 1, TIMESTAMP_MS).versions().get(0);
     assertThat(decideWithTinyLimits(full, KeyState.ofWrite(delete, full.vector())).result())
         .isEqualTo(ApplyResult.DURABLE);
+  }
+
+  @Test
+  void markerLimitRefusesOnlyNewWritersAndForgetsNoWrite() {
+    KeyState full = KeyState.EMPTY;
+    for (int writer = 0; writer < TINY_LIMITS.getMaxMarkerCount(); writer++) {
+      full = decideWithCurrentContext(full, createWrite(writer, 1), TIMESTAMP_MS + writer).state();
+    }
+    long nowMs = 2 * TIMESTAMP_MS + 1_000;
+    Dot knownDot = createWrite(0, 2).versions().get(0).dot();
+    Version expiring = Version.ofValue(knownDot, nowMs, nowMs + 1_000, new byte[1]);
+
+    assertThat(
+            decideWithTinyLimits(
+                    full, createWrite(0, 1).mapVersions(it -> it.withStamp(nowMs, nowMs)))
+                .result()
+                .status())
+        .isEqualTo(ApplyResult.Status.SUPERSEDED);
+    assertThat(decideWithCurrentContext(full, createWrite(255, 1), nowMs).result())
+        .isEqualTo(ApplyResult.TOO_MUCH_METADATA);
+    for (KeyState write :
+        List.of(KeyState.ofWrite(expiring, VersionVector.EMPTY), createWriteOfNewActor(1))) {
+      assertThat(decideWithTinyLimits(full, write).result()).isEqualTo(ApplyResult.DURABLE);
+    }
+  }
+
+  @Test
+  void noLimitRefusesTheCurrentContextWithoutAWriterAtAConstantWatermark() {
+    KeyState state = KeyState.EMPTY;
+    for (int index = 0; index < 3 * TINY_LIMITS.getMaxMarkerCount(); index++) {
+      WriteRule.Decision decision =
+          decideWithCurrentContext(state, createWriteOfNewActor(index), TIMESTAMP_MS);
+      assertThat(decision.result()).isEqualTo(ApplyResult.DURABLE);
+      state = decision.state();
+    }
+
+    assertThat(
+            decideWithCurrentContext(state, createWriteOfNewActor(-1), TIMESTAMP_MS + 1)
+                .state()
+                .countMetadataEntries())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void deletesByNewWritersDoNotGrowAKeyWithoutLimit() {
+    KeyState state = KeyState.EMPTY;
+    for (int writer = 0; writer < 3 * TINY_LIMITS.getMaxMarkerCount(); writer++) {
+      for (KeyState write :
+          List.of(createWrite(1, writer), createDelete(writer, 1, TIMESTAMP_MS))) {
+        state = decideWithCurrentContext(state, write, TIMESTAMP_MS).state();
+      }
+    }
+
+    assertThat(state.vector().countMarkers()).isEqualTo(2 * TINY_LIMITS.getMaxMarkerCount());
   }
 
   @Test
@@ -200,6 +258,26 @@ class WriteRuleTest {
 
   private static WriteRule.Decision decideWithTinyLimits(KeyState current, KeyState write) {
     return WriteRule.decideWrite(current, write, Origin.CLIENT, 0, TINY_LIMITS);
+  }
+
+  /** Stamps {@code write} with {@code timeMs}, which is also the watermark of the read. */
+  private static WriteRule.Decision decideWithCurrentContext(
+      KeyState current, KeyState write, long timeMs) {
+    return decideWithTinyLimits(
+        current,
+        KeyState.ofWrite(
+            write.versions().get(0).withStamp(timeMs, timeMs),
+            ReadContext.createContext(current, timeMs, ReadTime.ofWallTime(timeMs), TINY_LIMITS)));
+  }
+
+  private static KeyState createWriteOfNewActor(int seed) {
+    Dot dot =
+        new DotGenerator(new Random(seed))
+            .generateDot(Key.of("key"), Version.NEVER_EXPIRES, 0)
+            .dot();
+    return KeyState.ofWrite(
+        Version.ofValue(dot, TIMESTAMP_MS, Version.NEVER_EXPIRES, new byte[1]),
+        VersionVector.EMPTY);
   }
 
   private static KeyState createDelete(int writer, long sequence, long timestampMs) {

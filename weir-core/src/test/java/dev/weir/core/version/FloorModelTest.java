@@ -8,13 +8,15 @@ import dev.weir.core.store.WriteRule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs one key with tiny limits on an up-to-date replica. Old disks, fallbacks and lagging replicas
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
  */
 class FloorModelTest {
   private static final int SEED_COUNT = Integer.getInteger("weir.model_seed_count", 1_000);
+  private static final int FIRST_SEED = Integer.getInteger("weir.model_first_seed", 0);
   private static final int STEP_COUNT = 150;
   private static final long GRACE_MS = 3;
   private static final Key KEY = Key.of("key");
@@ -43,25 +46,31 @@ class FloorModelTest {
   /** {@code ttlMs} is 0 for a delete. */
   private record Request(Dot dot, long ttlMs, Read read) {}
 
-  @Test
-  void mergeOrderChangesNoValueAndAContextRemovesOnlyWhatItSaw() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeOrderChangesNoValueAndAContextRemovesOnlyWhatItSaw(boolean hasLegacyContexts) {
     Map<Event, Integer> seedCounts = new EnumMap<>(Event.class);
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
-      var model = new Model(seed, /* hasRetries= */ false);
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      var model = new Model(seed, /* hasRetries= */ false, hasLegacyContexts);
       model.runSteps();
       model.checkMergeLaws();
       model.events.forEach(event -> seedCounts.merge(event, 1, Integer::sum));
     }
+    Set<Event> expectedEvents = EnumSet.allOf(Event.class);
+    if (!hasLegacyContexts) {
+      expectedEvents.removeAll(Set.of(Event.WRITER_FLOOR, Event.RESTART_AFTER_FLOOR));
+    }
     assertThat(seedCounts)
-        .containsOnlyKeys(Event.values())
+        .containsOnlyKeys(expectedEvents)
         .allSatisfy(
             (event, count) -> assertThat(count).as("%s", event).isGreaterThan(SEED_COUNT / 10));
   }
 
-  @Test
-  void retriesLeaveOnlyStatesThatCanBeCollectedAndStored() {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
-      new Model(seed, /* hasRetries= */ true).runSteps();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesLeaveOnlyStatesThatCanBeCollectedAndStored(boolean hasLegacyContexts) {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      new Model(seed, /* hasRetries= */ true, hasLegacyContexts).runSteps();
     }
   }
 
@@ -69,6 +78,7 @@ class FloorModelTest {
     final Set<Event> events = new HashSet<>();
     private final int seed;
     private final boolean hasRetries;
+    private final boolean hasLegacyContexts;
     private final Random random;
 
     /** Writes, earlier states of {@link #replica}, and merges of both. */
@@ -83,9 +93,10 @@ class FloorModelTest {
     private long nowMs = 1;
     private long watermarkMs;
 
-    Model(int seed, boolean hasRetries) {
+    Model(int seed, boolean hasRetries, boolean hasLegacyContexts) {
       this.seed = seed;
       this.hasRetries = hasRetries;
+      this.hasLegacyContexts = hasLegacyContexts;
       random = new Random(seed);
       generator = new DotGenerator(random);
     }
@@ -120,6 +131,11 @@ class FloorModelTest {
         List<KeyState> operands = List.of(first, second, third);
         KeyState left = first.merge(second).merge(third);
         KeyState right = first.merge(second.merge(third));
+        if (!hasLegacyContexts) {
+          assertThat(listObservableParts(left))
+              .as("seed=%d, operands=%s", seed, operands)
+              .isEqualTo(listObservableParts(right));
+        }
         assertThat(redeliverWrites(left, operands).versions())
             .as("seed=%d, operands=%s", seed, operands)
             .isEqualTo(redeliverWrites(right, operands).versions());
@@ -129,6 +145,16 @@ class FloorModelTest {
       assertThat(getLiveDots(redeliverWrites(shuffled, writes)))
           .as("seed=%d", seed)
           .isEqualTo(getLiveDots(replica));
+    }
+
+    /** Leaves out whether a range repeats counters that the generated floor covers. */
+    private List<Object> listObservableParts(KeyState state) {
+      VersionVector vector = state.vector();
+      return List.of(
+          state.versions(),
+          vector.floors,
+          vector.coverages.stream().filter(it -> it.actor().isWriter()).toList(),
+          writes.stream().map(it -> it.versions().get(0)).filter(vector::covers).toList());
     }
 
     /** Repair does this for a write that met a higher marker before the floor above that marker. */
@@ -169,8 +195,11 @@ class FloorModelTest {
     }
 
     private Read readState(KeyState state, long readWatermarkMs) {
+      ReadTime time = ReadTime.ofWallTime(nowMs);
       return new Read(
-          ReadContext.createContext(state, readWatermarkMs, ReadTime.ofWallTime(nowMs), LIMITS),
+          hasLegacyContexts
+              ? LegacyContexts.createContext(state, readWatermarkMs, time, LIMITS)
+              : ReadContext.createContext(state, readWatermarkMs, time, LIMITS),
           getLiveDots(state));
     }
 

@@ -117,7 +117,7 @@ class KeyStateTest {
   }
 
   @Test
-  void chainThroughEverNewWritersKeepsTheLatestMarkers() {
+  void chainThroughEverNewWritersRecognizesEveryRetryAndHasABoundedContext() {
     KeyState first = createWriterWrite("first", 1, "first", 99);
     KeyState state = first;
     for (long timestampMs = 100; timestampMs < 1_100; timestampMs++) {
@@ -126,7 +126,8 @@ class KeyStateTest {
     }
 
     assertThat(getValues(state.merge(first))).containsExactly("v");
-    assertThat(state.vector().getActorCount())
+    assertThat(state.merge(createWriterWrite("first", 1, "first", 2_000))).isSameAs(state);
+    assertThat(createContextWrite(state, "next", 2_000).vector().getActorCount())
         .isEqualTo(KeyLimits.DEFAULT.retainedWriterCount() + 1);
   }
 
@@ -138,7 +139,13 @@ class KeyStateTest {
       state = state.merge(createWriterWrite("writer" + index, 1, "v", 200));
     }
 
-    assertThat(getValues(state.merge(createContextWrite(state, "new", 3_000))))
+    VersionVector context =
+        LegacyContexts.createContext(state, 2_990, ReadTime.ofWallTime(3_000), KeyLimits.DEFAULT);
+    KeyState write = createContextWrite(state, "new", 3_000);
+
+    assertThat(context.hasWriterFloor()).isTrue();
+    assertThat(getValues(state.merge(write))).containsExactly("new");
+    assertThat(getValues(state.merge(KeyState.ofWrite(write.versions().get(0), context))))
         .containsExactly("new");
   }
 
@@ -338,6 +345,7 @@ class KeyStateTest {
       state = state.merge(KeyState.ofWrite(delete, context));
     }
 
+    assertThat(state.collect(earlierMs)).isNotIn(state, state.collect(FAR_FUTURE_MS));
     assertThat(state.collect(earlierMs).collect(FAR_FUTURE_MS))
         .isEqualTo(state.collect(FAR_FUTURE_MS));
   }

@@ -206,7 +206,7 @@ class RestoreModelTest {
         VersionVector context =
             random.nextBoolean()
                 ? VersionVector.EMPTY
-                : ReadContext.createContext(
+                : LegacyContexts.createContext(
                     state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), LIMITS);
         KeyState write =
             KeyState.ofWrite(

@@ -46,7 +46,6 @@ public final class KeyOracle {
   private record ShownWrite(WriteRecord write, RequestInterval read) {}
 
   private final long graceNanos;
-  private final int retainedWriterCount;
   private final List<ShownWrite> shownWrites = new ArrayList<>();
   private final List<WriteAttempt> attempts = new ArrayList<>();
   private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
@@ -54,8 +53,7 @@ public final class KeyOracle {
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-  public KeyOracle(Duration gracePeriod, int retainedWriterCount) {
-    this.retainedWriterCount = retainedWriterCount;
+  public KeyOracle(Duration gracePeriod) {
     this.graceNanos = gracePeriod.toNanos();
   }
 
@@ -246,19 +244,28 @@ public final class KeyOracle {
                       other -> "(" + attempt + ") is visible although replaced by (" + other + ")");
       if (violation.isEmpty()
           && attempt.isSuperseded
-          && attempt.interval.endNanos < read.startNanos) {
+          && (attempt.interval.endNanos < read.startNanos
+              || areAllReplacersRequired(attempt, required))) {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
-      if (violation.isPresent()
-          && attempt.write.isPermanent()
-          && !mayBeUnderFloor(attempt.write)
-          && required.contains(attempt)) {
+      if (violation.isPresent() && attempt.write.isPermanent() && required.contains(attempt)) {
         return violation;
       }
       hasLiveAttempt |= violation.isEmpty();
     }
     return hasLiveAttempt ? Optional.empty() : violation;
+  }
+
+  /** A read that overlaps a refusal need not see a replacing write that was still in flight. */
+  private boolean areAllReplacersRequired(WriteAttempt attempt, List<WriteAttempt> required) {
+    return attempts.stream()
+        .filter(it -> it.interval.startNanos <= attempt.interval.endNanos)
+        .filter(
+            it ->
+                it.write.followsInSequence(attempt.write)
+                    || it.write.contextValues().contains(attempt.write.name()))
+        .allMatch(required::contains);
   }
 
   private boolean mustReplaceAll(WriteAttempt replacer, String value, RequestInterval read) {
@@ -286,9 +293,6 @@ public final class KeyOracle {
   /** Returns whether {@code attempt} is within TTL plus grace of every attempt of {@code write}. */
   private boolean mustBeRemembered(WriteRecord write, WriteAttempt attempt, RequestInterval read) {
     long latestNanos = Math.min(attempt.interval.endNanos, read.endNanos) + CLOCK_TOLERANCE_NANOS;
-    if (mayBeUnderFloor(write)) {
-      return false;
-    }
     return write.isPermanent()
         || getAttempts(write.name()).stream()
             .allMatch(
@@ -298,22 +302,6 @@ public final class KeyOracle {
                                 ? 0
                                 : it.interval.startNanos)
                         <= getRetentionNanos(write));
-  }
-
-  /** A context forgets all but the latest writers, once the watermark has passed their writes. */
-  private boolean mayBeUnderFloor(WriteRecord write) {
-    long startNanos = getAttempts(write.name()).get(0).interval.startNanos;
-    return attempts.stream()
-                .map(it -> it.write.writer())
-                .filter(writer -> writer != null && !writer.equals(write.writer()))
-                .distinct()
-                .count()
-            >= retainedWriterCount
-        && attempts.stream()
-            .anyMatch(
-                it ->
-                    it.write.hasContext()
-                        && it.interval.startNanos - startNanos > CLOCK_TOLERANCE_NANOS);
   }
 
   /** An attempt also absorbs the retries of its own write, which keep its expiry time. */

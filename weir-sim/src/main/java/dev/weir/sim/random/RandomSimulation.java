@@ -24,7 +24,7 @@ public final class RandomSimulation {
   /** From this seed on, keys have {@link #TINY_LIMITS}. */
   public static final long FIRST_TINY_LIMITS_SEED = 1_000_000_000;
 
-  /** A key has two writers, so the floor drops the older one. */
+  /** A key has two writers, so a context omits the older one. */
   private static final KeyLimits TINY_LIMITS = new KeyLimits(1, 4, 12);
 
   private static final Duration DEFAULT_GRACE_PERIOD = Duration.ofMinutes(10);

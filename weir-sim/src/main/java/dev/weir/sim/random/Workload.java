@@ -110,8 +110,9 @@ final class Workload {
       List<SimulatedHost> replicas = cluster.getReplicas(name);
       for (SimulatedHost replica : replicas) {
         KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
-        if (state.vector().hasWriterFloor()) {
-          faults.counters().increment("copy with a writer floor");
+        if (state.vector().countMarkers() - state.versions().size()
+            >= cluster.getKeyLimits().retainedWriterCount()) {
+          faults.counters().increment("copy with markers that a context may omit");
         }
         checkConvergedValues(
             tracked,
@@ -181,7 +182,7 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod, cluster.getKeyLimits().retainedWriterCount()));
+            new KeyOracle(gracePeriod));
     keys.add(tracked);
     return tracked;
   }
