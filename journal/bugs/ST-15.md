@@ -14,12 +14,15 @@ The second case has another cause: a deleted key keeps its index row, which is l
 The restored test first passed in 4 of 4 single runs, which looked like a fault of the old simulated volume. That guess was wrong: repeated in one warm JVM, it failed 96 and 91 of 100 times. With the fix it failed 0 of 100.
 The restored cases then still failed about 1 run in 50. The first guess was a race with the store's tick, which the tests now stop; the failure stayed. A trace showed the cause: when a spare segment existed, the space
 of its deletion passed for a trial that nobody had taken. The release now precedes that deletion, and those cases always have a spare.
-With a spare, the directed test no longer exhausts a trial, so it has none. That variant failed 11 of 60 runs for another reason: a running checkpoint's file counts both as used and as still needed, so a delete from repair
-can be refused until the next measurement. A client's delete waits for that measurement, and repair tries again. This is unchanged.
+With a spare, the directed test no longer exhausts a trial, and for a while it ran only without one. That variant failed 11 of 60 runs for another reason: a running checkpoint's file counts both as used and as still needed, so a delete from repair
+can be refused until the next measurement. A measurement now credits what that checkpoint has written, and the test runs both variants. With a spare it failed 33 of 61 runs before that, and 0 of 61 after.
+
+The control of the tiny-value script, with 4,000-byte values, failed too: 12 to 16% of the later writes were refused. That was a third cause. Cleaning stopped at the low mark, since the allowed garbage can exceed a small or full disk,
+and a burst then outran it. Cleaning now continues while the garbage exceeds the room for client values.
 
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 
-**Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease`. `deletes_of_tiny_values_free_nothing.py` is the expected failure.
-Its control fails too, so it does not isolate the value size: on 64 MiB volumes, 80% of the later writes were refused with 16-byte values, and 16% with 4,000-byte values (one run each).
+**Tests.** `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` and `reclaimsGarbageThatExceedsTheRoomForValuesBeforeTheDiskIsLow` failed before their fixes.
+`deletes_of_tiny_values_free_nothing.py` and `DiskSpaceTest.acceptsDeleteAfterAnotherProcessTookEveryFreeByteAThousandTimes` are the expected failures.
 
-**Cost.** A checkpoint on an exhausted file system can start one measurement later.
+**Cost.** A checkpoint on an exhausted file system can start one measurement later. A disk with more garbage than room cleans earlier, and so copies more; that was not timed.

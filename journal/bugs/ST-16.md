@@ -1,6 +1,6 @@
 # ST-16: Unbounded waits for the clock, exceptions in reads, and long scans
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** Reviews of the code (models).
 
@@ -10,8 +10,14 @@ Status: partly fixed
 
 **Fix.** At most 16 MiB of writes wait for the clock. An exception in the event loop's part of a read or scan fails that request, unless it happens while a corrupt value is dropped. Pages by write time are bounded by their metadata (ST-23), and `KeyOrderScan` already leaves a growing tag.
 
-These remain. A page steps over a whole run of collected rows if the keys vary before their tag; no fix was tried. One differing key lists its whole tag. A failed read raises `weir_request_internal_errors`, but no health code. An index row that a background thread cannot decode stops the node, as other corruption of the index does.
+An exception on any reader thread or in a write's lookup, such as from an index row that cannot be decoded, fails only the requests that read that row, and raises `KEY_ERROR`. A replay skips such a key's refused writes.
+Scans of that partition then fail at that row, so its repair stops there until the bug is fixed.
 
-**Tests.** `LaggingStampTest.stalledSaveHoldsBoundedBytesOfWrites` and `ValueLoadTest.exceptionInOneReadFailsThatReadAlone` failed before the fix. `StoredPageReaderTest.pagesThroughDeletedRowsOfKeysThatEndWithTheirTag` is expected to fail.
+A page could end between deleted rows only at a key with the range's tag, and the store knew only the tag's hash. A range request now carries the tag, which the store appends to the split position. A compaction at the skip limit was rejected, because it rewrites the whole index.
 
-**Cost.** None.
+One differing key still lists its whole tag. That costs time in proportion to the tag, in bounded pages, and ends.
+
+**Tests.** `LaggingStampTest.stalledSaveHoldsBoundedBytesOfWrites`, `ValueLoadTest.exceptionInOneReadFailsThatReadAlone`, `KeyErrorsTest.undecodableRowFailsOnlyTheRequestsThatReadIt` and
+`StoredPageReaderTest.pagesThroughDeletedRowsOfKeysThatEndWithTheirTag` failed before their fixes.
+
+**Cost.** A range request to a peer of protocol 5 is longer by its tag.
