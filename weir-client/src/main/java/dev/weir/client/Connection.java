@@ -172,9 +172,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         || !(mayUseWindow && window.hasRoomForOperation())) {
       return result == DirectRouter.Result.STARTED;
     }
-    operation.sentAttemptCount++;
-    operation.lastSendNanos = nowNanos;
-    operation.possiblyStoredCount++;
+    operation.recordCoordinatorSend(nowNanos);
     writeRequest(operation, mayDelayRequest() && operation.sentAttemptCount == 1, nowNanos);
     return true;
   }

@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.direct.DirectQuorum;
 import dev.weir.protocol.direct.DirectQuorum.Decision;
 import dev.weir.protocol.direct.DirectRefusal;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one operation to its replicas, and does what {@link DirectQuorum} decides. It counts as one
- * active attempt of the operation, and each copy counts as possibly stored. Event loop only.
+ * active attempt of the operation, and each copy counts as possibly stored.
+ *
+ * <p>Invariant: no replica's reply to a write is ignored. A late quorum of them still gives the
+ * outcome, which a coordinator cannot do once a higher sequence has arrived. Event loop only.
  */
 final class DirectAttempt<T> {
   private static final long MAX_PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -54,7 +58,7 @@ final class DirectAttempt<T> {
 
     /** Stops waiting for the reply, because the node is silent or the connection is lost. */
     void abandonReply(long nowNanos) {
-      if (attempt.tryFinishCopy(this)) {
+      if (!isFinished && attempt.tryFinishCopy(this)) {
         attempt.applyDecision(attempt.recordFailure(this, nowNanos), nowNanos);
       }
     }
@@ -85,6 +89,7 @@ final class DirectAttempt<T> {
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
   private boolean isSuperseded;
+  private boolean areRefusalsPermanent = true;
 
   /** This attempt's part of {@link Operation#possiblyStoredCount}. */
   private int possiblyStoredCount;
@@ -148,12 +153,16 @@ final class DirectAttempt<T> {
 
   /** Returns whether the outcome of {@code copy} still matters. */
   private boolean tryFinishCopy(Copy copy) {
-    if (copy.isFinished) {
+    boolean countsLate = command instanceof WriteCommand && copy.role != DirectRole.FALLBACK;
+    if (!copy.isFinished) {
+      copy.isFinished = true;
+      unfinishedCount--;
+    } else if (countsLate) {
+      quorum.revokeFailure();
+    } else {
       return false;
     }
-    copy.isFinished = true;
-    unfinishedCount--;
-    return isUndecided();
+    return countsLate ? !operation.done && !isSuperseded : isUndecided();
   }
 
   private void handleResult(Copy copy, Connection connection, Reply reply, long nowNanos) {
@@ -203,11 +212,17 @@ final class DirectAttempt<T> {
 
   private void handleRefusal(DirectRefusal refusal, long nowNanos) {
     Decision decision = quorum.recordSuperseded(refusal.vote(), nowNanos);
+    areRefusalsPermanent &=
+        SupersededTerm.parseMessage(refusal.reason()) == SupersededTerm.PERMANENT;
     if (decision == Decision.SUPERSEDED) {
+      // A coordinator stamps its attempt later, so no shorter term covers that.
+      if (quorum.isReplacedOnQuorum() && areRefusalsPermanent) {
+        operation.recordQuorumRefusal(SupersededTerm.PERMANENT);
+      }
       dispatcher.counters.directResults.increment();
       isSuperseded = true;
       operation.possiblyStoredCount -= possiblyStoredCount;
-      operation.activeAttemptCount--;
+      operation.activeAttemptCount -= hasFallenBack ? 0 : 1;
       dispatcher.handleConflict(
           operation, new ConflictException(ErrorCode.SUPERSEDED, refusal.reason()));
     } else {
@@ -216,6 +231,9 @@ final class DirectAttempt<T> {
   }
 
   private void applyDecision(Decision decision, long nowNanos) {
+    if (hasFallenBack && decision != Decision.SUCCEED) {
+      return;
+    }
     if (decision == Decision.SUCCEED) {
       dispatcher.directRouter.recordLatency(nowNanos - startNanos);
       dispatcher.completeDirectly(operation, quorum.getResult());

@@ -5,6 +5,7 @@ import dev.weir.protocol.Limits;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.Slots;
+import dev.weir.protocol.SupersededTerm;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -145,7 +146,7 @@ final class Dispatcher {
 
   <T> void handleReply(
       Operation<T> operation, Node node, Reply reply, long latencyNanos, long nowNanos) {
-    operation.activeAttemptCount--;
+    operation.recordCoordinatorReply();
     if (reply instanceof Reply.SimpleError error) {
       handleError(operation, node, WeirException.fromReply(error), nowNanos);
       return;
@@ -244,10 +245,11 @@ final class Dispatcher {
     }
     // A write without a context may still appear after SIBLINGS.
     if (failure.getCode() == ErrorCode.SUPERSEDED
-        || (failure instanceof ConflictException
-            && operation.command instanceof WriteCommand write
-            && write.options().context != null)) {
+        || (failure instanceof ConflictException && operation.hasContext())) {
       operation.possiblyStoredCount--;
+      if (failure.getDetail().startsWith(SupersededTerm.QUORUM_PREFIX)) {
+        operation.recordQuorumRefusal(SupersededTerm.parseMessage(failure.getDetail()));
+      }
       handleConflict(operation, failure);
       return;
     }
@@ -500,7 +502,7 @@ final class Dispatcher {
                 + operation.sentAttemptCount));
   }
 
-  /** Waits for the other attempts, since a conflict says nothing about them. */
+  /** Waits for the other attempts, since one of them may have been acknowledged. */
   void handleConflict(Operation<?> operation, WeirException failure) {
     operation.conflictError = failure;
     if (operation.activeAttemptCount == 0 || operation.possiblyStoredCount == 0) {
@@ -512,7 +514,7 @@ final class Dispatcher {
   void failOperation(Operation<?> operation, WeirException failure) {
     WeirException conflict = operation.conflictError;
     WeirException reported = conflict == null ? failure : conflict;
-    if (conflict != null && operation.possiblyStoredCount > 0) {
+    if (conflict != null && !operation.isConflictFinal()) {
       reported =
           new OutcomeUnknownException(
               ErrorCode.UNAVAILABLE,

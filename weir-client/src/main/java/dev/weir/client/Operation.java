@@ -1,5 +1,7 @@
 package dev.weir.client;
 
+import dev.weir.protocol.SupersededRule;
+import dev.weir.protocol.SupersededTerm;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,14 @@ final class Operation<T> implements OutboundRequest {
   /** When the latest attempt was encoded for a coordinator. */
   long lastSendNanos;
 
+  private int unansweredAttemptCount;
+
+  /** Whether an attempt may get a later stamp than one that a coordinator has refused. */
+  private boolean hasConcurrentAttempts;
+
+  /** How long a quorum is known to hold a higher sequence than this write. */
+  private SupersededTerm quorumTerm = SupersededTerm.ENDING;
+
   @Nullable Node firstNode;
   private @Nullable List<Node> laterNodes;
 
@@ -78,6 +88,38 @@ final class Operation<T> implements OutboundRequest {
     cancelAttempt(node);
     activeAttemptCount++;
     hasDirectAttempt = true;
+  }
+
+  void recordCoordinatorSend(long nowNanos) {
+    hasConcurrentAttempts |= unansweredAttemptCount > 0 || conflictError != null;
+    unansweredAttemptCount++;
+    sentAttemptCount++;
+    possiblyStoredCount++;
+    lastSendNanos = nowNanos;
+  }
+
+  void recordCoordinatorReply() {
+    unansweredAttemptCount--;
+    activeAttemptCount--;
+  }
+
+  void recordQuorumRefusal(SupersededTerm term) {
+    if (quorumTerm != SupersededTerm.PERMANENT) {
+      quorumTerm = term;
+    }
+  }
+
+  boolean hasContext() {
+    return command instanceof WriteCommand write && write.options().context != null;
+  }
+
+  /** Returns whether {@link #conflictError} holds for every attempt that was sent. */
+  boolean isConflictFinal() {
+    return SupersededRule.isFinal(
+        possiblyStoredCount,
+        hasContext(),
+        quorumTerm == SupersededTerm.PERMANENT
+            || (quorumTerm == SupersededTerm.TEMPORARY && !hasConcurrentAttempts));
   }
 
   /** Returns the number of sent attempts, including a direct one. */

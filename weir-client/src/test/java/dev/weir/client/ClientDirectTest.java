@@ -252,6 +252,32 @@ class ClientDirectTest extends ClientTestBase {
     assertFailure(result, ConflictException.class, ErrorCode.SUPERSEDED);
   }
 
+  @Test
+  void countsVotesThatArriveAfterTheirNodesCountedAsSilent() {
+    dropCoordinatedRequests();
+    replicas.forEach(node -> node.setFrozen(true));
+    var result = client.put(key, VALUE, LATE_WRITER);
+    waitForTicks(15);
+    replicas.forEach(node -> node.setFrozen(false));
+
+    waitUntil(result::isDone);
+    assertThat(result.join()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quorumRefusalCoversAnEarlierValueButNoContext(boolean hasContext) {
+    String reply = "-SUPERSEDED " + SupersededTerm.QUORUM_PREFIX + "replaced by sequence 9\r\n";
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    cluster.nodes.forEach(node -> node.fixedReply = reply);
+    firstNode.fixedReply = "-UNAVAILABLE the write is durable on 1 node\r\n";
+
+    assertFailure(
+        client.put(key, VALUE, hasContext ? LATE_WRITER.withContext("seen") : LATE_WRITER),
+        hasContext ? OutcomeUnknownException.class : ConflictException.class,
+        hasContext ? ErrorCode.UNAVAILABLE : ErrorCode.SUPERSEDED);
+  }
+
   private long countCoordinatedLateWrites() {
     return cluster.nodes.stream()
         .flatMap(node -> node.commands.stream())

@@ -70,8 +70,8 @@ class RespCommandsTest extends SharedCluster {
     assertThat(client.call("KV.PUT", "reset", "moving", "WRITER", "w", "SEQ", "1", "epoch", "1"))
         .isEqualTo("+OK");
     assertThat(client.callForText("KV.PUT", "reset", "late", "WRITER", "w", "SEQ", "4070908800001"))
-        .isEqualTo(
-            "-SUPERSEDED sequence 4070908800001 of writer w is replaced by sequence 1 in epoch 1");
+        .matches(
+            "-SUPERSEDED (on two replicas, )?sequence 4070908800001 of writer w is replaced by sequence 1 in epoch 1");
     assertThat(client.call("GET", "reset")).isEqualTo("moving");
     assertThat(client.call("KV.DEL", "reset", "WRITER", "w", "SEQ", "2", "EPOCH", "1"))
         .isEqualTo("+OK");

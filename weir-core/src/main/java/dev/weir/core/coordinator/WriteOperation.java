@@ -9,6 +9,7 @@ import dev.weir.core.replica.ReplicaProtocol.WriteReply;
 import dev.weir.core.ring.Transfer;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
@@ -18,6 +19,7 @@ import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededRule;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
@@ -83,6 +85,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** The caught-up owners that hold a higher sequence, as a mask for {@code isQuorum}. */
   private int supersedingOwnerMask;
+
+  /** How long all of those owners remember it. */
+  private SupersededTerm supersedingTerm = SupersededTerm.PERMANENT;
 
   /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
   private @Nullable Attempt deferredOwnAttempt;
@@ -286,6 +291,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
             && isOwner(attempt)
             && checkEpoch(attempt, reply.epoch())) {
           supersedingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
+          supersedingTerm = supersedingTerm.getShorterTerm(reply.result().term());
         }
       }
       case SUPERSEDED_UNTIL_WATERMARK -> {
@@ -458,9 +464,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     } else if (refusal != null && refusal.status() == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
       failAsRefused(ErrorCode.OVERLOADED, describeLimit(refusal.status()));
     } else if (refusal != null) {
-      failAsRefused(
-          ErrorCode.SUPERSEDED,
-          DeltaFactory.describeSuperseded(delta.versions().get(0).dot(), refusal));
+      failAsRefused(ErrorCode.SUPERSEDED, describeSuperseded(refusal));
     } else if (hasTwoCopies()) {
       succeed(WriteOutcome.HINTED);
     } else if (!isStarted) {
@@ -477,6 +481,19 @@ final class WriteOperation extends Operation<WriteOutcome> {
               + "); it may still appear"
               + (fallbackLimit == null ? "" : "; on a fallback, " + describeLimit(fallbackLimit)));
     }
+  }
+
+  /** A quorum's refusal says so, because it also holds for the client's other attempts. */
+  private String describeSuperseded(ApplyResult result) {
+    Dot dot = delta.versions().get(0).dot();
+    if (!placement.isQuorum(supersedingOwnerMask)) {
+      return DeltaFactory.describeSuperseded(dot, result);
+    }
+    return SupersededTerm.QUORUM_PREFIX
+        + DeltaFactory.describeSuperseded(
+            dot,
+            ApplyResult.ofSuperseded(
+                result.currentEpoch(), result.currentSequence(), supersedingTerm));
   }
 
   /** Returns false while a stored copy may change what reads show, despite the refusal. */

@@ -54,6 +54,7 @@ public final class DirectQuorum<N, T> {
   private long receipt = Vote.NONE;
   private boolean hasTwoCopies;
   private boolean isLate;
+  private boolean isReplacedOnQuorum;
 
   /** {@code startNanos} precedes the first send. */
   public DirectQuorum(int replicaCount, boolean hasFallback, long startNanos) {
@@ -80,7 +81,7 @@ public final class DirectQuorum<N, T> {
 
   /** {@code vote} is that of the {@link DirectRefusal}. */
   public Decision recordSuperseded(long vote, long nowNanos) {
-    boolean isReplacedOnQuorum =
+    isReplacedOnQuorum =
         !isExpired(nowNanos) && refusalVotes.stream().anyMatch(other -> Vote.isQuorum(vote, other));
     refusalVotes.add(vote);
     return refusalVotes.size() >= 2
@@ -104,6 +105,11 @@ public final class DirectQuorum<N, T> {
     return finishRequest();
   }
 
+  /** Call before recording a late reply to a request that the caller had stopped waiting for. */
+  public void revokeFailure() {
+    pendingCount++;
+  }
+
   /** Records the fallback's reply, which is {@link Vote#NONE} for any failure. */
   public Decision recordReceipt(long newReceipt, long nowNanos) {
     isFallbackPending = false;
@@ -115,6 +121,11 @@ public final class DirectQuorum<N, T> {
   public Decision recordLateQuorum() {
     isLate = true;
     return decideWithoutQuorum();
+  }
+
+  /** Returns whether {@link Decision#SUPERSEDED} rests on a quorum with a higher sequence. */
+  public boolean isReplacedOnQuorum() {
+    return isReplacedOnQuorum;
   }
 
   public N getSource() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -52,6 +53,15 @@ class RefusedWriteTest extends SingleKeyScenario {
     cluster.waitUntilConverged();
 
     assertThat(replicas).allMatch(host -> fixture.getValues(host, KEY).contains("hinted"));
+  }
+
+  @Test
+  void refusalOfAQuorumSaysSoAndNamesItsTerm() {
+    fixture.deleteKey(first, KEY, 100);
+
+    assertThat(putSequence(first, 50, 0).getErrorMessage())
+        .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX)
+        .endsWith(SupersededTerm.TEMPORARY.getMessageSuffix());
   }
 
   @Test

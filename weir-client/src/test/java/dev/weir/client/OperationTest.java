@@ -1,0 +1,34 @@
+package dev.weir.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.protocol.SupersededTerm;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OperationTest {
+  /** A silent coordinator can stamp its attempt after the key has forgotten the higher sequence. */
+  @ParameterizedTest
+  @CsvSource({
+    "PERMANENT, false, true",
+    "TEMPORARY, true, true",
+    "TEMPORARY, false, false",
+    "ENDING, true, false"
+  })
+  void quorumRefusalCoversOnlyAttemptsWithinItsTerm(
+      SupersededTerm term, boolean isFirstAttemptAnswered, boolean isExpectedFinal) {
+    var write = new WriteCommand(new byte[1], new byte[1], WriteOptions.ofWriter("w", 1));
+    var operation = new Operation<>(write, 0, List.of());
+    operation.recordCoordinatorSend(0);
+    if (isFirstAttemptAnswered) {
+      operation.recordCoordinatorReply();
+    }
+    operation.recordCoordinatorSend(1);
+    operation.recordCoordinatorReply();
+
+    operation.recordQuorumRefusal(term);
+
+    assertThat(operation.isConflictFinal()).isEqualTo(isExpectedFinal);
+  }
+}
