@@ -27,4 +27,9 @@ interface Command<T> {
   default boolean isHedged() {
     return true;
   }
+
+  /** Returns the number of keys of a {@code KV.MGET}, and 0 for any other command. */
+  default int getBatchKeyCount() {
+    return 0;
+  }
 }

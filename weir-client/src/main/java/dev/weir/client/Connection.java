@@ -34,10 +34,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A node that is only short of CPU time gives results more often than this. */
   private static final long RESULT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Half of the keys that a node admits on one connection. The rest is for single operations. */
+  private static final int MAX_BATCH_KEY_COUNT = 8192;
+
   /** Completes when the handshake has succeeded or the connection has closed. */
   final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
 
   final SendQueue unsentOperations;
+
+  /** In order of priority. Batches have their own queue, so that no write waits behind them. */
+  final List<SendQueue> sendQueues;
+
   final InFlightTable inFlight = new InFlightTable();
   final ClockPoller clockPoller;
 
@@ -61,6 +68,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
   private final SendWindow window;
+  private final SendQueue unsentBatches;
   private final Authentication authentication;
   private final OverdueDetector overdueDetector;
   private final Channel channel;
@@ -69,6 +77,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long handshakeStartNanos;
   private long lastResultNanos;
   private int handshakeReplyCount = 3;
+  private int inFlightBatchKeyCount;
   private boolean pingPending;
   private boolean closed;
 
@@ -80,6 +89,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     clockPoller = new ClockPoller(nowNanos);
     window = new SendWindow(inFlight, nowNanos);
     unsentOperations = new SendQueue(window, nowNanos);
+    unsentBatches = new SendQueue(window, nowNanos);
+    sendQueues = List.of(unsentOperations, unsentBatches);
     overdueDetector =
         new OverdueDetector(node.address, inFlight, dispatcher.config.overdueListener());
     ping.done = true;
@@ -144,27 +155,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return handshakeReplyCount == 0;
   }
 
+  boolean hasUnsentOperations() {
+    return !unsentOperations.isEmpty() || !unsentBatches.isEmpty();
+  }
+
   void send(Operation<?> operation, long nowNanos) {
-    if (!trySend(operation, /* isNext= */ unsentOperations.isEmpty(), nowNanos)) {
-      unsentOperations.add(operation, nowNanos);
+    SendQueue queue = operation.command.getBatchKeyCount() == 0 ? unsentOperations : unsentBatches;
+    if (!trySend(operation, /* isNext= */ queue.isEmpty(), nowNanos)) {
+      queue.add(operation, nowNanos);
       probeWindow(nowNanos);
     }
   }
 
   private void sendQueued(long nowNanos) {
-    Operation<?> operation;
-    while (!closed
-        && isReady()
-        && (operation = unsentOperations.peek()) != null
-        && (operation.done || trySend(operation, /* isNext= */ true, nowNanos))) {
-      unsentOperations.poll();
+    for (SendQueue queue : sendQueues) {
+      Operation<?> operation;
+      while (!closed
+          && isReady()
+          && (operation = queue.peek()) != null
+          && (operation.done || trySend(operation, /* isNext= */ true, nowNanos))) {
+        queue.poll();
+      }
     }
     probeWindow(nowNanos);
   }
 
   /** An operation that is not the next in the queue can pass it only as a direct attempt. */
   private boolean trySend(Operation<?> operation, boolean isNext, long nowNanos) {
-    boolean mayUseWindow = isNext && isReady();
+    int batchKeyCount = inFlightBatchKeyCount + operation.command.getBatchKeyCount();
+    boolean mayUseWindow = isNext && isReady() && batchKeyCount <= MAX_BATCH_KEY_COUNT;
     DirectRouter.Result result =
         dispatcher.directRouter.tryStartAttempt(
             operation, node, mayUseWindow && window.isOpen(), nowNanos);
@@ -172,6 +191,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         || !(mayUseWindow && window.hasRoomForOperation())) {
       return result == DirectRouter.Result.STARTED;
     }
+    inFlightBatchKeyCount = batchKeyCount;
     operation.recordCoordinatorSend(nowNanos);
     writeRequest(operation, mayDelayRequest() && operation.sentAttemptCount == 1, nowNanos);
     return true;
@@ -179,7 +199,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** A node answers a PING as soon as it reads it, however long the earlier requests take. */
   private void probeWindow(long nowNanos) {
-    if (!unsentOperations.isEmpty() && window.needsReply()) {
+    if (hasUnsentOperations() && window.needsReply()) {
       sendPing(nowNanos);
     }
   }
@@ -243,9 +263,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void runTick(long nowNanos) {
     // What is sent has half of its timeout left, so that the node's work is not wasted.
     long maxWaitNanos = dispatcher.config.timeoutNanos() / (isReady() ? 2 : 1);
-    Operation<?> expired;
-    while ((expired = unsentOperations.pollExpired(maxWaitNanos, nowNanos)) != null) {
-      dispatcher.refuseUnsent(expired, node.overloadRefusal);
+    for (SendQueue queue : sendQueues) {
+      Operation<?> expired;
+      while ((expired = queue.pollExpired(maxWaitNanos, nowNanos)) != null) {
+        dispatcher.refuseUnsent(expired, node.overloadRefusal);
+      }
     }
     Operation<String> renewal = isReady() && !closed ? authentication.pollRenewal(nowNanos) : null;
     if (renewal != null) {
@@ -343,10 +365,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     inFlight.remove(index.value());
     overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
-    if (request instanceof Operation<?> answered
-        && answered.slot != Operation.NO_SLOT
-        && !(reply instanceof Reply.SimpleError)) {
-      lastResultNanos = nowNanos;
+    if (request instanceof Operation<?> answered) {
+      inFlightBatchKeyCount -= answered.command.getBatchKeyCount();
+      if (answered.slot != Operation.NO_SLOT && !(reply instanceof Reply.SimpleError)) {
+        lastResultNanos = nowNanos;
+      }
     }
     if (request instanceof DirectAttempt.Copy copy) {
       copy.handleReply(this, reply, nowNanos);

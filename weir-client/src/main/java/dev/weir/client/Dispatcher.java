@@ -304,8 +304,10 @@ final class Dispatcher {
         handleLostAttempt(operation, failure, nowNanos);
       }
     }
-    while (!connection.unsentOperations.isEmpty()) {
-      handleLostAttempt(connection.unsentOperations.poll(), failure, nowNanos);
+    for (SendQueue queue : connection.sendQueues) {
+      while (!queue.isEmpty()) {
+        handleLostAttempt(queue.poll(), failure, nowNanos);
+      }
     }
   }
 
@@ -459,18 +461,18 @@ final class Dispatcher {
       }
     }
     connection.failoverCursor = firstPendingIndex;
-    moveUnsentOperations(node, connection, nowNanos);
+    connection.sendQueues.forEach(queue -> moveUnsentOperations(node, queue, nowNanos));
   }
 
-  private void moveUnsentOperations(Node node, Connection connection, long nowNanos) {
-    for (int count = connection.unsentOperations.getCount(); count > 0; count--) {
-      Operation<?> operation = Objects.requireNonNull(connection.unsentOperations.poll());
+  private void moveUnsentOperations(Node node, SendQueue queue, long nowNanos) {
+    for (int count = queue.getCount(); count > 0; count--) {
+      Operation<?> operation = Objects.requireNonNull(queue.poll());
       Node next = selectHealthierNode(operation, node, nowNanos);
       if (next != null) {
         startRetry(operation, next, nowNanos);
         operation.cancelAttempt(node);
       } else if (!operation.done) {
-        connection.unsentOperations.add(operation, nowNanos);
+        queue.add(operation, nowNanos);
       }
     }
   }

@@ -57,7 +57,7 @@ final class MultiGetBatch {
   }
 
   Command<Results> createCommand() {
-    return new QueryCommand<>(arguments, Results::new);
+    return new QueryCommand<>(arguments, Results::new, /* isHedged= */ true, futures.size());
   }
 
   void completeFutures(Results results, @Nullable Throwable failure) {

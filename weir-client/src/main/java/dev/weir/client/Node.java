@@ -101,7 +101,7 @@ final class Node {
   /** Closes the connection for good unless an operation uses it, and returns whether it did. */
   boolean tryRetire() {
     if (connection != null) {
-      if (!connection.unsentOperations.isEmpty() || !connection.inFlight.isEmpty()) {
+      if (connection.hasUnsentOperations() || !connection.inFlight.isEmpty()) {
         return false;
       }
       connection.close("not in the topology");

@@ -10,12 +10,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A command that changes no data. {@code arguments} starts with the command name. */
-record QueryCommand<T>(List<byte[]> arguments, Function<Reply, T> parser, boolean isHedged)
+record QueryCommand<T>(
+    List<byte[]> arguments, Function<Reply, T> parser, boolean isHedged, int batchKeyCount)
     implements Command<T> {
   private static final int FRAMING_BYTES_PER_ARGUMENT = 16;
 
   QueryCommand(List<byte[]> arguments, Function<Reply, T> parser) {
-    this(arguments, parser, true);
+    this(arguments, parser, true, 0);
   }
 
   static <T> QueryCommand<T> create(Function<Reply, T> parser, String... words) {
@@ -47,5 +48,10 @@ record QueryCommand<T>(List<byte[]> arguments, Function<Reply, T> parser, boolea
   @Override
   public boolean isIdempotent() {
     return true;
+  }
+
+  @Override
+  public int getBatchKeyCount() {
+    return batchKeyCount;
   }
 }

@@ -92,6 +92,6 @@ public final class RangeQuery {
   Command<RangePage> createCommand() {
     List<byte[]> arguments = new ArrayList<>(List.of(NAME, tag));
     options.forEach((name, value) -> arguments.addAll(List.of(name.getBytes(UTF_8), value)));
-    return new QueryCommand<>(arguments, Replies::parseRangePage, false);
+    return new QueryCommand<>(arguments, Replies::parseRangePage, false, 0);
   }
 }

@@ -6,6 +6,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -74,5 +75,23 @@ class ClientOverloadTest extends ClientTestBase {
 
   private static boolean isLagRefusal(CompletableFuture<?> future) {
     return future.handle((result, failure) -> "" + failure).join().contains("event loop");
+  }
+
+  @Test
+  void limitsTheBatchKeysInFlightAndLetsWritesPass() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    var gate = new CompletableFuture<Void>();
+    cluster.nodes.forEach(node -> node.replyGate = gate);
+
+    var reads = client.multiGet(Collections.nCopies(5 * 8192, key));
+    List<CompletableFuture<WriteOutcome>> writes = putMany(1, WriteOptions.NONE);
+    waitUntil(() -> getAllCommands().stream().anyMatch(command -> command.startsWith("KV.PUT")));
+    waitForTicks(5);
+
+    assertThat(firstNode.commands.stream().filter(command -> command.startsWith("KV.MGET")).count())
+        .isLessThanOrEqualTo(8192 / MultiGetBatch.MAX_KEY_COUNT);
+    gate.complete(null);
+    assertAcknowledged(writes);
+    assertThat(reads).allMatch(read -> read.join().siblings().size() == 1);
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +35,28 @@ class StalledPipelineTest extends SharedCluster {
     assertThat(replies.subList(0, writeCount))
         .allMatch(reply -> reply.startsWith("-UNAVAILABLE") || reply.startsWith("-OVERLOADED"))
         .contains("-OVERLOADED too many requests in flight on this connection");
+  }
+
+  @Test
+  void waitingReadsGetNoWriteOfTheirConnectionRefused() throws IOException {
+    String[] read =
+        Stream.concat(Stream.of("KV.MGET"), IntStream.range(0, 10_000).mapToObj(Integer::toString))
+            .toArray(String[]::new);
+    client
+        .appendCommand("KV.UNORDERED")
+        .appendCommand(read)
+        .appendCommand(read)
+        .appendCommand("KV.PUT", "key", "v");
+
+    assertThat(
+            client
+                .readRawToEnd()
+                .lines()
+                .dropWhile(line -> !line.equals(":2"))
+                .skip(1)
+                .findFirst()
+                .orElseThrow())
+        .startsWith("-")
+        .doesNotContain("on this connection");
   }
 }

@@ -68,7 +68,7 @@ final class DataCommands {
   /** {@code value} is null for a delete. */
   @Nullable ReplyWriter startWrite(
       Session session, Call call, byte[][] arguments, byte @Nullable [] value) {
-    if (!admitCall(session, call)) {
+    if (!admitWrite(session, call)) {
       return QUEUE_FULL;
     }
     WriteArguments options = parseWriteOptions(arguments, value == null ? 2 : 3);
@@ -162,8 +162,17 @@ final class DataCommands {
   }
 
   boolean admitCall(Session session, Call call) {
+    return admitWithinLimits(session, call, session.sequencer.getOperationCount());
+  }
+
+  /** Reads do not count here, so that a large {@code KV.MGET} gets no write refused. */
+  boolean admitWrite(Session session, Call call) {
+    return admitWithinLimits(session, call, session.sequencer.getWriteCount());
+  }
+
+  private boolean admitWithinLimits(Session session, Call call, int operationCount) {
     service.admitRequest(call.receipt.deadlineStartNanos());
-    return session.sequencer.getOperationCount() < MAX_OPERATION_COUNT
+    return operationCount < MAX_OPERATION_COUNT
         && session.replies.getRequestBytes() < MAX_REQUEST_BYTES;
   }
 

@@ -42,7 +42,7 @@ record DirectCommands(DataCommands data, DataService service) {
   }
 
   @Nullable ReplyWriter startWrite(Session session, Call call, byte[][] arguments) {
-    if (!data.admitCall(session, call)) {
+    if (!data.admitWrite(session, call)) {
       return DataCommands.QUEUE_FULL;
     }
     WriteHeader header = parseHeader(arguments[3]);

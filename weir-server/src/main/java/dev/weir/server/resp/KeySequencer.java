@@ -116,6 +116,7 @@ final class KeySequencer {
   private long expectedResultBytes = INITIAL_RESULT_BYTES;
   private int stalledReadCount;
   private int operationCount;
+  private int writeCount;
   private int turnReadStartCount;
   private boolean isStarting;
   private boolean doReadsHoldLocks = true;
@@ -139,6 +140,10 @@ final class KeySequencer {
   /** Returns the number of waiting and running operations, without the stalled reads. */
   int getOperationCount() {
     return operationCount - stalledReadCount;
+  }
+
+  int getWriteCount() {
+    return writeCount;
   }
 
   /** Frees the window slot of a running {@code read}. It keeps its position on its key. */
@@ -166,6 +171,7 @@ final class KeySequencer {
 
   void submitOperation(Operation operation) {
     operationCount++;
+    writeCount += operation.isWrite ? 1 : 0;
     if (!doReadsHoldLocks) {
       submitUnordered(operation);
       return;
@@ -216,6 +222,7 @@ final class KeySequencer {
 
   void finishOperation(Operation operation) {
     operationCount--;
+    writeCount -= operation.isWrite ? 1 : 0;
     if (operation.isStalled) {
       stalledReadCount--;
     } else if (!operation.isWrite) {
