@@ -21,7 +21,6 @@ import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
-import dev.weir.server.loop.SocketTransport;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.process.CompilerPriority;
 import dev.weir.storage.DataDirectory;
@@ -33,6 +32,7 @@ import dev.weir.storage.LogStore;
 import dev.weir.storage.io.DiskFaults;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -250,10 +250,11 @@ public final class WeirServer implements AutoCloseable {
     return pool;
   }
 
+  /** After a half-close, the epoll transport would read a whole socket buffer unasked. */
   private EventLoopGroup startHttpThread(String name) {
     var group =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(name), SocketTransport.createIoHandlerFactory());
+            1, new DefaultThreadFactory(name), NioIoHandler.newFactory());
     resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     return group;
   }

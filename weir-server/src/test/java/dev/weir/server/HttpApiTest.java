@@ -186,6 +186,15 @@ class HttpApiTest extends SharedCluster {
   }
 
   @Test
+  void answersALargePipelineAfterHalfClose() throws IOException {
+    String request =
+        "PUT /v1/kv/large-pipeline?writer=w&seq=1 HTTP/1.1\r\nContent-Length: 4000\r\n\r\n"
+            + "v".repeat(4000);
+    assertThat(sendAndCloseOutput(request.repeat(250)).split("HTTP/1.1 200", -1).length)
+        .isEqualTo(251);
+  }
+
+  @Test
   void acceptsAbsoluteTargetWithUnescapedLineSeparatorByte() throws IOException {
     sendAndCloseOutput(
         "PUT http://localhost/v1/kv/a\u0085b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nv");

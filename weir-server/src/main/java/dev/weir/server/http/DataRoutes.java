@@ -66,7 +66,7 @@ public final class DataRoutes {
     service.write(
         options.toRequest(key, value),
         call.receivedNanos(),
-        /* deadlineStartNanos= */ call.receivedNanos(),
+        call.deadlineStartNanos(),
         createCallback(reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
     return reply;
   }
@@ -78,7 +78,7 @@ public final class DataRoutes {
         key,
         call.getFlag("stale"),
         call.receivedNanos(),
-        /* deadlineStartNanos= */ call.receivedNanos(),
+        call.deadlineStartNanos(),
         createCallback(reply, DataRoutes::describeResult));
     return reply;
   }
@@ -100,7 +100,7 @@ public final class DataRoutes {
     service.readRange(
         arguments.toQuery(),
         call.receivedNanos(),
-        /* deadlineStartNanos= */ call.receivedNanos(),
+        call.deadlineStartNanos(),
         createCallback(reply, DataRoutes::describePage));
     return reply;
   }

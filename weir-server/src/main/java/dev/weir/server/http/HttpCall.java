@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param receivedNanos {@link System#nanoTime} at receipt
  */
 public record HttpCall(
-    Map<String, byte[]> parameters, byte[] body, String remoteAddress, long receivedNanos) {
+    Map<String, byte[]> parameters,
+    byte[] body,
+    String remoteAddress,
+    long receivedNanos,
+    long deadlineStartNanos) {
 
   /** Refuses a parameter outside {@code knownNames}, so that a misspelled one is not ignored. */
   public void checkParameterNames(Set<String> knownNames) {

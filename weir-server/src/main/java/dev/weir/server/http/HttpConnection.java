@@ -68,6 +68,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpResources resources;
   private final EventLoop nodeLoop;
   private final InputGate gate;
+  private final PipelineDeadline deadline;
 
   /** Replaced for each request, before that request is passed to the node's event loop. */
   private BodyBudget.Reservation reservation;
@@ -77,12 +78,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private Router.@Nullable Match match;
   private @Nullable HttpError refusal;
   private long headBytes;
+  private long spentTimeoutNanos;
+  private long startedNanos;
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
   private HttpConnection(HttpResources resources, InputGate gate) {
     this.gate = gate;
     this.resources = resources;
+    deadline = new PipelineDeadline(resources.requestTimeoutNanos());
     nodeLoop = resources.nodeLoop();
     reservation = resources.readBudget().new Reservation();
   }
@@ -168,6 +172,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
+    spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     refusal = null;
     try {
       match = resources.router().findRoute(request.method().name(), getOriginForm(request));
@@ -218,6 +223,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void finishRequest(ChannelHandlerContext context) {
     cancelBodyTimer();
     context.channel().config().setAutoRead(false);
+    startedNanos = System.nanoTime();
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream();
     if (refusal != null) {
@@ -225,7 +231,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (match != null) {
       Route route = match.route();
       String remoteAddress = String.valueOf(context.channel().remoteAddress());
-      var call = new HttpCall(match.parameters(), bytes, remoteAddress, System.nanoTime());
+      var call =
+          new HttpCall(
+              match.parameters(),
+              bytes,
+              remoteAddress,
+              startedNanos,
+              startedNanos - spentTimeoutNanos);
       isRouteRunning = true;
       CompletableFuture.completedFuture(call)
           .thenComposeAsync(route::handle, nodeLoop)
@@ -286,6 +298,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
+    if (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+        || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      deadline.recordFailure(startedNanos, System.nanoTime());
+    }
     byte[] bytes = reply.body().get();
     var response =
         new DefaultFullHttpResponse(

@@ -17,7 +17,8 @@ record HttpResources(
     ConnectionSlots slots,
     BodyBudget writeBudget,
     BodyBudget readBudget,
-    BodyBudget operatorBudget) {
+    BodyBudget operatorBudget,
+    long requestTimeoutNanos) {
   BodyBudget getBudget(Access access, String method) {
     if (access == Access.OPERATOR) {
       return operatorBudget;

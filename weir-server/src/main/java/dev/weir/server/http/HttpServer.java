@@ -1,5 +1,6 @@
 package dev.weir.server.http;
 
+import dev.weir.core.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
@@ -8,6 +9,7 @@ import dev.weir.server.loop.DescriptorLimits;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** The connections of the HTTP port. Thread ownership: the HTTP thread only. */
 public final class HttpServer {
@@ -39,7 +41,8 @@ public final class HttpServer {
             slots,
             new BodyBudget(heapBytes / 16, valueBudget, ValueBudget.Use.REQUEST),
             new BodyBudget(heapBytes / 8, valueBudget, ValueBudget.Use.RESULT),
-            new BodyBudget(heapBytes / 8, valueBudget, ValueBudget.Use.REQUEST));
+            new BodyBudget(heapBytes / 8, valueBudget, ValueBudget.Use.REQUEST),
+            TimeUnit.MILLISECONDS.toNanos(settings.get(Coordinator.TIMEOUT_MS)));
   }
 
   /** Takes over a socket accepted on the HTTP port. */

@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 
 /**
  * Passes input to the HTTP codec in slices, and none while auto-read is off. The codec decodes all
- * that it gets, into objects of up to 30 times that size.
+ * that it gets, into objects of up to 30 times that size. One read is done ahead, which shows
+ * whether a request is pipelined. The transport must not read unasked, as epoll does after a
+ * half-close.
  *
  * <p>Thread ownership: the HTTP thread.
  */
@@ -18,12 +20,11 @@ final class InputGate extends ChannelDuplexHandler {
   private static final int SLICE_BYTES = 1024;
   private static final int MAX_READ_BYTES = 16 * 1024;
 
-  /** When a client closes its sending side, the transport reads the whole socket buffer. */
-  private static final int MAX_QUEUED_BYTES = 4 * MAX_READ_BYTES;
+  private record Chunk(ByteBuf bytes, long receivedNanos) {}
 
-  private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>();
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private final ConnectionSlots slots;
-  private int queuedBytes;
+  private long receivedNanos;
   private int undecodedBytes;
   private boolean isInputEnded;
 
@@ -43,41 +44,40 @@ final class InputGate extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    var chunk = (ByteBuf) message;
-    chunks.add(chunk);
-    queuedBytes += chunk.readableBytes();
+    chunks.add(new Chunk((ByteBuf) message, System.nanoTime()));
     forwardInput(context);
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      context.close();
-    }
   }
 
   /** Must be called with this handler's context after auto-read is switched on. */
   void forwardInput(ChannelHandlerContext context) {
-    while (context.channel().isOpen() && context.channel().config().isAutoRead()) {
-      ByteBuf chunk = chunks.peek();
-      if (chunk == null) {
-        if (isInputEnded) {
-          context.close();
-        } else {
-          context.read();
-        }
-        return;
-      }
+    while (!chunks.isEmpty()
+        && context.channel().isOpen()
+        && context.channel().config().isAutoRead()) {
+      ByteBuf chunk = chunks.element().bytes();
+      receivedNanos = chunks.element().receivedNanos();
       // No request begins and ends within one line.
       int lineBytes = chunk.bytesBefore((byte) '\n') + 1;
       int maxBytes = lineBytes == 0 ? Integer.MAX_VALUE : Math.max(lineBytes, SLICE_BYTES);
       ByteBuf slice = chunk.readRetainedSlice(Math.min(maxBytes, chunk.readableBytes()));
       if (!chunk.isReadable()) {
-        chunks.remove().release();
+        chunks.remove().bytes().release();
       }
-      queuedBytes -= slice.readableBytes();
       undecodedBytes += slice.readableBytes();
       if (undecodedBytes > ConnectionSlots.MAX_SMALL_HEAD_BYTES) {
         slots.addLargeHead(context.channel());
       }
       context.fireChannelRead(slice);
     }
+    if (!isInputEnded) {
+      read(context);
+    } else if (context.channel().config().isAutoRead()) {
+      context.close();
+    }
+  }
+
+  /** Returns when the input that was forwarded last had been read. */
+  long getReceivedNanos() {
+    return receivedNanos;
   }
 
   /** Reports that the codec has produced a message. */
@@ -88,7 +88,7 @@ final class InputGate extends ChannelDuplexHandler {
   /** The codec asks for input whenever a read gave it no message, also while auto-read is off. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (chunks.isEmpty() && context.channel().config().isAutoRead()) {
+    if (chunks.isEmpty()) {
       context.read();
     }
   }
@@ -105,7 +105,7 @@ final class InputGate extends ChannelDuplexHandler {
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    chunks.forEach(ByteBuf::release);
+    chunks.forEach(chunk -> chunk.bytes().release());
     chunks.clear();
   }
 }

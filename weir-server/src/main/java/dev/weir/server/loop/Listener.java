@@ -51,7 +51,7 @@ public final class Listener extends ChannelInitializer<Channel> {
       Tls tls,
       CompletableFuture<Throwable> nodeFailure) {
     this.tls = tls;
-    ChannelFactory<ServerChannel> factory = SocketTransport::createServerChannel;
+    ChannelFactory<ServerChannel> factory = () -> SocketTransport.createServerChannel(group);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(group)

@@ -1,5 +1,7 @@
 package dev.weir.server.loop;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,8 +21,10 @@ public final class SocketTransport {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
-  public static ServerSocketChannel createServerChannel() {
-    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  public static ServerSocketChannel createServerChannel(EventLoopGroup group) {
+    return ((IoEventLoop) group.next()).isIoType(EpollIoHandler.class)
+        ? new EpollServerSocketChannel()
+        : new NioServerSocketChannel();
   }
 
   public static SocketChannel createChannel() {

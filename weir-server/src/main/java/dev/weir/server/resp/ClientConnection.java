@@ -185,6 +185,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       return false;
     }
     long ageNanos = input.getAgeNanos(nowNanos);
+    long pipelineStartNanos = input.getPipelineStartNanos();
     boolean isExpired = isExpired(nowNanos);
     int skippedCount =
         isExpired && session.isAuthenticated() && !reader.isWithinRequest()
@@ -198,7 +199,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       shedCommands(skippedCount, nowNanos);
     } else if (request instanceof Request.Command parsed) {
       startCommand(
-          parsed, isExpired, createReceipt(chunk, ageNanos, readyNanos, nowNanos), nowNanos);
+          parsed,
+          isExpired,
+          createReceipt(chunk, ageNanos, pipelineStartNanos, readyNanos, nowNanos),
+          nowNanos);
     } else {
       turnArgumentCount++;
       session.recordIncompleteCommand(reader.getIncompleteArgumentCount());
@@ -278,7 +282,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** {@code readyNanos} is when the connection asked for this turn. */
-  private Receipt createReceipt(Chunk chunk, long ageNanos, long readyNanos, long nowNanos) {
+  private Receipt createReceipt(
+      Chunk chunk, long ageNanos, long pipelineStartNanos, long readyNanos, long nowNanos) {
     if (replies.isUnordered()) {
       return Receipt.createFixed(chunk.receivedNanos());
     }
@@ -288,7 +293,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             ageNanos,
             readyNanos,
             session.isStalled(nowNanos),
-            scheduler.isContended(this, nowNanos));
+            scheduler.isContended(this, nowNanos),
+            session.getQuorumWaitNanos(pipelineStartNanos, nowNanos));
     return session.deadlines.createOrderedReceipt(wait, nowNanos);
   }
 

@@ -33,13 +33,31 @@ record DeadlinePolicy(long timeoutNanos) {
    * @param ageNanos includes the wait in the socket, if it is part of a backlog
    * @param turnRequestNanos when its connection asked for the current turn
    * @param isContended whether many connections wait for the CPU
+   * @param quorumWaitNanos its wait behind a {@link Stall}, also in the socket
    */
   record InputWait(
       long receivedNanos,
       long ageNanos,
       long turnRequestNanos,
       boolean isStalled,
-      boolean isContended) {}
+      boolean isContended,
+      long quorumWaitNanos) {}
+
+  /** A command that blocked all later replies, and appeared to have no quorum. */
+  record Stall(long deadlineStartNanos, long startedNanos, long detectedNanos) {}
+
+  /**
+   * Returns the age of {@code stall}, or 0 once an operation has found a quorum. It also ends half
+   * a timeout after its deadline, so that a client that never stops sending gets a new attempt.
+   */
+  long getQuorumWaitNanos(Stall stall, Progress connection, long nowNanos) {
+    long ageNanos = nowNanos - stall.deadlineStartNanos();
+    boolean hasEnded =
+        connection.lastSuccessNanos - stall.detectedNanos() >= 0
+            || isOvertaken(stall.startedNanos(), connection)
+            || ageNanos > timeoutNanos + timeoutNanos / 2;
+    return hasEnded ? 0 : ageNanos;
+  }
 
   long getStallNanos() {
     return timeoutNanos / 5;
@@ -87,6 +105,7 @@ record DeadlinePolicy(long timeoutNanos) {
     // Several turns' waits for the CPU, and then a whole timeout, would exceed 2 s.
     boolean isLate = wait.isContended() && wait.ageNanos() > getStallNanos();
     chargedNanos = Math.max(chargedNanos, isLate ? wait.ageNanos() : 0);
+    chargedNanos = Math.max(chargedNanos, wait.quorumWaitNanos());
     return new Receipt(wait.receivedNanos(), nowNanos - chargedNanos, !isLate);
   }
 

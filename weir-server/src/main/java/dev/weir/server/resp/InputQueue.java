@@ -22,6 +22,8 @@ final class InputQueue {
   private boolean hasBacklog;
   private long backlogNanos;
   private long backlogBytes;
+  private boolean isPipelineContinued;
+  private long pipelineStartNanos;
 
   InputQueue(InputScheduler scheduler) {
     this.scheduler = scheduler;
@@ -40,6 +42,11 @@ final class InputQueue {
     return chunks.isEmpty() ? 0 : nowNanos - chunks.element().receivedNanos();
   }
 
+  /** Returns since when input has arrived without a gap, up to the first chunk. */
+  long getPipelineStartNanos() {
+    return isPipelineContinued ? pipelineStartNanos : chunks.element().receivedNanos();
+  }
+
   @Nullable Chunk getFirstChunk() {
     return chunks.peek();
   }
@@ -47,6 +54,8 @@ final class InputQueue {
   /** Releases the first chunk, which has been parsed to its end. */
   void finishChunk(boolean endsWithinRequest, boolean isShed) {
     Chunk chunk = chunks.element();
+    pipelineStartNanos = getPipelineStartNanos();
+    isPipelineContinued = endsWithinRequest || chunk.isFullRead();
     if (!hasBacklog) {
       backlogNanos = chunk.receivedNanos();
       backlogBytes = 0;
@@ -54,9 +63,7 @@ final class InputQueue {
     backlogBytes += chunk.bytes().writerIndex();
     boolean isContinued =
         DeadlinePolicy.inheritsAge(
-            hasBacklog || isShed || chunk.wasInputFull(),
-            endsWithinRequest || chunk.isFullRead(),
-            backlogBytes);
+            hasBacklog || isShed || chunk.wasInputFull(), isPipelineContinued, backlogBytes);
     releaseFirstChunk();
     hasBacklog = isContinued;
   }

@@ -49,6 +49,7 @@ final class Session {
   private int writerCredit = CREDIT_PER_WRITE;
 
   private Role writerRole = Role.UNCLASSIFIED;
+  private DeadlinePolicy.@Nullable Stall lastStall;
 
   Session(
       long id,
@@ -116,8 +117,20 @@ final class Session {
     if (head == null) {
       return false;
     }
-    head.isStalled |= deadlines.isStalled(head.startedNanos, progress, nowNanos);
+    if (!head.isStalled && deadlines.isStalled(head.startedNanos, progress, nowNanos)) {
+      head.isStalled = true;
+      lastStall =
+          new DeadlinePolicy.Stall(getDeadlineStartNanos(head), head.startedNanos, nowNanos);
+    }
     return head.isStalled;
+  }
+
+  /** Returns how long a pipeline that began at {@code startNanos} has waited for a quorum. */
+  long getQuorumWaitNanos(long startNanos, long nowNanos) {
+    return lastStall == null
+        ? 0
+        : Math.min(
+            nowNanos - startNanos, deadlines.getQuorumWaitNanos(lastStall, progress, nowNanos));
   }
 
   /** Returns whether the connection is stalled, and its later commands find no quorum either. */

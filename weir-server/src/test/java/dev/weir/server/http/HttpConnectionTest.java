@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The memory of connections that have sent no password. */
 class HttpConnectionTest {
@@ -36,7 +35,7 @@ class HttpConnectionTest {
       new BodyBudget(1 << 20, new ValueBudget(1 << 30), ValueBudget.Use.REQUEST);
   private final HttpResources resources =
       new HttpResources(
-          new Router(), null, null, null, new ConnectionSlots(512, 512), budget, budget, budget);
+          new Router(), null, null, null, new ConnectionSlots(512, 512), budget, budget, budget, 0);
 
   private EmbeddedChannel openChannel() {
     var channel = new EmbeddedChannel();
@@ -56,18 +55,6 @@ class HttpConnectionTest {
     channel.writeInbound(Unpooled.copiedBuffer(request.repeat(100), US_ASCII));
 
     assertThat(output.requestCount).isEqualTo(1);
-  }
-
-  /** After a half-close, the transport delivers all input although auto-read is off. */
-  @Test
-  @ExpectedToFail("CL-16: over 64 KiB of queued input closes the connection")
-  void keepsAHalfClosedConnectionWithALargePipeline() {
-    EmbeddedChannel channel = openChannel();
-    channel.pipeline().addFirst(new BlockedOutput());
-
-    channel.writeInbound(Unpooled.copiedBuffer("GET /x HTTP/1.1\r\n\r\n".repeat(5000), US_ASCII));
-
-    assertThat(channel.isOpen()).isTrue();
   }
 
   @Test

@@ -77,7 +77,8 @@ class HttpResourcesTest {
         new ConnectionSlots(SLOT_COUNT, SLOT_COUNT),
         createBudget(),
         createBudget(),
-        createBudget());
+        createBudget(),
+        0);
   }
 
   @AfterEach

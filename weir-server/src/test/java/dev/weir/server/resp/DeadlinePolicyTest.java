@@ -68,11 +68,11 @@ class DeadlinePolicyTest {
 
   @Test
   void movesTheDeadlineButNeverTheTimeOfReceipt() {
-    assertThat(policy.createOrderedReceipt(new InputWait(100, 900, 990, false, false), 1_000))
+    assertThat(policy.createOrderedReceipt(new InputWait(100, 900, 990, false, false, 0), 1_000))
         .isEqualTo(new Receipt(100, 990, true));
-    assertThat(policy.createOrderedReceipt(new InputWait(995, 5, 990, true, false), 1_000))
+    assertThat(policy.createOrderedReceipt(new InputWait(995, 5, 990, true, false, 0), 1_000))
         .isEqualTo(new Receipt(995, 695, true));
-    assertThat(policy.createOrderedReceipt(new InputWait(800, 400, 990, false, true), 1_000))
+    assertThat(policy.createOrderedReceipt(new InputWait(800, 400, 990, false, true, 0), 1_000))
         .isEqualTo(new Receipt(800, 600, false));
   }
 
@@ -84,5 +84,14 @@ class DeadlinePolicyTest {
       assertThat(scaled.isExpired(timeoutMs / 4, isUnordered, true)).isFalse();
       assertThat(scaled.isExpired(timeoutMs * 3 / 5, isUnordered, true)).isTrue();
     }
+  }
+
+  @Test
+  void chargesAStallOnlyUntilASuccessOrHalfATimeoutAfterItsDeadline() {
+    var stall = new DeadlinePolicy.Stall(100, 100, 400);
+    assertThat(policy.getQuorumWaitNanos(stall, connection, 1_700)).isEqualTo(1_600);
+    assertThat(policy.getQuorumWaitNanos(stall, connection, 2_400)).isZero();
+    connection.recordSuccess(100, 500);
+    assertThat(policy.getQuorumWaitNanos(stall, connection, 600)).isZero();
   }
 }

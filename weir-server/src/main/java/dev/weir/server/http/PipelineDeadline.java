@@ -1,0 +1,41 @@
+package dev.weir.server.http;
+
+/**
+ * Counts a pipelined request's wait behind failed requests towards its deadline. Without a quorum,
+ * each would otherwise take a whole timeout in turn. Thread ownership: the HTTP thread.
+ */
+final class PipelineDeadline {
+  private final long timeoutNanos;
+  private long failedNanos;
+  private long lastSlowFailureNanos;
+  private boolean followsSlowFailure;
+
+  PipelineDeadline(long timeoutNanos) {
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /**
+   * Returns the part of the request's timeout that is already spent.
+   *
+   * @param receivedNanos when its head was read. Only the request that follows a slow failure is
+   *     certain to have been read ahead, so later ones count as pipelined for half a timeout.
+   */
+  long startRequest(long receivedNanos, long nowNanos) {
+    boolean isSentAfterFailure = followsSlowFailure && receivedNanos - lastSlowFailureNanos >= 0;
+    if (isSentAfterFailure || nowNanos - lastSlowFailureNanos > timeoutNanos / 2) {
+      failedNanos = 0;
+    }
+    followsSlowFailure = false;
+    // After one whole timeout, this leaves time for the keys that have a quorum.
+    return Math.max(0, failedNanos - timeoutNanos / 15);
+  }
+
+  /** Call before the reply is sent. */
+  void recordFailure(long startedNanos, long nowNanos) {
+    failedNanos += nowNanos - startedNanos;
+    followsSlowFailure = nowNanos - startedNanos > timeoutNanos / 5;
+    if (followsSlowFailure) {
+      lastSlowFailureNanos = nowNanos;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.weir.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PipelineDeadlineTest {
+  private final PipelineDeadline deadline = new PipelineDeadline(1_500);
+
+  @BeforeEach
+  void failFirstRequest() {
+    deadline.startRequest(0, 0);
+    deadline.recordFailure(0, 1_500);
+  }
+
+  @Test
+  void requestSentAfterTheFailureHasAWholeTimeout() {
+    assertThat(deadline.startRequest(1_501, 1_501)).isZero();
+  }
+
+  @Test
+  void pipelinedRequestsShareTheRemainderUntilTheWaitIsForgotten() {
+    assertThat(deadline.startRequest(0, 1_500)).isEqualTo(1_400);
+    assertThat(deadline.startRequest(1_510, 1_510)).as("after a success").isEqualTo(1_400);
+    deadline.recordFailure(1_510, 1_610);
+
+    assertThat(deadline.startRequest(1_611, 1_611)).isEqualTo(1_500);
+    assertThat(deadline.startRequest(2_300, 2_300)).isZero();
+  }
+}
