@@ -3,6 +3,7 @@
 
 The standby updates and deletes a restored value, and restores a later backup with that value and a new sibling.
 Its own backup must remove the deleted value from the primary. --control omits the second restore.
+--three-nodes updates through three nodes of the standby, so that its keys get floors.
 """
 import itertools
 import sys
@@ -30,8 +31,8 @@ def restore_backup(source, target):
     target.require_cli("n0", "restore", "--dir", directory)
 
 
-def write_with_contexts(cluster, keys, command, *arguments):
-    port = cluster.ports["n0"]
+def write_with_contexts(cluster, keys, command, *arguments, name="n0"):
+    port = cluster.ports[name]
     require_ok(
         port, [(command, key, *arguments, "CONTEXT", context) for key, context in zip(keys, read_contexts(port, keys))]
     )
@@ -56,7 +57,8 @@ def run_scenario():
         require_ok(primary.ports["n0"], [("KV.PUT", key, "created") for key in keys])
         restore_backup(primary, standby)
         wait_for_watermark(standby)
-        write_with_contexts(standby, keys, "KV.PUT", "delivered")
+        for name in ("n0", "n1", "n2") if "--three-nodes" in sys.argv else ("n0",):
+            write_with_contexts(standby, keys, "KV.PUT", "delivered", name=name)
         write_with_contexts(standby, keys, "KV.DEL")
         require_ok(primary.ports["n1"], [("KV.PUT", key, "sibling") for key in keys])
         if not IS_CONTROL:

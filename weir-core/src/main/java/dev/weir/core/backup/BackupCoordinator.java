@@ -1,24 +1,20 @@
 package dev.weir.core.backup;
 
 import dev.weir.core.backup.BackupProtocol.ReadPartRequest;
-import dev.weir.core.backup.BackupProtocol.WriteRequest;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
-import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.StateParts;
-import dev.weir.core.version.WriteTime;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +29,7 @@ public final class BackupCoordinator {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final Map<Integer, CompletableFuture<Void>> latestRestores = new HashMap<>();
 
   public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
     this.context = context;
@@ -102,70 +99,17 @@ public final class BackupCoordinator {
 
   /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
-   * replicas; see {@link RestoredState}.
+   * replicas. Commands choose the same coordinator for a partition, where each page waits for the
+   * previous one, so that it sees the pages of a concurrent restore.
    */
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
-    Placement placement = view.getPlacement(partitionIndex);
-    if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
-      return CompletableFuture.failedFuture(
-          new OperationException(context.describeUnconfirmedClock()));
-    }
-    WriteTime time = context.stamps().getWriteTime();
-    // A restored value keeps its expiry time, which its new stamp does not show.
-    context.stamps().recordImport();
-    var request =
-        new RestoreRequest(
-            partitionIndex,
-            placement.epoch(),
-            view.getClusterId(),
-            time,
-            body.source(),
-            body.page());
-    var quorum = new Quorum(placement);
-    // A degraded replica is written only if the quorum needs it. Otherwise it pulls the keys later.
-    List<NodeId> owners = view.listOwners(placement, isUsable, context.selfId());
-    List<NodeId> usableOwners = owners.stream().filter(isUsable).toList();
-    List<NodeId> otherOwners = owners.stream().filter(isUsable.negate()).toList();
-    return writeTo(usableOwners, request, quorum)
-        .thenCompose(
-            written -> writeTo(quorum.isReached() ? List.of() : otherOwners, request, quorum))
-        .thenRun(quorum::requireReached);
-  }
-
-  private CompletableFuture<Long> sendPage(NodeId node, RestoreRequest request) {
-    if (context.messenger().getProtocolVersion(node) >= RestoreRequest.MIN_PROTOCOL_VERSION) {
-      return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
-    }
-    WriteRequest deltas =
-        request.createDeltas(
-            context, Collections.nCopies(request.page().entries().size(), KeyState.EMPTY));
-    return context.rpc().call(node, BackupProtocol.WRITE, deltas, BackupProtocol.TIMEOUT_MS);
-  }
-
-  /** Waits for every node, which keeps the slowest replica's queue bounded. */
-  private CompletableFuture<Void> writeTo(
-      List<NodeId> nodes, RestoreRequest request, Quorum quorum) {
-    List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (NodeId node : nodes) {
-      calls.add(
-          sendPage(node, request)
-              .thenAccept(
-                  epoch -> {
-                    if (epoch != quorum.getEpoch()) {
-                      topology.onEpochMismatch(node);
-                      throw new OperationException(
-                          "node %s is not caught up at placementEpoch=%d"
-                              .formatted(node, quorum.getEpoch()));
-                    }
-                    quorum.recordSuccess(node);
-                  })
-              .exceptionally(
-                  failure -> {
-                    quorum.recordFailure(context.loop().failIfUnexpected(failure));
-                    return null;
-                  }));
-    }
-    return Futures.awaitAll(calls);
+    var restore = new PageRestore(context, topology, isUsable, view, partitionIndex, body);
+    CompletableFuture<Void> result =
+        latestRestores
+            .getOrDefault(partitionIndex, CompletableFuture.completedFuture(null))
+            .thenCompose(ready -> Futures.repeatUntilDone(context.loop(), restore::restorePrefix));
+    latestRestores.put(partitionIndex, result.exceptionally(failure -> null));
+    return result;
   }
 }

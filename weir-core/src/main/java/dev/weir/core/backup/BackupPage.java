@@ -8,11 +8,14 @@ import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,12 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   /** The scheduler's cost of one key beyond its bytes, and of one entry of large metadata. */
   static final long KEY_COST_BYTES = 128;
 
+  /** No release writes a larger page. */
+  private static final long MAX_ENTRY_COUNT = BackupProtocol.MAX_PAGE_BYTES / KEY_COST_BYTES;
+
+  /** Sixteen times the entries at which a key refuses writes that replace something. */
+  private static final long MAX_METADATA_ENTRY_COUNT = 1 << 18;
+
   /** Exceeds every clock, and leaves room for sums of times. */
   private static final long MAX_TIME_MS = 1L << 56;
 
@@ -55,9 +64,25 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
    * node stores. A backup, its check and its restore all call this, so they accept the same pages.
    */
   public static BackupPage fromBytes(byte[] bytes) {
-    BackupPage page = decodeBody(CODEC, bytes);
-    page.entries.forEach(BackupPage::checkLimits);
-    return page;
+    return decodeBody(Codec.of(CODEC::encode, BackupPage::decodeChecked), bytes);
+  }
+
+  /** Checks each count before it decodes the items, which take many times their encoded size. */
+  static BackupPage decodeChecked(ByteBuf input) {
+    int entryCount = Wire.readCount(input);
+    checkCount("entryCount", entryCount, MAX_ENTRY_COUNT);
+    long[] metadataCount = {0};
+    IntConsumer counter =
+        count ->
+            checkCount("metadataEntryCount", metadataCount[0] += count, MAX_METADATA_ENTRY_COUNT);
+    List<KeyEntry> entries = new ArrayList<>();
+    for (int i = 0; i < entryCount; i++) {
+      var entry =
+          new KeyEntry(Key.CODEC.decode(input), KeyStateCodec.WITH_VALUES.decode(input, counter));
+      checkLimits(entry);
+      entries.add(entry);
+    }
+    return new BackupPage(entries, KeyPage.readOptionalKey(input));
   }
 
   /** Returns whether an intact page has states of release 0.1.0. No page mixes the formats. */
@@ -118,7 +143,14 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
     return new KeyPage(entries, lastKey);
   }
 
-  static void checkLimits(KeyEntry entry) {
+  private static void checkCount(String name, long count, long maxCount) {
+    if (count > maxCount) {
+      throw new IllegalArgumentException(
+          "the page has %s=%d; the limit is %d".formatted(name, count, maxCount));
+    }
+  }
+
+  private static void checkLimits(KeyEntry entry) {
     checkLength("key", entry.key().getBytes().length, Limits.MAX_KEY_BYTES);
     for (Version version : entry.state().versions()) {
       checkLength("value", version.valueLength(), Limits.MAX_VALUE_BYTES);

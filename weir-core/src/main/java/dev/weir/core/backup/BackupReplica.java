@@ -233,6 +233,7 @@ public final class BackupReplica {
     int partitionIndex = request.partitionIndex();
     guard.checkOwnership(sender, partitionIndex);
     List<Key> keys = request.page().entries().stream().map(KeyEntry::key).toList();
+    List<KeyState> states = new ArrayList<>(request.quorumStates());
     CompletableFuture<?> previous =
         latestRestores.getOrDefault(partitionIndex, CompletableFuture.completedFuture(null));
     CompletableFuture<Long> restore =
@@ -242,9 +243,13 @@ public final class BackupReplica {
                   // A copy that lacks writes would derive deltas that replace them. Repair gives it
                   // the keys.
                   guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-                  return store.readMetadata(partitionIndex, keys);
+                  return store.visitMetadata(
+                      context.loop(),
+                      partitionIndex,
+                      keys,
+                      (state, index) -> states.set(index, states.get(index).merge(state)));
                 })
-            .thenCompose(states -> writeEntries(sender, request.createDeltas(context, states)));
+            .thenCompose(visited -> writeEntries(sender, request.createDeltas(context, states)));
     latestRestores.put(partitionIndex, restore.exceptionally(failure -> null));
     return restore;
   }

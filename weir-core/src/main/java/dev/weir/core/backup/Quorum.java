@@ -16,10 +16,6 @@ final class Quorum {
     this.placement = placement;
   }
 
-  long getEpoch() {
-    return placement.epoch();
-  }
-
   void recordSuccess(NodeId node) {
     ownerMask |= placement.getOwnerBit(node);
   }

@@ -8,21 +8,30 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Format1Conversion;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A page for the replicas of one partition, with the times that they all give to it. */
+/**
+ * A page for the replicas of one partition, with the times that they all give to it.
+ *
+ * @param quorumStates a quorum's metadata for each entry. A delta that is derived without an
+ *     acknowledged write or an earlier restore can replace it.
+ */
 record RestoreRequest(
     int partitionIndex,
     long placementEpoch,
     long clusterId,
     WriteTime time,
     BackupSource source,
-    BackupPage page) {
-  /** An older replica gets the deltas for absent keys instead. */
+    BackupPage page,
+    List<KeyState> quorumStates) {
+  /** An older replica gets the deltas instead. */
   static final int MIN_PROTOCOL_VERSION = 5;
+
+  static final Codec<List<KeyState>> STATES = Codec.listOf(KeyStateCodec.METADATA);
 
   static final Codec<RestoreRequest> CODEC =
       Codec.of(
@@ -35,6 +44,7 @@ record RestoreRequest(
             output.writeLong(time.stampMs()).writeLong(time.horizonMs()).writeLong(time.wallMs());
             BackupSource.CODEC.encode(request.source, output);
             BackupPage.CODEC.encode(request.page, output);
+            STATES.encode(request.quorumStates, output);
           },
           input ->
               new RestoreRequest(
@@ -43,9 +53,18 @@ record RestoreRequest(
                   input.readLong(),
                   new WriteTime(input.readLong(), input.readLong(), input.readLong()),
                   BackupSource.CODEC.decode(input),
-                  BackupPage.CODEC.decode(input)));
+                  BackupPage.CODEC.decode(input),
+                  STATES.decode(input)));
 
-  /** {@code currentStates} has a replica's metadata for each entry of the page. */
+  RestoreRequest {
+    if (quorumStates.size() != page.entries().size()) {
+      throw new IllegalArgumentException(
+          "stateCount=%d differs from entryCount=%d"
+              .formatted(quorumStates.size(), page.entries().size()));
+    }
+  }
+
+  /** {@code currentStates} has the metadata for each entry of the page. */
   BackupProtocol.WriteRequest createDeltas(NodeContext context, List<KeyState> currentStates) {
     var conversion =
         new Format1Conversion(

@@ -106,7 +106,7 @@ public final class ContextToken {
     int formatVersion = input.readByte();
     try {
       return switch (formatVersion) {
-        case 1 -> Format1.decodeVector(input, timestampMs);
+        case 1 -> Format1.decodeVector(input, timestampMs, KeyStateCodec.NO_ENTRY_LIMIT);
         case FORMAT_VERSION -> KeyStateCodec.decodeVector(input);
         default -> throw new IllegalArgumentException("unknown formatVersion=" + formatVersion);
       };

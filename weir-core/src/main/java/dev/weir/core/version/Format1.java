@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,10 +39,11 @@ public final class Format1 {
     return input.getShort(input.readerIndex()) != KeyStateCodec.HEADER;
   }
 
-  static KeyState decodeState(KeyStateCodec codec, ByteBuf input) {
-    VersionVector vector = decodeVector(input, 0);
+  static KeyState decodeState(KeyStateCodec codec, ByteBuf input, IntConsumer entryCounter) {
+    VersionVector vector = decodeVector(input, 0, entryCounter);
     List<Version> versions = new ArrayList<>();
     for (int i = Wire.readCount(input); i > 0; i--) {
+      entryCounter.accept(1);
       Version version = codec.decodePayload(decodeVersion(vector, input), input);
       requireValid(
           versions.isEmpty()
@@ -61,26 +63,30 @@ public final class Format1 {
   }
 
   /** A context has the update time 0 for each actor with a version, which becomes {@code nowMs}. */
-  static VersionVector decodeVector(ByteBuf input, long nowMs) {
+  static VersionVector decodeVector(ByteBuf input, long nowMs, IntConsumer entryCounter) {
     List<Coverage> coverages = new ArrayList<>();
     for (int i = Wire.readCount(input); i > 0; i--) {
       var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
       long updatedAtMs = readNonNegative(input);
       KeyStateCodec.appendCoverage(
-          coverages, decodeCoverage(actor, updatedAtMs == 0 ? nowMs : updatedAtMs, input));
+          coverages,
+          decodeCoverage(actor, updatedAtMs == 0 ? nowMs : updatedAtMs, input, entryCounter));
     }
     return new VersionVector(coverages, Floors.NONE);
   }
 
-  private static Coverage decodeCoverage(Actor actor, long updatedAtMs, ByteBuf input) {
+  private static Coverage decodeCoverage(
+      Actor actor, long updatedAtMs, ByteBuf input, IntConsumer entryCounter) {
     long boundMs = updatedAtMs + Bounds.DEFAULT_GRACE_MS;
     requireValid(boundMs > 0, "update time");
     if (!actor.isWriter()) {
-      return new RangeCoverage(actor, KeyStateCodec.decodeLimits(input), updatedAtMs, boundMs);
+      return new RangeCoverage(
+          actor, KeyStateCodec.decodeLimits(input, entryCounter), updatedAtMs, boundMs);
     }
     long sequence = readNonNegative(input);
     List<Marker> markers = new ArrayList<>();
     for (int i = Wire.readCount(input); i > 0; i--) {
+      entryCounter.accept(1);
       var dot = new Dot(actor, sequence, input.readLong());
       KeyStateCodec.appendMarker(markers, new Marker(dot, updatedAtMs, boundMs));
     }

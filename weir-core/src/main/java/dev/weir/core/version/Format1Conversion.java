@@ -13,6 +13,13 @@ import java.util.List;
  * @param maxHorizonMs at most the bound of every later write, even if timestamps are in the future
  */
 public record Format1Conversion(long watermarkMs, long graceMs, long maxHorizonMs) {
+  /**
+   * Exceeds a step of the watermark with the default grace period. The watermark lagged by the
+   * grace period, so with any period, a write in this step had at most this long left to be
+   * remembered.
+   */
+  private static final long MAX_DEFAULT_STEP_MS = Bounds.DEFAULT_GRACE_MS / 3;
+
   /** No stamp clock starts below {@code watermarkMs}. */
   public Format1Conversion(long watermarkMs, long graceMs) {
     this(watermarkMs, graceMs, watermarkMs + graceMs);
@@ -76,7 +83,13 @@ public record Format1Conversion(long watermarkMs, long graceMs, long maxHorizonM
       return Bounds.PERMANENT;
     }
     long collectionTimeMs = endTimeMs + Format1.COLLECTION_DELAY_MS;
-    return collectionTimeMs < watermarkMs ? collectionTimeMs : collectionTimeMs + graceMs;
+    if (collectionTimeMs < watermarkMs) {
+      return collectionTimeMs;
+    }
+    // The other replicas may be one step ahead, and the upgrade may have raised graceMs.
+    boolean mayBeForgotten = collectionTimeMs < watermarkMs + MAX_DEFAULT_STEP_MS;
+    return collectionTimeMs
+        + (mayBeForgotten ? Math.min(graceMs, Bounds.DEFAULT_GRACE_MS) : graceMs);
   }
 
   private Version convertVersion(Version version) {

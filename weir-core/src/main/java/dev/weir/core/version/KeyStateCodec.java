@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /**
  * The binary forms of a {@link KeyState}. All integers are varints, except 8-byte digests. Each
@@ -38,6 +39,8 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   /** In format 1 these bytes would announce two versions without an actor. */
   static final short HEADER = 0x0002;
+
+  static final IntConsumer NO_ENTRY_LIMIT = entryCount -> {};
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
 
@@ -91,11 +94,19 @@ public enum KeyStateCodec implements Codec<KeyState> {
 
   @Override
   public KeyState decode(ByteBuf input) {
+    return decode(input, NO_ENTRY_LIMIT);
+  }
+
+  /**
+   * {@code entryCounter} gets each count of versions, markers or ranges before they are decoded.
+   */
+  public KeyState decode(ByteBuf input, IntConsumer entryCounter) {
     if (Format1.isFormatOf(input)) {
-      return Format1.decodeState(this, input);
+      return Format1.decodeState(this, input, entryCounter);
     }
-    VersionVector vector = decodeUnprunedVector(input.skipBytes(Short.BYTES));
+    VersionVector vector = decodeUnprunedVector(input.skipBytes(Short.BYTES), entryCounter);
     int versionCount = Wire.readCount(input);
+    entryCounter.accept(versionCount);
     if (versionCount == 1) {
       return createState(vector, List.of(decodeVersion(vector, input)));
     }
@@ -198,10 +209,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static VersionVector decodeVector(ByteBuf input) {
-    return decodeUnprunedVector(input).pruneMarkers();
+    return decodeUnprunedVector(input, NO_ENTRY_LIMIT).pruneMarkers();
   }
 
-  private static VersionVector decodeUnprunedVector(ByteBuf input) {
+  private static VersionVector decodeUnprunedVector(ByteBuf input, IntConsumer entryCounter) {
     int head = Wire.readVarInt(input);
     Floors floors =
         head % 2 == 0
@@ -209,11 +220,11 @@ public enum KeyStateCodec implements Codec<KeyState> {
             : new Floors(readNonNegative(input), readNonNegative(input), readOptionalTime(input));
     int actorCount = head / 2;
     if (actorCount == 1) {
-      return new VersionVector(List.of(decodeCoverage(input)), floors);
+      return new VersionVector(List.of(decodeCoverage(input, entryCounter)), floors);
     }
     List<Coverage> coverages = new ArrayList<>(Math.min(actorCount, 8));
     for (int i = 0; i < actorCount; i++) {
-      appendCoverage(coverages, decodeCoverage(input));
+      appendCoverage(coverages, decodeCoverage(input, entryCounter));
     }
     return new VersionVector(coverages, floors);
   }
@@ -226,15 +237,19 @@ public enum KeyStateCodec implements Codec<KeyState> {
     coverages.add(next);
   }
 
-  private static Coverage decodeCoverage(ByteBuf input) {
+  private static Coverage decodeCoverage(ByteBuf input, IntConsumer entryCounter) {
     var actor = new Actor(input.readBoolean(), Wire.readBytes(input));
     if (!actor.isWriter()) {
       // Release 0.2.0 stored the negative time of a forged restore page.
       return new RangeCoverage(
-          actor, decodeLimits(input), Wire.readVarLong(input), readOptionalTime(input));
+          actor,
+          decodeLimits(input, entryCounter),
+          Wire.readVarLong(input),
+          readOptionalTime(input));
     }
     int markerCount = Wire.readCount(input);
     requireValid(markerCount > 0, "no marker");
+    entryCounter.accept(markerCount);
     if (markerCount == 1) {
       return WriterCoverage.of(decodeMarker(actor, input));
     }
@@ -258,8 +273,10 @@ public enum KeyStateCodec implements Codec<KeyState> {
     return new Marker(dot, readNonNegative(input), readOptionalTime(input));
   }
 
-  static long[] decodeLimits(ByteBuf input) {
-    long[] limits = new long[Wire.readCount(input)];
+  static long[] decodeLimits(ByteBuf input, IntConsumer entryCounter) {
+    int limitCount = Wire.readCount(input);
+    entryCounter.accept(limitCount / 2);
+    long[] limits = new long[limitCount];
     requireValid(limits.length > 0 && limits.length % 2 == 0, "limit count");
     for (int i = 0; i < limits.length; i++) {
       limits[i] = readNonNegative(input);

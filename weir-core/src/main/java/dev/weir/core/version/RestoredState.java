@@ -1,6 +1,7 @@
 package dev.weir.core.version;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -8,14 +9,18 @@ import java.util.Objects;
  * Derives the delta that merges one state of a backup into a replica's current state.
  *
  * <p>Invariant: a restored write replaces, and is replaced by, the same writes as in its source.
- * Dots, the times that floors compare and the order of horizons and bounds therefore stay. Only
- * timestamps become the present, so that repair spreads the versions like new writes.
+ * Dots, the times of markers and the order of horizons and bounds therefore stay. Timestamps become
+ * the present, so that repair spreads the versions like new writes.
+ *
+ * <p>Invariant: a floor covers no write of another cluster that its read has not seen. Such a write
+ * gets the time of its first restore as the time that floors compare.
  */
 public final class RestoredState {
   /** A multiple of this is the same in most repetitions, and absorbs the skew of two clusters. */
   private static final long SHIFT_STEP_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
 
   private final KeyState wholeBackup;
+  private final KeyState sourceFlooredBackup;
 
   /** Without what a known floor covers. */
   private final KeyState backup;
@@ -27,8 +32,14 @@ public final class RestoredState {
   /** What the source has recorded of this cluster's backups. */
   private final SourceEntries ownEntries;
 
+  private final SourceEntries.Import sourceImport;
+  private final SourceEntries.Import ownImport;
+  private final SourceEntries.Import allImports;
   private final boolean isSameCluster;
   private final WriteTime time;
+
+  /** An unknown source may be this cluster, whose floors have seen its writes. */
+  private final boolean restampsHorizons;
 
   /** The highest floors of this backup and of those restored before it. */
   private final Floors sourceFloors;
@@ -46,12 +57,20 @@ public final class RestoredState {
     this.source = source;
     this.sourceEntries = new SourceEntries(source.clusterId());
     this.ownEntries = new SourceEntries(clusterId);
+    this.sourceImport = sourceEntries.decodeImport(current.vector());
+    this.ownImport = ownEntries.decodeImport(backup.vector());
+    this.allImports = SourceEntries.decodeAllImports(current.vector());
     this.isSameCluster = source.clusterId() == clusterId;
     this.time = time;
     this.sourceFloors = backup.vector().floors.merge(sourceEntries.decodeFloors(current.vector()));
+    this.restampsHorizons = !isSameCluster && !source.equals(BackupSource.UNKNOWN);
+    this.sourceFlooredBackup = backup.applyFloors(sourceFloors);
+    Floors ownFloors = current.vector().floors;
     KeyState floored =
-        restampUnseenWriters(backup.applyFloors(sourceFloors))
-            .applyFloors(sourceFloors.merge(current.vector().floors));
+        restampUnseenWriters(sourceFlooredBackup)
+            .applyFloors(
+                sourceFloors.merge(
+                    restampsHorizons ? new Floors(0, ownFloors.writerMs(), 0) : ownFloors));
     this.backup =
         new KeyState(
             new VersionVector(floored.vector().coverages, backup.vector().floors),
@@ -63,27 +82,76 @@ public final class RestoredState {
   /** Returns what a replica of the cluster {@code clusterId} merges into {@code current}. */
   public static KeyState createDelta(
       KeyState backup, KeyState current, BackupSource source, long clusterId, WriteTime time) {
+    var entries = new SourceEntries(source.clusterId());
     KeyState remembered =
-        source.isFormat1() && source.clusterId() == clusterId
-            ? omitRestartedWriters(backup, current)
+        source.isFormat1()
+            ? new Format1Deletes(source.clusterId())
+                .omitDeletedValues(
+                    backup,
+                    current,
+                    it ->
+                        source.clusterId() == clusterId
+                            || entries.hasOriginDot(current.vector(), it.dot()))
             : backup;
-    return new RestoredState(remembered, current, source, clusterId, time).createDelta();
+    KeyState floor =
+        new RestoredState(remembered, current, source, clusterId, time).createRestartFloor();
+    return new RestoredState(remembered, current.merge(floor), source, clusterId, time)
+        .createDelta()
+        .merge(floor);
   }
 
   /**
-   * Format 1 forgot a deleted value before its bound. A later, lower sequence shows that it did.
+   * Returns a floor that drops the permanent markers of earlier backups below which the source has
+   * restarted a sequence, as releases 0.1.0 and 0.2.0 could. Returns the empty state if there are
+   * none, or if that floor would cover another write.
    */
-  private static KeyState omitRestartedWriters(KeyState backup, KeyState current) {
-    List<Coverage> coverages = new ArrayList<>(backup.vector().coverages);
-    for (Version version : current.versions()) {
-      if (backup.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer
-          && writer.markers.get(0).dot().comparePosition(version.dot()) > 0
-          && writer.getLatestTimeMs() < version.writtenAtMs()) {
-        coverages.remove(writer);
+  private KeyState createRestartFloor() {
+    List<Marker> forgotten = new ArrayList<>();
+    for (Version version : backup.versions()) {
+      if (current.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer) {
+        writer.markers.stream()
+            .filter(it -> wasForgottenBefore(it, version))
+            .forEach(forgotten::add);
       }
     }
-    var vector = new VersionVector(coverages, Floors.NONE);
-    return new KeyState(vector, backup.versions()).retainVersions(vector::hasEntry);
+    long floorMs = forgotten.stream().mapToLong(it -> it.timestampMs() + 1).max().orElse(0);
+    if (floorMs == 0 || floorMs > time.stampMs() - SHIFT_STEP_MS) {
+      return KeyState.EMPTY;
+    }
+    var floor =
+        new KeyState(
+            new VersionVector(List.of(), new Floors(0, floorMs, Bounds.PERMANENT)), List.of());
+    KeyState floored = current.merge(floor);
+    return current.versions().stream()
+            .filter(version -> !floored.hasVersion(version.dot()) && !isReplacedInSource(version))
+            .allMatch(
+                version ->
+                    isFromSource(version)
+                        && forgotten.stream().anyMatch(it -> it.dot().equals(version.dot())))
+        ? floor
+        : KeyState.EMPTY;
+  }
+
+  private boolean wasForgottenBefore(Marker currentMarker, Version version) {
+    return currentMarker.dot().comparePosition(version.dot()) > 0
+        && currentMarker.boundMs() == Bounds.PERMANENT
+        && currentMarker.timestampMs() < version.horizonMs()
+        && !isSameCluster
+        && sourceImport.timeMs() > 0
+        && isFirstImport(version)
+        && (currentMarker.timestampMs() < sourceFloors.writerMs()
+            || sourceEntries.hasOriginDot(current.vector(), currentMarker.dot()));
+  }
+
+  /**
+   * Returns whether no restore has brought {@code version} of the backup, or its replacement. A
+   * later backup that lacks a version has replaced it.
+   */
+  private boolean isFirstImport(Version version) {
+    long importTimeMs = sourceImport.timeMs();
+    return (source.startedAtMs() >= importTimeMs || version.writtenAtMs() > importTimeMs)
+        && !allImports.contains(version.dot())
+        && !ownImport.contains(version.dot());
   }
 
   /** This cluster's floor cannot have seen a write of another cluster before its first restore. */
@@ -95,13 +163,17 @@ public final class RestoredState {
       if (!isSameCluster
           && coverages.get(index) instanceof WriterCoverage writer
           && current.vector().floors.covers(copyEntry(state, dot, dot, 0))
-          && version.writtenAtMs() > sourceEntries.getImportTimeMs(current.vector())
+          && isFirstImport(version)
           && !ownEntries.hasOriginDot(state.vector(), dot)) {
         coverages.set(
             index,
             WriterCoverage.of(
                 writer.markers.stream()
-                    .map(it -> new Marker(it.dot(), time.stampMs(), it.boundMs()))
+                    .map(
+                        it ->
+                            it.dot().equals(dot) || !state.hasVersion(it.dot())
+                                ? new Marker(it.dot(), time.stampMs(), it.boundMs())
+                                : it)
                     .toList()));
       }
     }
@@ -120,34 +192,81 @@ public final class RestoredState {
         shiftBounds(StateCollector.dropPassedVersions(backup, passedMs).collect(passedMs));
     KeyState restored = remembered.mapVersions(this::restampVersion);
     VersionVector vector = convertFloors(restored.vector());
-    if (!isSameCluster && !vector.isEmpty()) {
-      vector =
-          vector.merge(
-              sourceEntries.encodeImport(vector, restored.versions(), source.startedAtMs()));
+    if (source.isFormat1()) {
+      vector = vector.merge(new Format1Deletes(source.clusterId()).encodeDeletes(wholeBackup));
     }
+    if (!isSameCluster && !vector.isEmpty()) {
+      vector = vector.merge(createImportEntry(vector, passedMs));
+    }
+    List<VersionVector> entries = new ArrayList<>(List.of(vector));
     for (Version version : restored.versions()) {
       Dot dot = version.dot();
-      vector = vector.merge(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
-      if (!isSameCluster) {
+      entries.add(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
+      if (!isSameCluster && dot.actor().isWriter()) {
         Dot originDot = sourceEntries.deriveOriginDot(dot);
-        vector = vector.merge(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
+        entries.add(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
       }
     }
     for (Version version : current.versions()) {
       if (isReplacedInSource(version)) {
-        vector =
-            vector.merge(VersionVector.of(copyEntry(current, version.dot(), version.dot(), 0)));
+        entries.add(VersionVector.of(copyEntry(current, version.dot(), version.dot(), 0)));
       }
     }
     // A replica that missed the later backup stores these versions, and must learn of their end.
     for (Version version : wholeBackup.versions()) {
       Dot dot = version.dot();
       if (sourceFloors.covers(copyEntry(wholeBackup, dot, dot, 0)) && !hasRestartBelow(dot)) {
-        vector = vector.merge(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
+        entries.add(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
       }
+    }
+    vector = VersionVector.mergeAll(entries);
+    if (!isSameCluster) {
+      vector = restampRanges(vector, restored);
     }
     return addRepairTombstone(
         new KeyState(vector, restored.versions()).retainVersions(vector::hasEntry));
+  }
+
+  /** Lists the versions that this cluster has replaced too, so that they stay replaced. */
+  private VersionVector createImportEntry(VersionVector vector, long passedMs) {
+    List<Version> versions =
+        StateCollector.dropPassedVersions(sourceFlooredBackup, passedMs).versions();
+    long timeMs =
+        source.equals(BackupSource.UNKNOWN)
+            ? versions.stream().mapToLong(Version::writtenAtMs).max().orElse(0)
+            : Math.max(0, Math.min(source.startedAtMs(), time.wallMs()));
+    if (versions.stream().anyMatch(this::isFirstImport)) {
+      timeMs = Math.max(timeMs, sourceImport.timeMs());
+    }
+    return sourceEntries.encodeImport(
+        vector, versions.stream().map(this::restampVersion).toList(), timeMs);
+  }
+
+  /** Raises the ranges above this cluster's floors, and adds the origins of their versions. */
+  private VersionVector restampRanges(VersionVector vector, KeyState restored) {
+    List<VersionVector> entries = new ArrayList<>(List.of(vector));
+    for (Coverage coverage : vector.coverages) {
+      if (coverage instanceof RangeCoverage ranges) {
+        entries.add(VersionVector.of(restampRange(ranges, 0)));
+      }
+    }
+    for (Version version : backup.versions()) {
+      Version copy = restored.findVersion(version.dot());
+      if (copy != null && vector.findCoverage(copy.dot().actor()) instanceof RangeCoverage ranges) {
+        Coverage entry = restampRange(ranges, copy.horizonMs());
+        entries.add(VersionVector.of(entry));
+        entries.add(sourceEntries.encodeOrigin(entry, version.horizonMs()));
+      }
+    }
+    return VersionVector.mergeAll(entries);
+  }
+
+  /** Returns the first range only: a merge gives its time to the others. */
+  private Coverage restampRange(RangeCoverage ranges, long minTimeMs) {
+    Coverage held = current.vector().findCoverage(ranges.actor());
+    long timeMs = Math.max(minTimeMs, held == null ? time.horizonMs() : held.getLatestTimeMs());
+    return new RangeCoverage(
+        ranges.actor(), Arrays.copyOf(ranges.limits(), 2), timeMs, ranges.boundMs());
   }
 
   /**
@@ -211,16 +330,32 @@ public final class RestoredState {
     if (backup.findVersion(dot) != null) {
       return false;
     }
+    if (!dot.actor().isWriter()) {
+      return !wholeBackup.hasVersion(dot)
+          && (wholeBackup.vector().hasEntry(currentVersion) || isBelowSourceFloor(currentVersion));
+    }
     boolean isFromSource = isFromSource(currentVersion);
     VersionVector vector =
         (isFromSource && !isSameCluster && wholeBackup.findVersion(dot) == null
-                ? wholeBackup.applyFloors(sourceFloors)
+                ? sourceFlooredBackup
                 : backup)
             .vector();
     return vector.findCoveringDot(dot, computeSourceTimeMs(currentVersion)) != null
         || (isFromSource && sourceFloors.covers(copyEntry(current, dot, dot, 0)))
-        || (ownEntries.hasImported(wholeBackup.vector(), dot)
-            && sourceFloors.covers(currentVersion));
+        || (ownImport.contains(dot) && sourceFloors.covers(currentVersion));
+  }
+
+  /** {@code currentVersion} has a generated dot, and may have had another horizon in the source. */
+  private boolean isBelowSourceFloor(Version currentVersion) {
+    Dot dot = currentVersion.dot();
+    if (isSameCluster) {
+      return isFromSource(currentVersion) && sourceFloors.covers(copyEntry(current, dot, dot, 0));
+    }
+    long floorMs = sourceFloors.generatedMs();
+    return ownImport.isBelow(dot, wholeBackup.vector().floors.generatedMs())
+        || (sourceImport.contains(dot)
+            && sourceEntries.findSourceHorizonMs(current.vector(), dot.actor()).orElse(floorMs)
+                < floorMs);
   }
 
   /**
@@ -248,7 +383,7 @@ public final class RestoredState {
   private Version restampVersion(Version version) {
     Dot dot = version.dot();
     if (!dot.actor().isWriter()) {
-      return version.withStamp(time.stampMs(), version.horizonMs());
+      return version.withStamp(time.stampMs(), computeGeneratedHorizonMs(version));
     }
     // The writer's next sequence could not replace a horizon in this cluster's future.
     long horizonMs =
@@ -268,6 +403,22 @@ public final class RestoredState {
       }
     }
     return version.withStamp(time.stampMs(), horizonMs);
+  }
+
+  private long computeGeneratedHorizonMs(Version version) {
+    Version held = current.findVersion(version.dot());
+    if (held != null) {
+      return held.horizonMs();
+    }
+    if (!restampsHorizons) {
+      return version.horizonMs();
+    }
+    // Otherwise it is this cluster's own, or has been replaced, so that every floor must cover it.
+    return isFirstImport(version)
+        ? time.horizonMs()
+        : Math.min(
+            time.horizonMs(),
+            ownEntries.findSourceHorizonMs(wholeBackup.vector(), version.dot().actor()).orElse(0));
   }
 
   /** Repair finds a change only through a version above the watermark. */

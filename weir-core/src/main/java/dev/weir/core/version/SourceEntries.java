@@ -2,6 +2,10 @@ package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -11,11 +15,13 @@ import java.util.stream.Stream;
  * writes.
  *
  * <ul>
- *   <li>An <em>origin dot</em> marks a version as one of that cluster's.
- *   <li>A <em>floor entry</em> has one of that cluster's floors as its time. Its actor is of that
- *       floor's kind, so only a higher floor of that kind drops it.
+ *   <li>An <em>origin dot</em> marks a writer's version as one of that cluster's.
+ *   <li>An <em>origin range</em> has the latest horizon that a generated actor's restored versions
+ *       had there. A floor drops it only together with those versions.
+ *   <li>A <em>floor entry</em> has one of that cluster's floors. Its actor is of that floor's kind,
+ *       so only a higher floor of that kind drops it.
  *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
- *       held. No floor drops it.
+ *       held, with the horizons that the generated ones got here. No floor drops it.
  * </ul>
  *
  * <p>None is the dot of any write. They therefore cover no further version, and are merged,
@@ -23,15 +29,49 @@ import java.util.stream.Stream;
  */
 record SourceEntries(long clusterId) {
   /** No generated actor counts this far. */
-  private static final long MIN_ORIGIN_COUNTER = 1L << 62;
+  static final long MIN_ORIGIN_COUNTER = 1L << 62;
 
-  private static final long ABOVE_ALL_FLOORS_MS = 1L << 48;
+  static final long ABOVE_ALL_FLOORS_MS = 1L << 48;
+
+  /**
+   * A decoded import entry.
+   *
+   * @param timeMs a wall time, or 0 without an entry
+   */
+  record Import(long timeMs, Map<Long, Long> horizonsByDigest) {
+    boolean contains(Dot dot) {
+      return horizonsByDigest.containsKey(hashDot(dot));
+    }
+
+    boolean isBelow(Dot dot, long floorMs) {
+      return horizonsByDigest.getOrDefault(hashDot(dot), floorMs) < floorMs;
+    }
+  }
 
   Dot deriveOriginDot(Dot dot) {
     long hash = Key.HASHER.hashLongLongToLong(clusterId, dot.digest());
-    return dot.actor().isWriter()
-        ? new Dot(dot.actor(), dot.epoch(), dot.sequence(), hash)
-        : new Dot(dot.actor(), MIN_ORIGIN_COUNTER + (hash >>> 3), 0);
+    return new Dot(dot.actor(), dot.epoch(), dot.sequence(), hash);
+  }
+
+  /** Returns an origin range with the times of {@code entry}. */
+  VersionVector encodeOrigin(Coverage entry, long sourceHorizonMs) {
+    return VersionVector.of(
+        new RangeCoverage(
+            deriveOriginActor(entry.actor()),
+            encodeTime(sourceHorizonMs),
+            entry.getLatestTimeMs(),
+            entry.getBoundMs()));
+  }
+
+  OptionalLong findSourceHorizonMs(VersionVector vector, Actor actor) {
+    return vector.findCoverage(deriveOriginActor(actor)) instanceof RangeCoverage origin
+        ? OptionalLong.of(decodeTimeMs(origin))
+        : OptionalLong.empty();
+  }
+
+  private Actor deriveOriginActor(Actor actor) {
+    long hash = Key.HASHER.hashLongLongToLong(clusterId, actor.getHash());
+    return new Actor(false, ByteBuffer.allocate(Long.BYTES + 1).putLong(hash).array());
   }
 
   static long countOriginRanges(RangeCoverage ranges) {
@@ -43,40 +83,50 @@ record SourceEntries(long clusterId) {
   }
 
   /** Returns an import entry that lasts as long as any entry of {@code vector}. */
-  VersionVector encodeImport(VersionVector vector, List<Version> versions, long startedAtMs) {
-    long timeMs =
-        versions.stream()
-            .mapToLong(Version::writtenAtMs)
-            .reduce(Math.max(0, startedAtMs), Math::max);
+  VersionVector encodeImport(VersionVector vector, List<Version> versions, long timeMs) {
     long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
-    LongStream digests = versions.stream().map(Version::dot).mapToLong(SourceEntries::hashDot);
+    Map<Long, Long> horizonsByDigest =
+        new TreeMap<>(versions.isEmpty() ? Map.of(0L, 0L) : Map.of());
+    for (Version version : versions) {
+      horizonsByDigest.put(
+          hashDot(version.dot()), version.dot().actor().isWriter() ? 0 : version.horizonMs());
+    }
     return VersionVector.of(
         WriterCoverage.of(
-            (versions.isEmpty() ? LongStream.of(0) : digests)
-                .sorted()
-                .distinct()
-                .mapToObj(
-                    digest ->
+            horizonsByDigest.entrySet().stream()
+                .map(
+                    it ->
                         new Marker(
-                            new Dot(deriveImportActor(), timeMs, digest),
-                            ABOVE_ALL_FLOORS_MS,
+                            new Dot(deriveImportActor(), timeMs, it.getKey()),
+                            ABOVE_ALL_FLOORS_MS + it.getValue(),
                             boundMs))
                 .toList()));
   }
 
-  /** Returns a wall time, or 0 if {@code vector} has no import entry. */
-  long getImportTimeMs(VersionVector vector) {
-    return streamImportDots(vector).mapToLong(Dot::sequence).max().orElse(0);
+  Import decodeImport(VersionVector vector) {
+    return decodeImports(Stream.ofNullable(vector.findCoverage(deriveImportActor())));
   }
 
-  boolean hasImported(VersionVector vector, Dot dot) {
-    return streamImportDots(vector).anyMatch(it -> it.digest() == hashDot(dot));
+  /** Merges the import entries of all clusters. */
+  static Import decodeAllImports(VersionVector vector) {
+    return decodeImports(vector.coverages.stream());
   }
 
-  private Stream<Dot> streamImportDots(VersionVector vector) {
-    return vector.findCoverage(deriveImportActor()) instanceof WriterCoverage entry
-        ? entry.markers.stream().map(Marker::dot)
-        : Stream.empty();
+  private static Import decodeImports(Stream<Coverage> coverages) {
+    List<Marker> markers =
+        coverages
+            .flatMap(
+                it -> it instanceof WriterCoverage entry ? entry.markers.stream() : Stream.empty())
+            .filter(marker -> marker.timestampMs() >= ABOVE_ALL_FLOORS_MS)
+            .toList();
+    return new Import(
+        markers.stream().mapToLong(marker -> marker.dot().sequence()).max().orElse(0),
+        markers.stream()
+            .collect(
+                Collectors.toMap(
+                    marker -> marker.dot().digest(),
+                    marker -> marker.timestampMs() - ABOVE_ALL_FLOORS_MS,
+                    Math::min)));
   }
 
   private static long hashDot(Dot dot) {
@@ -107,12 +157,24 @@ record SourceEntries(long clusterId) {
     Actor actor = deriveFloorActor(isWriter);
     return isWriter
         ? WriterCoverage.of(new Marker(new Dot(actor, floorMs, 0), floorMs, boundMs))
-        : new RangeCoverage(actor, new long[] {0, 0}, floorMs, boundMs);
+        : new RangeCoverage(actor, encodeTime(floorMs), floorMs, boundMs);
   }
 
   private long getFloorMs(VersionVector vector, boolean isWriter) {
     Coverage entry = vector.findCoverage(deriveFloorActor(isWriter));
+    if (entry instanceof RangeCoverage range) {
+      return decodeTimeMs(range);
+    }
     return entry == null ? 0 : entry.getLatestTimeMs();
+  }
+
+  /** The union of two such ranges has the later time. */
+  private static long[] encodeTime(long timeMs) {
+    return new long[] {MIN_ORIGIN_COUNTER, MIN_ORIGIN_COUNTER | timeMs};
+  }
+
+  private static long decodeTimeMs(RangeCoverage range) {
+    return range.getLastCounter() & ~MIN_ORIGIN_COUNTER;
   }
 
   private Actor deriveFloorActor(boolean isWriter) {

@@ -109,6 +109,16 @@ public final class VersionVector {
         floors.merge(other.floors));
   }
 
+  /** Merges halves, because merging one vector at a time takes quadratic time. */
+  static VersionVector mergeAll(List<VersionVector> vectors) {
+    if (vectors.size() <= 1) {
+      return vectors.isEmpty() ? EMPTY : vectors.get(0);
+    }
+    int middle = vectors.size() / 2;
+    return mergeAll(vectors.subList(0, middle))
+        .merge(mergeAll(vectors.subList(middle, vectors.size())));
+  }
+
   /**
    * Returns whether a made-up vector of this form could replace a later write that is acknowledged.
    * A marker can only refuse one, as a write of its writer could.

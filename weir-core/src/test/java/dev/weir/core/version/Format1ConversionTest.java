@@ -22,7 +22,8 @@ class Format1ConversionTest {
     "5000, 5000, 1250",
     "86400000, 86400000, 21600000",
     "600000, 5000, 150000",
-    "600000, 86400000, 0"
+    "600000, 86400000, 0",
+    "600000, 86400000, 150000"
   })
   void forgottenDeleteDoesNotReplaceRestartedSequence(
       long oldGraceMs, long graceMs, long watermarkLagMs) {
@@ -39,7 +40,7 @@ class Format1ConversionTest {
   @Test
   @ExpectedToFail("BK-2: a directory of format 1 does not record its grace period")
   void raisedGracePeriodSparesSequenceThatRestartedAboveTheStoppedReplicasWatermark() {
-    forgottenDeleteDoesNotReplaceRestartedSequence(600_000, 86_400_000, 150_000);
+    forgottenDeleteDoesNotReplaceRestartedSequence(60_000, 86_400_000, 15_000);
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
  * replaced, either there or before a restored backup.
  */
 class RestoreModelTest {
+  private static final long FIRST_SEED = Long.getLong("restore.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("restore.seeds", 300);
   private static final long GRACE_MS = 60_000;
   private static final long HORIZON_LAG_MS = 3_000;
@@ -61,12 +62,28 @@ class RestoreModelTest {
           target.hasHorizon = model.random.nextBoolean();
           for (int step = 0; step < STEP_COUNT; step++) {
             model.advanceSource();
-            target.writeRandomly(/* makesFloors= */ false);
+            target.writeRandomly(/* makesFloors= */ true);
             if (model.random.nextInt(4) == 0) {
               target.restoreBackups(model.selectBackup(), model.selectBackup());
             }
           }
           model.restoreAllAndContinue(target);
+        });
+  }
+
+  @Test
+  void twoClustersRestoreTheBackupsOfBoth() {
+    runSeeds(
+        model -> {
+          model.source.limits = KeyLimits.DEFAULT;
+          var clusters = List.of(model.source, model.new Cluster(2, model.source.offsetMs));
+          for (int step = 0; step < 2 * STEP_COUNT; step++) {
+            model.advanceCluster(clusters.get(model.random.nextInt(2)));
+            if (model.random.nextInt(3) == 0) {
+              Backup recent = model.backups.get(Math.max(0, step - model.random.nextInt(4)));
+              clusters.get(model.random.nextInt(2)).restoreBackups(recent, model.selectBackup());
+            }
+          }
         });
   }
 
@@ -78,6 +95,7 @@ class RestoreModelTest {
           Model.Cluster cluster = model.new Cluster(1, 0);
           model.source = cluster;
           cluster.isFormat1 = true;
+          cluster.limits = LIMITS;
           for (int step = 0; step < STEP_COUNT; step++) {
             model.advanceSource();
           }
@@ -94,7 +112,7 @@ class RestoreModelTest {
   }
 
   private static void runSeeds(Consumer<Model> scenario) {
-    for (long seed = 0; seed < SEED_COUNT; seed++) {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       var model = new Model(seed);
       try {
         scenario.accept(model);
@@ -116,6 +134,7 @@ class RestoreModelTest {
     Model(long seed) {
       random = new Random(seed);
       source = new Cluster(1, selectOffsetMs());
+      source.limits = LIMITS;
     }
 
     long selectOffsetMs() {
@@ -127,22 +146,27 @@ class RestoreModelTest {
     }
 
     void advanceSource() {
-      source.writeRandomly(!source.isFormat1);
-      backups.add(
-          new Backup(
-              new BackupSource(source.id, wallMs, source.isFormat1),
-              source.state,
-              Set.copyOf(source.replacedDots)));
+      advanceCluster(source);
     }
 
-    /** A floor covers the older values that arrive after it, so the first restores precede it. */
+    void advanceCluster(Cluster cluster) {
+      cluster.writeRandomly(!cluster.isFormat1);
+      backups.add(
+          new Backup(
+              new BackupSource(cluster.id, wallMs, cluster.isFormat1),
+              cluster.state,
+              Set.copyOf(cluster.replacedDots)));
+    }
+
+    /** A data loss stops the watermark, and so the floors, until it is acknowledged. */
     void restoreAllAndContinue(Cluster target) {
       Collections.shuffle(backups, random);
       for (Backup backup : backups) {
         target.restoreBackups(backup, selectBackup());
-        target.writeRandomly(/* makesFloors= */ false);
+        target.writeRandomly(/* makesFloors= */ target.id != source.id);
       }
       target.hasHorizon = true;
+      target.limits = LIMITS;
       for (int step = 0; step < STEP_COUNT; step++) {
         target.writeRandomly(/* makesFloors= */ true);
         target.restoreBackups(selectBackup(), selectBackup());
@@ -162,6 +186,9 @@ class RestoreModelTest {
       boolean hasHorizon = true;
       boolean hasHadWriterFloor;
       boolean isFormat1;
+
+      /** With {@link #LIMITS}, it makes the writer floors of release 0.2.0. */
+      KeyLimits limits = KeyLimits.DEFAULT;
 
       /** An earlier backup has the marker that the floor drops; see RestoredStateTest. */
       boolean restartsBelowFloor = true;
@@ -207,7 +234,7 @@ class RestoreModelTest {
             random.nextBoolean()
                 ? VersionVector.EMPTY
                 : LegacyContexts.createContext(
-                    state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), LIMITS);
+                    state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), limits);
         KeyState write =
             KeyState.ofWrite(
                 version, Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS), context);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.KeyEntry;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -99,7 +100,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-9: a delete of format 1 has no marker of its value")
   void collectedDeleteOfFormat1ReplacesValueOfEarlierBackup() {
     source = new BackupSource(1, START_MS, true);
     KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 2, 0), START_MS + 1));
@@ -113,7 +113,7 @@ class RestoredStateTest {
   @Test
   void floorOfStandbyRemovesOnlyWhatItHadRestored() {
     KeyState original = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
-    KeyState standby = restoreState(KeyState.EMPTY, original).merge(createWriteWithFloors());
+    KeyState standby = restoreState(KeyState.EMPTY, original).merge(createWriteWithFloors(NOW_MS));
     Version unseen = createValue(FIRST_NODE, 1, START_MS, NEVER);
     source = new BackupSource(2, NOW_MS, false);
     clusterId = 1;
@@ -147,17 +147,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-4: only the restarted sequence shows that format 1 had deleted the value")
-  void replicaThatMissedRestartedSequenceSparesIt() {
-    source = new BackupSource(clusterId, START_MS, true);
-    Version restarted = createValue(WRITER, 1, NOW_MS, NEVER);
-    KeyState missed =
-        restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, NEVER)));
-
-    assertThat(listLiveDots(missed.merge(createWrite(restarted)))).contains(restarted.dot());
-  }
-
-  @Test
   void writerFloorOfStandbyRemovesWhatItHadRestored() {
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState standby =
@@ -169,7 +158,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: a floor covers older values that its read never saw")
   void floorOfRewrittenKeySparesRestoredValue() {
     Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
 
@@ -178,7 +166,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-14: another cluster cannot drop the marker of an earlier backup")
   void sequenceThatRestartedBelowWriterFloorFollowsEarlierBackup() {
     KeyState first =
         restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, NEVER)));
@@ -191,7 +178,7 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-14: a replica that missed the earlier backup keeps too low a horizon")
+  @ExpectedToFail("BK-14: restores through two coordinators at once do not see each other")
   void restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind() {
     setStampClockBehind();
     KeyState first =
@@ -217,7 +204,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-15: the metadata of one entry has no limit")
   void restoreRefusesEntryWithAMillionRanges() {
     long[] limits = LongStream.range(0, 2_000_000).map(index -> 2 * index).toArray();
     var ranges = new RangeCoverage(FIRST_NODE, limits, START_MS, Bounds.PERMANENT);
@@ -226,7 +212,95 @@ class RestoredStateTest {
     var page = new BackupPage(List.of(new KeyEntry(Key.of("key"), state)), null);
     byte[] bytes = new RestorePage(page, source).toBytes();
 
-    assertThatIllegalArgumentException().isThrownBy(() -> RestorePage.fromBytes(bytes));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> RestorePage.fromBytes(bytes))
+        .withMessageContaining("metadataEntryCount=1000000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void contextDeleteOfFormat1ReplacesValueOfEarlierBackup(boolean isNewestFirst) {
+    Version value = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState delete =
+        KeyState.ofWrite(
+            Version.ofTombstone(new Dot(SECOND_NODE, 0, 0), START_MS + 1),
+            VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
+
+    assertThat(restoreFormat1Backups(createWrite(value), delete, isNewestFirst)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sequenceThatRestartedBetweenTwoBackupsOfFormat1Stays(boolean isNewestFirst) {
+    KeyState deleted = createWrite(createValue(WRITER, 100, START_MS, NEVER));
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+
+    assertThat(restoreFormat1Backups(deleted, createWrite(restarted), isNewestFirst))
+        .containsExactly(restarted.dot());
+  }
+
+  @Test
+  void failbackRemovesValueThatAFloorHidFromTheSecondRestore() {
+    Version deleted = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState standby =
+        restoreState(KeyState.EMPTY, createWrite(deleted)).merge(createWriteWithFloors(NOW_MS));
+    KeyState primary =
+        createWrite(deleted).merge(createWrite(createValue(WRITER, 1, NOW_MS, NEVER)));
+    time = new WriteTime(NOW_MS + HOUR_MS, NOW_MS + HOUR_MS, NOW_MS + HOUR_MS);
+    source = new BackupSource(1, NOW_MS + 1, false);
+    standby = restoreState(standby, primary);
+    source = new BackupSource(2, time.wallMs(), false);
+    clusterId = 1;
+
+    assertThat(listLiveDots(restoreState(primary, standby)))
+        .hasSize(2)
+        .doesNotContain(deleted.dot());
+  }
+
+  @Test
+  void keyAtTheMetadataLimitIsRestoredWhole() {
+    List<Version> versions =
+        LongStream.range(0, 8_192)
+            .mapToObj(
+                index -> new Actor(index >= 4_096, ByteBuffer.allocate(10).putLong(index).array()))
+            .map(actor -> createValue(actor, 0, START_MS, NEVER))
+            .toList();
+    var backup =
+        new KeyState(
+            VersionVector.mergeAll(versions.stream().map(it -> createWrite(it).vector()).toList()),
+            versions);
+
+    KeyState restored = restoreState(KeyState.EMPTY, backup);
+
+    assertThat(restored.versions()).hasSameSizeAs(versions);
+    assertThat(restoreState(restored, backup)).isSameAs(restored);
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: after acknowledge-loss, a floor covers older values that it never saw")
+  void floorOfItsOwnClusterSparesLostValue() {
+    clusterId = source.clusterId();
+    floorOfRewrittenKeySparesRestoredValue();
+  }
+
+  @Test
+  @ExpectedToFail("BK-4: a value that format 1 had deleted and forgotten looks like a lost one")
+  void valueThatFormat1HadForgottenStaysDeleted() {
+    source = new BackupSource(clusterId, START_MS, true);
+
+    assertThat(
+            listLiveDots(
+                restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
+        .isEmpty();
+  }
+
+  private List<Dot> restoreFormat1Backups(KeyState earlier, KeyState later, boolean isNewestFirst) {
+    KeyState state = KeyState.EMPTY;
+    for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
+      source = new BackupSource(1, START_MS + (isLater ? 2 * HOUR_MS : 0), true);
+      state = restoreState(state, isLater ? later : earlier).collect(time.horizonMs());
+    }
+    return listLiveDots(state);
   }
 
   private void setStampClockBehind() {
@@ -242,10 +316,13 @@ class RestoredStateTest {
   }
 
   private static KeyState createWriteWithFloors() {
-    var floors = new Floors(START_MS + HOUR_MS, START_MS + HOUR_MS, Bounds.PERMANENT);
+    return createWriteWithFloors(START_MS + HOUR_MS);
+  }
+
+  private static KeyState createWriteWithFloors(long timeMs) {
+    var floors = new Floors(timeMs, timeMs, Bounds.PERMANENT);
     return KeyState.ofWrite(
-        createValue(SECOND_NODE, 0, START_MS + HOUR_MS, NEVER),
-        new VersionVector(List.of(), floors));
+        createValue(SECOND_NODE, 0, timeMs, NEVER), new VersionVector(List.of(), floors));
   }
 
   private static KeyState createWrite(Version version) {

@@ -17,6 +17,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -302,6 +304,170 @@ class BackupTest {
     restoreBackup(target, backup, () -> {});
 
     assertRestored(target, backup);
+  }
+
+  @Test
+  void replicaThatWasDownGetsRestoredDeleteOfASibling() {
+    var source = new RepairFixture(configureThreeNodes());
+    KeyState deleted = createWrite("deleted", 1, source.getNowMs());
+    KeyState kept = createWrite("kept", 1, source.getNowMs());
+    source.storeState("key", deleted.merge(kept), source.first, source.second, source.third);
+    source.runSeconds(1);
+    List<KeyEntry> earlier = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+    restoreBackup(target, earlier, () -> {});
+    assertRestored(target, earlier);
+    target.runSeconds(20);
+    SimulatedHost stopped = target.cluster.getReplicas("key").get(2);
+    stopped.crash();
+    // The source has collected the tombstone.
+    var later =
+        List.of(
+            new KeyEntry(
+                Key.of("key"), new KeyState(deleted.merge(kept).vector(), kept.versions())));
+
+    restoreBackup(target, later, () -> {});
+    stopped.start();
+
+    assertRestored(target, later);
+  }
+
+  @Test
+  void restoreContinuesAfterKeysWithMuchMetadata() {
+    var target = new RepairFixture(configureThreeNodes());
+    List<KeyEntry> backup = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < 10; keyIndex++) {
+      String key = "{tag}" + keyIndex;
+      KeyState state = KeyState.EMPTY;
+      for (int writerIndex = 0; writerIndex < 500; writerIndex++) {
+        state = createWrite("writer" + writerIndex, 1, target.getNowMs(), state.vector());
+      }
+      target.storeState(key, state, target.first, target.second, target.third);
+      backup.add(new KeyEntry(Key.of(key), createWrite("restored", 1, target.getNowMs())));
+    }
+    target.runSeconds(1);
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(listValues(readBackup(target, () -> {})).values())
+        .allMatch(values -> values.contains("restored:1"));
+  }
+
+  @Test
+  void valueThatFormat1HadDeletedSparesRestartedSequenceThatOneReplicaMissed() {
+    var target = new RepairFixture(configureThreeNodes());
+    long backupMs = target.getNowMs() - SingleKeyScenario.HOUR_MS;
+    backupSource = new BackupSource(target.cluster.getView().getClusterId(), backupMs, true);
+    target.disableExchange();
+    target.storeState(
+        "key", createWrite("writer", 1, target.getNowMs()), target.second, target.third);
+    target.runSeconds(0.1);
+
+    restoreBackup(
+        target, List.of(new KeyEntry(Key.of("key"), createWrite("writer", 9, backupMs))), () -> {});
+
+    target.cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    target.cluster.waitUntilConverged();
+    assertThat(target.cluster.readValues(target.first, "key")).containsExactly("writer:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedSequenceFollowsEarlierBackupOnStampClockThatIsBehind(boolean isConcurrent) {
+    RepairFixture target = restoreRestartedSequence(isConcurrent);
+
+    assertThat(target.cluster.getHosts())
+        .allSatisfy(host -> assertThat(target.getValues(host, "key")).contains("restarted"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "BK-14: the earlier backup's marker lasts until the stamp clock reaches its bound")
+  void restartedSequenceIsReadableOnStampClockThatIsBehind() {
+    RepairFixture target = restoreRestartedSequence(/* isConcurrent= */ false);
+
+    assertThat(target.cluster.readValues(target.first, "key")).containsExactly("restarted");
+  }
+
+  /** Restores the backups from before and after a restart. One replica misses the earlier one. */
+  private RepairFixture restoreRestartedSequence(boolean isConcurrent) {
+    var source = new RepairFixture(configureThreeNodes().setting("tombstone.grace_ms", "5000"));
+    source.runSeconds(120);
+    submitWrite(source, "key", "expired", "a", 100, 1).getResult();
+    RestorePage earlier = createBody(readBackup(source, () -> {}));
+    source.runSeconds(40);
+    submitWrite(source, "key", "restarted", "a", 1, 0).getResult();
+    RestorePage later = createBody(readBackup(source, () -> {}));
+    var target = new RepairFixture(configureThreeNodes().seed(2));
+    SimulatedCluster cluster = target.cluster;
+    var droppedPage = new AtomicBoolean();
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                (id == RESTORE_MESSAGE_ID && receiver.equals(target.third.getId()))
+                    ? droppedPage.getAndSet(true)
+                    : id != RepairFixture.SUMMARIZE_MESSAGE_ID);
+
+    CompletableFuture<Void> first = submitRestore(target, earlier);
+    cluster.runUntil(() -> isConcurrent || first.isDone(), Duration.ofMinutes(1));
+    CompletableFuture<Void> both = CompletableFuture.allOf(first, submitRestore(target, later));
+    cluster.runUntil(both::isDone, Duration.ofMinutes(1));
+
+    assertThat(both).isCompleted();
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    cluster.waitUntilConverged();
+    return target;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostValueJoinsKeyThatThreeNodesHaveRewritten(boolean isSameCluster) {
+    var source =
+        new RepairFixture(
+            SimulatedCluster.builder()
+                .nodeCount(8)
+                .partitionCount(32)
+                .setting("tombstone.grace_ms", "5000"));
+    rewriteThroughAllNodes(source, "lost");
+    source.runSeconds(5);
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    for (SimulatedHost replica : source.cluster.getReplicas("key")) {
+      replica.replaceDisk(new DiskImage());
+    }
+    source.cluster.getHosts().forEach(SimulatedHost::start);
+    RepairFixture target = isSameCluster ? source : createTargetWithWatermark(2, source.getNowMs());
+    target.waitUntilCaughtUp();
+    rewriteThroughAllNodes(target, "before");
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(target.cluster.readValues(target.first, "key")).containsExactly("before", "lost");
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      host.getNode().getRepair().getCatchUp().getLossDetector().acknowledgeLosses();
+    }
+    waitForWatermark(target, target.getNowMs());
+    rewriteThroughAllNodes(target, "after");
+    restoreBackup(target, backup, () -> {});
+    assertThat(target.cluster.readValues(target.first, "key")).containsExactly("after");
+  }
+
+  private static void rewriteThroughAllNodes(RepairFixture fixture, String value) {
+    SimulatedCluster cluster = fixture.cluster;
+    for (SimulatedHost host : cluster.getHosts()) {
+      fixture.runSeconds(10);
+      byte[] context =
+          cluster.waitForResponse(cluster.submitRead(host, "key", false)).getResult().context();
+      var request = new WriteRequest(Key.of("key"), value.getBytes(UTF_8), null, 0, context, 0);
+      cluster.waitForResponse(cluster.submitWrite(host, request)).getResult();
+    }
+  }
+
+  private static CompletableFuture<Void> submitRestore(RepairFixture target, RestorePage body) {
+    ClusterView view = target.cluster.getView();
+    return target.cluster.submitCall(
+        target.first,
+        node -> node.getBackup().restoreEntries(view, target.getPartitionIndex("key"), body));
   }
 
   @Test

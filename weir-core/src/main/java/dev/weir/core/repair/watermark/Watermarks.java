@@ -35,7 +35,8 @@ import java.util.concurrent.TimeUnit;
  *   <li>The watermark rises to the least of the three complete times.
  * </ol>
  *
- * <p>Nothing advances during a transfer, or without three caught-up replicas.
+ * <p>Nothing advances during a transfer, or without three caught-up replicas. Neither does it after
+ * an unacknowledged data loss, since a restore may still bring the lost writes.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -192,6 +193,7 @@ public final class Watermarks {
     int partitionIndex = placement.partitionIndex();
     return placement.transfer() == null
         && catchUp.isCaughtUp(partitionIndex)
+        && !catchUp.getLossDetector().hasLoss(partitionIndex)
         && context.getOtherReplicas(partitionIndex).size() == placement.replicas().size() - 1;
   }
 

@@ -1,0 +1,114 @@
+package dev.weir.core.version;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restore from reviving what format 1 had deleted. That format had no marker of a deleted
+ * value, and let its writer restart the sequence. A <em>delete entry</em> therefore records a
+ * backup's delete permanently, under a derived actor, so that it covers no write.
+ */
+record Format1Deletes(long clusterId) {
+  private static final int ACTOR_ID_BYTES = Long.BYTES + 3;
+
+  VersionVector encodeDeletes(KeyState backup) {
+    return VersionVector.mergeAll(
+        backup.vector().coverages.stream()
+            .map(
+                it ->
+                    it instanceof WriterCoverage writer
+                        ? encodeDelete(backup, writer)
+                        : encodeDelete(backup, (RangeCoverage) it))
+            .filter(Objects::nonNull)
+            .map(VersionVector::of)
+            .toList());
+  }
+
+  /**
+   * Returns {@code backup} without the values that a delete entry or a later, lower sequence in
+   * {@code current} shows to be deleted.
+   *
+   * @param isFromSource whether a version of {@code current} was written in the backup's cluster
+   */
+  KeyState omitDeletedValues(KeyState backup, KeyState current, Predicate<Version> isFromSource) {
+    List<Coverage> coverages = new ArrayList<>(backup.vector().coverages);
+    for (Version version : current.versions()) {
+      if (backup.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer
+          && writer.markers.get(0).dot().comparePosition(version.dot()) > 0
+          && writer.getLatestTimeMs() < version.writtenAtMs()
+          && isFromSource.test(version)) {
+        coverages.remove(writer);
+      }
+    }
+    for (Version version : backup.versions()) {
+      if (version.dot().actor().isWriter() && isDeleted(version, current)) {
+        coverages.remove(backup.vector().findCoverage(version.dot().actor()));
+      }
+    }
+    var vector = new VersionVector(coverages, Floors.NONE);
+    return new KeyState(vector, backup.versions())
+        .retainVersions(version -> vector.hasEntry(version) && !isDeleted(version, current));
+  }
+
+  private boolean isDeleted(Version version, KeyState current) {
+    Dot dot = version.dot();
+    Coverage entry = current.vector().findCoverage(deriveActor(dot.actor()));
+    if (entry == null || version.kind() == Version.Kind.TOMBSTONE || current.hasVersion(dot)) {
+      return false;
+    }
+    if (!(entry instanceof WriterCoverage writer)) {
+      long counter = SourceEntries.MIN_ORIGIN_COUNTER + dot.sequence();
+      return entry.covers(Version.ofTombstone(new Dot(entry.actor(), counter, 0), 0));
+    }
+    Dot delete = writer.markers.get(writer.markers.size() - 1).dot();
+    long maxSkewMs = dot.sequence() <= delete.sequence() ? Format1.COLLECTION_DELAY_MS : 0;
+    return version.timestampMs() < delete.epoch() + maxSkewMs;
+  }
+
+  /** The entry has the time of the delete as its epoch, so the latest delete remains. */
+  private @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
+    for (Marker marker : writer.markers) {
+      Version version = backup.findVersion(marker.dot());
+      if (version == null || version.kind() == Version.Kind.TOMBSTONE) {
+        var dot =
+            new Dot(deriveActor(writer.actor()), marker.timestampMs(), marker.dot().sequence(), 0);
+        return WriterCoverage.of(
+            new Marker(dot, SourceEntries.ABOVE_ALL_FLOORS_MS, Bounds.PERMANENT));
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Coverage encodeDelete(KeyState backup, RangeCoverage ranges) {
+    RangeCoverage replaced =
+        ranges.removeCounters(
+            backup.versions().stream()
+                .map(Version::dot)
+                .filter(dot -> dot.actor().equals(ranges.actor()))
+                .mapToLong(Dot::sequence)
+                .toArray());
+    // Only a forged context or page has such counters.
+    return replaced == null || replaced.getLastCounter() >= SourceEntries.MIN_ORIGIN_COUNTER
+        ? null
+        : new RangeCoverage(
+            deriveActor(ranges.actor()),
+            LongStream.of(replaced.limits())
+                .map(limit -> SourceEntries.MIN_ORIGIN_COUNTER + limit)
+                .toArray(),
+            SourceEntries.ABOVE_ALL_FLOORS_MS,
+            Bounds.PERMANENT);
+  }
+
+  private Actor deriveActor(Actor actor) {
+    return new Actor(
+        actor.isWriter(),
+        ByteBuffer.allocate(ACTOR_ID_BYTES)
+            .putLong(Key.HASHER.hashLongLongToLong(clusterId, actor.getHash()))
+            .array());
+  }
+}
