@@ -2,7 +2,6 @@ package dev.weir.storage;
 
 import dev.weir.core.codec.Wire;
 import dev.weir.core.context.StampClock;
-import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
@@ -27,13 +26,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,19 +62,11 @@ final class Recovery {
   private final IntSet fileIds;
   private final Long2ObjectMap<byte[]> stagedValues = new Long2ObjectOpenHashMap<>();
 
-  /**
-   * The addresses of deltas that a client write would be refused for, which wait for a possible
-   * REFUSAL record. The deltas themselves can be as large as the replayed log.
-   */
-  private final Map<PartitionKey, LongList> deferredAddresses = new LinkedHashMap<>();
-
   /** The start and end addresses of the current commit's unreadable parts. */
   private final NavigableMap<Long, Long> damagedRanges = new TreeMap<>();
 
-  private final SegmentReader deferredReader;
-
   private final LongSet unmergedAddresses;
-  private final LongSet refusedAddresses = new LongOpenHashSet();
+  private final RefusalScan refusals = new RefusalScan();
 
   /** The room for copies of staged values. Without it, the index refers to them in the log. */
   private long stagingQuotaBytes;
@@ -89,7 +77,6 @@ final class Recovery {
 
   Recovery(StoreResources resources) throws IOException {
     this.resources = resources;
-    deferredReader = new SegmentReader(resources.files, resources.format);
     fileIds = new IntOpenHashSet(resources.files.getInitialSegmentIds());
     manifest = Manifest.loadFromDatabase(resources.database);
     unmergedAddresses = new LongOpenHashSet(manifest.unmergedAddresses());
@@ -118,7 +105,11 @@ final class Recovery {
             - Math.max(resources.reservedBytes / 2, 3L * resources.segments.getSegmentBytes());
     for (int segmentId : replayIds) {
       resources.files.syncSegment(segmentId); // A killed process may have left unsynced commits.
-      reader.seek(Math.max(manifest.replayStart().address(), Addresses.of(segmentId, 0)));
+      reader.seek(getReplayAddress(segmentId));
+      refusals.scanSegment(reader);
+    }
+    for (int segmentId : replayIds) {
+      reader.seek(getReplayAddress(segmentId));
       replayFramesAfterDamage(reader, segmentId);
       while (reader.nextCommit()) {
         replayCommit(reader, segmentId);
@@ -130,13 +121,14 @@ final class Recovery {
         dataLoss.damagedSegmentIds.add(segmentId);
       }
     }
-    for (PartitionKey key : List.copyOf(deferredAddresses.keySet())) {
-      mergeDeferredDeltas(key);
-    }
     discardUnreferencedValues();
     if (dataLoss.getCorruptionCount() > 0) {
       index.summaries.values().forEach(summary -> summary.setWatermarkMs(0));
     }
+  }
+
+  private long getReplayAddress(int segmentId) {
+    return Math.max(manifest.replayStart().address(), Addresses.of(segmentId, 0));
   }
 
   /** Fills the segment table, removes unreferenced log files and returns the ids to replay. */
@@ -310,7 +302,7 @@ final class Recovery {
       return;
     }
     switch (frame.type()) {
-      case RecordFormat.VALUE, RecordFormat.SYNC -> {}
+      case RecordFormat.VALUE, RecordFormat.SYNC, RecordFormat.REFUSAL -> {}
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA, RecordFormat.FIRST_DELTA -> {
         byte[] body = frame.copyBody();
@@ -352,7 +344,6 @@ final class Recovery {
       }
       case RecordFormat.VALUE_SEGMENT ->
           extendValueSegment(frame.body().getInt(), frame.body().getLong());
-      case RecordFormat.REFUSAL -> refusedAddresses.add(frame.body().getLong());
       case RecordFormat.WATERMARK -> {
         PartitionSummary summary = index.getOrCreateSummary(frame.owner().partitionIndex());
         summary.setWatermarkMs(frame.body().getLong());
@@ -372,8 +363,6 @@ final class Recovery {
 
   private void replayPruning(Frame frame, UnaryOperator<KeyState> pruning) throws IOException {
     PartitionKey key = frame.owner();
-    // The key's writes were merged first, so their REFUSAL records precede this one.
-    mergeDeferredDeltas(key);
     KeyState current = loadState(key);
     index.pruneState(key, current, pruning.apply(current));
   }
@@ -397,37 +386,18 @@ final class Recovery {
 
   private void replayDelta(LoggedDelta logged, KeyState current) {
     KeyState delta = logged.delta();
-    if (delta.versions().size() != 1) { // Not a client write.
-      index.mergeDelta(logged.key(), current, delta);
+    if (refusals.isRefused(logged.address())) {
       return;
     }
-    WriteRule.Decision decision =
-        index.errors.decideWrite(logged.key(), current, delta, Origin.CLIENT, 0);
-    if (decision.loggedDelta() != null) {
-      index.replaceState(logged.key(), current, decision.state());
-    } else if (decision.result().equals(ApplyResult.FAILED)
-        || !current.merge(delta).equals(current)) {
-      deferredAddresses
-          .computeIfAbsent(logged.key(), key -> new LongArrayList(1))
-          .add(logged.address());
-    }
-  }
-
-  /** Reads the key's deferred deltas again. Their staged values stay in the log. */
-  private void mergeDeferredDeltas(PartitionKey key) throws IOException {
-    for (long address : deferredAddresses.getOrDefault(key, LongList.of())) {
-      if (!refusedAddresses.contains(address)) {
-        byte[] body = RecordFormat.decodeFrame(deferredReader.rereadFrame(address)).copyBody();
-        KeyState delta = Rows.decodeState(body);
-        index.mergeDelta(
-            key,
-            loadState(key),
-            Format1.isFormatOf(Wire.wrapBytes(body))
-                ? createConversion(key).convertState(delta)
-                : delta);
+    if (delta.versions().size() == 1) {
+      WriteRule.Decision decision =
+          index.errors.decideWrite(logged.key(), current, delta, Origin.CLIENT, 0);
+      if (decision.loggedDelta() != null) {
+        index.replaceState(logged.key(), current, decision.state());
+        return;
       }
     }
-    deferredAddresses.remove(key);
+    index.mergeDelta(logged.key(), current, delta);
   }
 
   /** Bounds the memory of values that wait for their value segment. */

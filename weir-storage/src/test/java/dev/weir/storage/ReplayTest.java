@@ -104,6 +104,24 @@ class ReplayTest extends StoreTestBase {
   }
 
   @Test
+  void skipsWriteThatWasRefusedForARepairWhichFollowsItInTheLog() throws IOException {
+    KeyState sibling = Writes.createPut("other", 1);
+    KeyState higher = Writes.createPut("writer", 2);
+    KeyState delete = Writes.createDelete(Writes.createDot("writer", 1), nowMs, sibling.vector());
+    fixture.apply(KEY, sibling);
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var result = fixture.startApply(0, KEY, delete, Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    fixture.loop.await(fixture.startApply(0, KEY, higher, Origin.REPAIR));
+    release.complete(null);
+    assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(higher));
+  }
+
+  @Test
   void doesNotMergeCheckpointedDeltaAgain() throws IOException {
     KeyState delete =
         Writes.createDelete(Writes.createDot("writer", 30), nowMs, VersionVector.EMPTY);

@@ -64,20 +64,6 @@ public final class SegmentReader {
     readAheadEnd = readAheadOffset;
   }
 
-  /** Returns the payload at {@code address}, where {@link #nextFrame} has found a valid frame. */
-  public ByteBuffer rereadFrame(long address) throws IOException {
-    seek(address);
-    commitEnd = fileBytes;
-    readAheadEnd = offset;
-    ByteBuffer payload = nextFrame();
-    if (payload == null) {
-      throw new IOException(
-          "a frame failed its checksum on the second read: segmentId=%d, offset=%d"
-              .formatted(segmentId, offset));
-    }
-    return payload;
-  }
-
   /** Advances to the next commit with a valid header; returns false at the end of the segment. */
   public boolean nextCommit() throws IOException {
     hasSkippedDamage = false;

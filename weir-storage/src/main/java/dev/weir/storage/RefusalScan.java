@@ -1,0 +1,32 @@
+package dev.weir.storage;
+
+import dev.weir.storage.RecordFormat.Frame;
+import dev.weir.storage.log.SegmentReader;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Finds the logged deltas that were refused, before a replay reaches them. The replay cannot repeat
+ * that decision, which may rest on a record after the delta.
+ */
+final class RefusalScan {
+  private final LongSet refusedAddresses = new LongOpenHashSet();
+
+  /** Reads all intact frames from the position of {@code reader} to the end of its segment. */
+  void scanSegment(SegmentReader reader) throws IOException {
+    while (reader.skipToIntactFrame(RecordFormat::isPayloadPrefix) || reader.nextCommit()) {
+      for (ByteBuffer payload; (payload = reader.nextFrame()) != null; ) {
+        Frame frame = RecordFormat.decodeFrame(payload);
+        if (frame.type() == RecordFormat.REFUSAL) {
+          refusedAddresses.add(frame.body().getLong());
+        }
+      }
+    }
+  }
+
+  boolean isRefused(long deltaAddress) {
+    return refusedAddresses.contains(deltaAddress);
+  }
+}
