@@ -1,6 +1,7 @@
 package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each write its dot, on the coordinator, with no disk or network access.
  *
- * <p>Invariant: a generated dot is never reused. A key's counter lives only in this object, and a
- * key without one gets a new random actor. Consecutive counters keep the vector of a
- * read-modify-write chain at one range per coordinator.
+ * <p>Invariant: a generated dot is never reused on one key. Actors and counters live only in this
+ * object. Consecutive counters keep the vector of a read-modify-write chain at one range per
+ * coordinator.
  *
- * <p>Invariant: an actor has few gaps, because no floor reduces an actor that is in use.
+ * <p>Invariant: an actor has few gaps, because no floor reduces an actor that is in use. A key
+ * whose counter was evicted therefore gets a new actor, unless its TTL is short. It then keeps the
+ * actor, so that its next writes cover the expired values, and with them the gap.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -37,6 +40,12 @@ public final class DotGenerator {
 
   private static final int MAX_COUNTER_COUNT = 16_384;
 
+  /**
+   * With a longer TTL, the sibling limit admits too few values in the default grace period to reach
+   * the metadata limit.
+   */
+  private static final long MAX_SHARED_TTL_MS = (1 << 18) - 1;
+
   /** Each run of writes with an unknown outcome may leave a gap that no write may cover. */
   private static final int MAX_UNKNOWN_RANGE_COUNT = 16;
 
@@ -46,10 +55,13 @@ public final class DotGenerator {
   /** Part of the stored digests. */
   private static final long EMPTY_CONTEXT_HASH = Key.HASHER.hashStream().getAsLong();
 
-  /** The writes of one actor. Those below {@code expiredCount} have expired. */
-  private static final class Counter {
+  /** The writes of one actor, to any key. Those below {@code expiredCount} have expired. */
+  private static final class ActorState {
     final Actor actor;
+
+    /** Exceeds every counter that the actor has used. */
     long count;
+
     long latestExpiryMs = Long.MIN_VALUE;
     long expiredCount;
 
@@ -58,14 +70,39 @@ public final class DotGenerator {
 
     long pendingExpiryMs = Long.MIN_VALUE;
 
-    /** The refused writes that no stored write covers yet. */
+    ActorState(Actor actor) {
+      this.actor = actor;
+    }
+
+    void recordExpiry(long ttlMs, long monotonicMs) {
+      if (pendingExpiryMs <= monotonicMs) {
+        expiredCount = pendingCount;
+        pendingCount = count;
+        pendingExpiryMs = latestExpiryMs;
+      }
+      latestExpiryMs =
+          ttlMs == Version.NEVER_EXPIRES
+              ? Version.NEVER_EXPIRES
+              : Math.max(latestExpiryMs, monotonicMs + ttlMs);
+    }
+  }
+
+  /** The writes of one actor to one key. */
+  private static final class Counter {
+    final ActorState actorState;
+    final Actor actor;
+    long count;
+
+    /** The refused writes and skipped counters that no stored write covers yet. */
     @Nullable RangeCoverage refused;
 
     /** The writes with an unknown outcome that no stored write covers yet. */
     @Nullable RangeCoverage unknown;
 
-    Counter(Actor actor) {
-      this.actor = actor;
+    Counter(ActorState actorState) {
+      this.actorState = actorState;
+      actor = actorState.actor;
+      count = actorState.count;
     }
 
     RangeCoverage addRange(@Nullable RangeCoverage ranges, long first, long last) {
@@ -78,6 +115,9 @@ public final class DotGenerator {
 
   /** By a hash of the key and the TTL. A collision only leaves gaps in both keys' ranges. */
   private final Map<Long, Counter> counters = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** By the number of leading zeros of the TTL. */
+  private final Map<Integer, ActorState> sharedActors = new HashMap<>();
 
   private long stampOffsetMs;
   private long wallOffsetMs;
@@ -119,26 +159,32 @@ public final class DotGenerator {
   public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
     Counter counter =
         counters.computeIfAbsent(
-            computeCounterId(key, ttlMs), unused -> new Counter(createActor()));
+            computeCounterId(key, ttlMs), unused -> new Counter(selectActor(ttlMs)));
     if (counters.size() > MAX_COUNTER_COUNT) {
       counters.remove(counters.keySet().iterator().next());
     }
-    if (counter.pendingExpiryMs <= monotonicMs) {
-      counter.expiredCount = counter.pendingCount;
-      counter.pendingCount = counter.count;
-      counter.pendingExpiryMs = counter.latestExpiryMs;
+    ActorState actorState = counter.actorState;
+    actorState.recordExpiry(ttlMs, monotonicMs);
+    if (counter.count < actorState.pendingCount) {
+      counter.refused =
+          counter.addRange(counter.refused, counter.count, actorState.pendingCount - 1);
+      counter.count = actorState.pendingCount;
     }
-    counter.latestExpiryMs =
-        ttlMs == Version.NEVER_EXPIRES
-            ? Version.NEVER_EXPIRES
-            : Math.max(counter.latestExpiryMs, monotonicMs + ttlMs);
+    actorState.count = Math.max(actorState.count, counter.count + 1);
     RangeCoverage replaced =
-        counter.expiredCount == 0
+        actorState.expiredCount == 0
             ? counter.refused
-            : counter.addRange(counter.refused, 0, counter.expiredCount - 1);
+            : counter.addRange(counter.refused, 0, actorState.expiredCount - 1);
     return new Generated(
         new Dot(counter.actor, counter.count++, 0),
         replaced == null ? VersionVector.EMPTY : VersionVector.of(replaced));
+  }
+
+  private ActorState selectActor(long ttlMs) {
+    return ttlMs == 0 || ttlMs > MAX_SHARED_TTL_MS
+        ? new ActorState(createActor())
+        : sharedActors.computeIfAbsent(
+            Long.numberOfLeadingZeros(ttlMs), unused -> new ActorState(createActor()));
   }
 
   /** Takes the outcome of {@code write}, whose dot came from {@link #generateDot}. */
@@ -182,6 +228,7 @@ public final class DotGenerator {
       stampOffsetMs = newStampOffsetMs;
       wallOffsetMs = newWallOffsetMs;
       counters.clear();
+      sharedActors.clear();
     }
   }
 

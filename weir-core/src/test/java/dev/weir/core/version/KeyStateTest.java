@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -394,6 +395,32 @@ class KeyStateTest {
 
       assertThat(state.countLiveVersions(nowMs)).isEqualTo(Math.min(50, nowMs / 20 + 1));
       assertThat(state.countMetadataEntries()).isLessThanOrEqualTo(101);
+    }
+  }
+
+  /** 16,500 other keys evict the key's counter. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "16500, 0", "3, 2", "16500, 2"})
+  void shortLivedValuesStaySmallBetweenWritesToOtherKeys(int otherKeyCount, int refusedCount) {
+    List<Key> otherKeys =
+        IntStream.range(0, otherKeyCount).mapToObj(i -> Key.of("other" + i)).toList();
+    KeyState state = KeyState.EMPTY;
+    for (long nowMs = 0; nowMs < 10_000; nowMs += 250) {
+      for (int i = 0; i <= refusedCount; i++) {
+        DotGenerator.Generated generated = generator.generateDot(KEY, 1_000, nowMs);
+        Version version = Version.ofValue(generated.dot(), nowMs, nowMs + 1_000, new byte[1]);
+        KeyState write = KeyState.ofWrite(version, generated.expired());
+        boolean isStored = i == refusedCount;
+        generator.finishWrite(
+            KEY, write, isStored ? DotGenerator.Outcome.STORED : DotGenerator.Outcome.REFUSED);
+        state = isStored ? state.merge(write) : state;
+      }
+      for (int i = 0; i < 16_500; i++) {
+        generator.generateDot(otherKeys.get(i % otherKeyCount), 1_000, nowMs);
+      }
+
+      assertThat(state.countLiveVersions(nowMs)).isEqualTo(Math.min(4, nowMs / 250 + 1));
+      assertThat(state.countMetadataEntries()).isLessThanOrEqualTo(otherKeyCount == 3 ? 9 : 17);
     }
   }
 
