@@ -3,6 +3,8 @@ package dev.weir.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
@@ -15,7 +17,9 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +62,22 @@ class ContextTest {
     writeWithContext(coordinator, "later", null);
 
     assertThat(cluster.readValues(coordinator, KEY)).contains("refused");
+  }
+
+  @Test
+  void format1ContextReplacesWhatItSawButNoRestartedSequence() {
+    writeSequence(100, 5).getResult();
+    byte[] token = createFormat1Token(getState().versions().get(0).dot());
+    writeWithContext(coordinator, "first", token).getResult();
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("first");
+    cluster.runFor(Duration.ofMinutes(16));
+    assertThat(writeSequence(1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+
+    writeWithContext(coordinator, "second", token).getResult();
+
+    assertThat(cluster.readValues(coordinator, KEY))
+        .containsExactlyInAnyOrder("first", "second", "w:1");
+    assertThat(writeSequence(2, 0).getResult()).isEqualTo(WriteOutcome.OK);
   }
 
   @Test
@@ -137,6 +157,33 @@ class ContextTest {
       KeyState write = KeyState.ofWrite(value, VersionVector.EMPTY);
       host.getStore().apply(partitionIndex, Key.of(KEY), write, Origin.REPAIR, result -> {});
     }
+  }
+
+  /** Returns the token that release 0.1.0 gave for the only version of a key. */
+  private byte[] createFormat1Token(Dot dot) {
+    byte[] body =
+        ByteBuffer.allocate(16)
+            .put(new byte[] {1, 1, 1, 1, 'w', 0, (byte) dot.sequence(), 1})
+            .putLong(dot.digest())
+            .array();
+    Hasher64 hasher = Hashing.xxh3_64();
+    long checksum =
+        hasher.hashLongLongLongToLong(
+            cluster.getView().getClusterId(), Key.of(KEY).getHash(), hasher.hashBytesToLong(body));
+    return Base64.getUrlEncoder()
+        .encode(ByteBuffer.allocate(24).put(body).putLong(checksum).array());
+  }
+
+  private Response<WriteOutcome> writeSequence(long sequence, long ttlSeconds) {
+    var request =
+        new WriteRequest(
+            Key.of(KEY),
+            ("w:" + sequence).getBytes(UTF_8),
+            new byte[] {'w'},
+            sequence,
+            null,
+            ttlSeconds);
+    return cluster.waitForResponse(cluster.submitWrite(coordinator, request));
   }
 
   private byte[] createUnsignedToken(KeyState state) {

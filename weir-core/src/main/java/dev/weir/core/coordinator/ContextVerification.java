@@ -5,12 +5,14 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a key's owners whether the writes in an unsigned context exist. An earlier release or secret
@@ -22,14 +24,16 @@ final class ContextVerification {
   private final NodeContext context;
   private final WriteOperation operation;
   private final VersionVector claimed;
+  private final boolean lacksBounds;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private VersionVector known = VersionVector.EMPTY;
   private int pendingCount;
   private boolean hasMissingReply;
 
-  ContextVerification(WriteOperation operation, VersionVector claimed) {
+  ContextVerification(WriteOperation operation, ContextToken.Decoded token) {
     this.operation = operation;
-    this.claimed = claimed;
+    claimed = token.context();
+    lacksBounds = token.lacksBounds();
     context = operation.dispatcher.context;
   }
 
@@ -69,6 +73,17 @@ final class ContextVerification {
     return context.messenger().getProtocolVersion(owner) >= ReplicaProtocol.CHECK_CONTEXT_VERSION;
   }
 
+  /**
+   * A marker without its true bound could cover a sequence that restarted after it. It is dropped
+   * once all owners have answered without it.
+   */
+  private @Nullable VersionVector verifyContext() {
+    VersionVector bounded = lacksBounds ? claimed.adoptMarkers(known) : claimed;
+    return bounded.countEntries() < claimed.countEntries() && (pendingCount > 0 || hasMissingReply)
+        ? null
+        : bounded.verifyAgainst(known, context.stamps().getState().horizonFloorMs());
+  }
+
   private void handleReply(Optional<VersionVector> reply) {
     pendingCount--;
     hasMissingReply |= reply.isEmpty();
@@ -77,8 +92,7 @@ final class ContextVerification {
     }
     if (operation.isActive()) {
       known = known.merge(reply.orElse(VersionVector.EMPTY));
-      VersionVector verified =
-          claimed.verifyAgainst(known, context.stamps().getState().horizonFloorMs());
+      VersionVector verified = verifyContext();
       if (verified != null) {
         operation.setVerifiedContext(verified);
       } else if (pendingCount > 0) {

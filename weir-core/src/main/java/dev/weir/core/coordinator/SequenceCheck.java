@@ -1,5 +1,6 @@
 package dev.weir.core.coordinator;
 
+import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.context.NodeContext;
@@ -15,8 +16,11 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.ContextMarkers;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a write with a writer and a context may be sent to any node. A node that lacks a
@@ -44,6 +48,11 @@ final class SequenceCheck {
   private final WriteOperation operation;
   private final KeyEntry write;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  /** The owners that durably hold a write which replaces this one. One of them may be lost. */
+  private final Set<NodeId> refusingOwners = new HashSet<>();
+
+  private @Nullable String refusalMessage;
   private boolean isContextRound;
   private boolean lacksMarker;
   private int roundIndex;
@@ -95,8 +104,11 @@ final class SequenceCheck {
   /** An owner of protocol version 4 cannot check a context, and passes that round. */
   private CompletableFuture<ContextReply> sendRequest(NodeId owner) {
     long timeoutMs = context.settings().get(Coordinator.TIMEOUT_MS) / 4;
-    if (isContextRound && supportsContextCheck(owner)) {
-      var check = new ContextCheck(write, lacksMarker && getElapsedNanos() >= REPAIR_DELAY_NANOS);
+    boolean hasRefused = refusingOwners.contains(owner);
+    if ((isContextRound || hasRefused) && supportsContextCheck(owner)) {
+      var check =
+          new ContextCheck(
+              write, (lacksMarker || hasRefused) && getElapsedNanos() >= REPAIR_DELAY_NANOS);
       return context.rpc().call(owner, ReplicaProtocol.CHECK_CONTEXT, check, timeoutMs);
     }
     return context
@@ -118,10 +130,13 @@ final class SequenceCheck {
     }
     ApplyResult refusal = reply.sequence().refusal();
     if (refusal != null) {
-      failWrite(
-          ErrorCode.SUPERSEDED,
-          DeltaFactory.describeSuperseded(write.state().versions().get(0).dot(), refusal));
-      return true;
+      refusalMessage =
+          DeltaFactory.describeSuperseded(write.state().versions().get(0).dot(), refusal);
+      refusingOwners.add(owner);
+      if (refusingOwners.size() >= QUORUM_SIZE) {
+        failWrite(ErrorCode.SUPERSEDED, refusalMessage);
+      }
+      return completion.isDone();
     }
     if (reply.sequence().epoch() != operation.placement.epoch()) {
       dispatcher.topology.onEpochMismatch(owner);
@@ -133,8 +148,8 @@ final class SequenceCheck {
     }
     ownerMask |= operation.placement.getOwnerBit(owner);
     if (!operation.placement.isQuorum(ownerMask)) {
-      // An owner that holds the markers may be needed as the source of a repair.
-      return !isContextRound;
+      // The owner may be needed as the source of a repair, or refuse the write after one.
+      return false;
     }
     if (isContextRound) {
       isContextRound = false;
@@ -165,7 +180,9 @@ final class SequenceCheck {
     operation.placement = view.getPlacement(operation.placement.partitionIndex());
     if (operation.placement.epoch() != epoch) {
       startRound();
-    } else if (lacksMarker || (ownerMask & operation.placement.getOwnerBit(owner)) == 0) {
+    } else if (lacksMarker
+        || !refusingOwners.isEmpty()
+        || (ownerMask & operation.placement.getOwnerBit(owner)) == 0) {
       askOwner(owner);
     } else {
       scheduleRetry(owner);
@@ -181,6 +198,10 @@ final class SequenceCheck {
   }
 
   private void failWithTimeout() {
+    if (refusalMessage != null) {
+      failWrite(ErrorCode.OVERLOADED, WriteOperation.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
+      return;
+    }
     failWrite(
         ErrorCode.OVERLOADED,
         lacksMarker

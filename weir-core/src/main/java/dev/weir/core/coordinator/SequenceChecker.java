@@ -1,8 +1,8 @@
 package dev.weir.core.coordinator;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.VersionVector;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class SequenceChecker {
 
   /** Starts {@code operation} after its own check and those of the key's earlier writes. */
   void startWrite(WriteOperation operation) {
-    VersionVector untrusted = operation.getUntrustedContext();
+    ContextToken.Decoded untrusted = operation.getUntrustedContext();
     if (untrusted == null
         && !operation.needsSequenceCheck()
         && (writesByKey.isEmpty() || !writesByKey.containsKey(operation.key))) {

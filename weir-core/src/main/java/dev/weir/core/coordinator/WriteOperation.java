@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * host clocks, after which the stamp lags.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
+  /** The loss of that node would make {@code SUPERSEDED} false. */
+  static final String UNCONFIRMED_REFUSAL_PREFIX =
+      "nothing is stored, and only one node holds the replacing write; retry later: ";
 
   private final Admission admission;
   private final int sizeBytes;
@@ -49,7 +52,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private final boolean hasContext;
   private @Nullable WriteRequest request;
   private VersionVector replaced;
-  private final boolean isContextTrusted;
+  private ContextToken.@Nullable Decoded untrustedToken;
   private KeyState delta;
   private final boolean sendsSpareCopy;
 
@@ -107,6 +110,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The refusal with the highest sequence. A quorum overrides it. */
   private @Nullable ApplyResult refusal;
 
+  /** The nodes that have refused the current stamp for a write that replaces it. */
+  private int supersedingNodeCount;
+
   /** The limit for which a fallback has refused the write. */
   private ApplyResult.@Nullable Status fallbackLimit;
 
@@ -125,7 +131,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.request = request;
     this.hasContext = request.context() != null;
     this.replaced = token.context();
-    this.isContextTrusted = token.isTrusted();
+    this.untrustedToken = token.isTrusted() ? null : token;
     this.delta =
         deltaFactory.createDelta(request, replaced, dispatcher.context.stamps().getWriteTime());
     this.wasClockConfirmed = dispatcher.context.stamps().isConfirmed();
@@ -139,8 +145,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** Returns the context if it needs a {@link ContextVerification}, or else null. */
-  @Nullable VersionVector getUntrustedContext() {
-    return isContextTrusted ? null : replaced;
+  ContextToken.@Nullable Decoded getUntrustedContext() {
+    return untrustedToken;
   }
 
   /** Keeps the dot and the times. {@code verified} covers no more than the client's context. */
@@ -195,6 +201,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     delayedOwnAttempt = null;
     isStampAccepted = false;
     supersedingOwnerMask = 0;
+    supersedingNodeCount = 0;
     stampNanos = nowNanos;
     laggingOwnerMask = 0;
     resentOwnerMask = 0;
@@ -286,6 +293,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         }
       }
       case SUPERSEDED -> {
+        supersedingNodeCount++;
         recordRefusal(reply.result());
         if (reply.result().hasHigherPosition(delta.versions().get(0).dot())
             && isOwner(attempt)
@@ -295,6 +303,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         }
       }
       case SUPERSEDED_UNTIL_WATERMARK -> {
+        supersedingNodeCount++;
         recordRefusal(reply.result());
         laggingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
       }
@@ -516,6 +525,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
       fail(
           ErrorCode.UNAVAILABLE,
           "a node refused the write, but it may still take effect; read the key again: " + reason);
+    } else if (code == ErrorCode.SUPERSEDED && supersedingNodeCount == 1) {
+      fail(ErrorCode.OVERLOADED, UNCONFIRMED_REFUSAL_PREFIX + reason);
     } else {
       fail(code, reason);
     }
@@ -526,6 +537,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     deltaFactory.finishWrite(key, delta, getDotOutcome());
     request = null;
     replaced = VersionVector.EMPTY;
+    untrustedToken = null;
     admission.release(sizeBytes);
     Version version = delta.versions().get(0);
     // The outstanding replies can still show that no node has stored the generated dot.

@@ -80,7 +80,8 @@ final class SequenceCheckService {
               if (check.requestsRepair()) {
                 offerState(lookup.placement(), new KeyEntry(write.key(), lookup.state()));
               }
-              if (ContextMarkers.addsMarker(lookup.state(), write.state(), lookup.horizonMs())) {
+              if (lookup.reply().refusal() != null
+                  || ContextMarkers.addsMarker(lookup.state(), write.state(), lookup.horizonMs())) {
                 return CompletableFuture.completedFuture(new ContextReply(lookup.reply(), false));
               }
               return syncStore(new ContextReply(lookup.reply(), true));
@@ -91,7 +92,7 @@ final class SequenceCheckService {
    * Returns {@code reply} after a sync, because a lookup also sees writes that a crash would
    * remove.
    */
-  private CompletableFuture<ContextReply> syncStore(ContextReply reply) {
+  private <T> CompletableFuture<T> syncStore(T reply) {
     if (pendingSyncCount >= MAX_PENDING_SYNC_COUNT) {
       throw new OperationException(
           "node %s has pendingSyncCount=%d".formatted(context.selfId(), pendingSyncCount));
@@ -112,7 +113,7 @@ final class SequenceCheckService {
     int partitionIndex = placement.partitionIndex();
     long startEpoch = replica.getQuorumEpoch(partitionIndex);
     return readState(partitionIndex, write.key())
-        .thenApply(
+        .thenCompose(
             state -> {
               if (replica.getQuorumEpoch(partitionIndex) != startEpoch) {
                 throw new OperationException(
@@ -125,7 +126,10 @@ final class SequenceCheckService {
                   Math.max(sent.horizonMs(), context.stamps().getState().horizonFloorMs());
               Version version = sent.withStamp(Math.max(sent.timestampMs(), horizonMs), horizonMs);
               var reply = new SequenceReply(startEpoch, WriteRule.findRefusal(state, version));
-              return new Lookup(placement, state, horizonMs, reply);
+              var lookup = new Lookup(placement, state, horizonMs, reply);
+              return reply.refusal() == null
+                  ? CompletableFuture.completedFuture(lookup)
+                  : syncStore(lookup);
             });
   }
 

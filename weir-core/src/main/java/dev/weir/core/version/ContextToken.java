@@ -22,8 +22,13 @@ public final class ContextToken {
    * A decoded token.
    *
    * @param isTrusted false if {@code context} needs {@link VersionVector#verifyAgainst}
+   * @param lacksBounds true for format 1, which also needs {@link VersionVector#adoptMarkers}
    */
-  public record Decoded(VersionVector context, boolean isTrusted) {}
+  public record Decoded(VersionVector context, boolean isTrusted, boolean lacksBounds) {
+    public Decoded(VersionVector context, boolean isTrusted) {
+      this(context, isTrusted, /* lacksBounds= */ false);
+    }
+  }
 
   private static final int FORMAT_VERSION = 2;
 
@@ -91,6 +96,9 @@ public final class ContextToken {
     for (Coverage coverage : context.coverages) {
       KeyStateCodec.requireValid(
           coverage.actor().id().length <= Limits.MAX_WRITER_BYTES, "actor length");
+    }
+    if (bytes[0] != FORMAT_VERSION && !context.isEmpty()) {
+      return new Decoded(context, /* isTrusted= */ false, /* lacksBounds= */ true);
     }
     if (!context.canCoverFutureWrites()) {
       return new Decoded(context, true);

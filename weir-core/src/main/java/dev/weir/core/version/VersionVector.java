@@ -151,6 +151,26 @@ public final class VersionVector {
     return new VersionVector(verified, floors);
   }
 
+  /**
+   * Returns this context with each marker replaced by that of {@code known} for the same dot, or
+   * dropped if there is none.
+   */
+  public VersionVector adoptMarkers(VersionVector known) {
+    List<Coverage> adopted = new ArrayList<>();
+    for (Coverage coverage : coverages) {
+      if (!(coverage instanceof WriterCoverage writer)) {
+        adopted.add(coverage);
+      } else if (known.findCoverage(writer.actor()) instanceof WriterCoverage knownWriter) {
+        List<Marker> markers =
+            knownWriter.markers.stream().filter(it -> writer.findIndex(it.dot()) >= 0).toList();
+        if (!markers.isEmpty()) {
+          adopted.add(WriterCoverage.of(markers));
+        }
+      }
+    }
+    return new VersionVector(adopted, floors);
+  }
+
   /** Drops the markers that a later one outlasts. */
   VersionVector pruneMarkers() {
     if (countEntries() == coverages.size()) {

@@ -10,6 +10,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,53 @@ class RefusedWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
 
     assertReplicasHold("writer:9");
+  }
+
+  @Test
+  void contextWriteIsNotSupersededByAWriteThatOneReplicaHolds() {
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    fixture.disableExchange();
+    fixture.storeState(KEY, createWrite("writer", 3, fixture.getNowMs()), first);
+
+    assertThat(writeKey(first, "writer", 2, "writer:2", context, 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  void disputedContextWriteIsSupersededOnceTwoReplicasHoldTheHigherSequence() {
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    fixture.disableExchange();
+    third.crash();
+    fixture.storeState(KEY, createWrite("writer", 3, fixture.getNowMs()), first);
+
+    assertThat(writeKey(second, "writer", 2, "writer:2", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(cluster.getDurableValues(second, KEY)).containsExactly("writer:3");
+  }
+
+  @Test
+  void contextWriteIsNotSupersededByAWriteThatNoDiskHolds() {
+    putSequence(second, 1, 0).getResult();
+    byte[] context = readContext(second);
+    replicas.forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(10)));
+    submitWrite(first, "writer", 3, "writer:3", null, 0);
+    fixture.runSeconds(0.01);
+
+    assertThat(writeKey(second, "writer", 2, "writer:2", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void writeIsNotSupersededByAWriteThatOnlyTheLastRunningReplicaHolds() {
+    fixture.runSeconds(1);
+    second.crash();
+    third.crash();
+    fixture.runSeconds(2);
+    fixture.storeState(KEY, createWrite("writer", 3, fixture.getNowMs()), first);
+
+    assertThat(putSequence(fallbacks.get(0), 2, 0).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   @Test
