@@ -8,7 +8,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - A far-behind node returned while another disk became 20 times slower. The write p99 was 62 and 118 ms, against 40 and 71 ms on 0.2.0, on a busy host. This may be a cost of [TI-1](bugs/TI-1.md).
 - `bin/weir demo` once missed promise 5 on d71d5bb9 (2,486 ms), and accepted 89.7% of the writes after healing. A full build began on the same cores 1 s after the first error. One run on an idle machine passed.
-- On a busy host, 2 of 10 reads of a 40 MiB key got `UNAVAILABLE`, as did the first read of a 10 MB key after a restore.
 - After the script of [ST-17](bugs/ST-17.md), `DISK_FULL` remained with 120 of 800 MiB free.
 - `ExamplesIT` failed once at a load average of 80, when a cold client's handshake took over 1.9 s.
 

@@ -36,6 +36,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -157,8 +158,9 @@ public final class WeirServer implements AutoCloseable {
   /**
    * Recovers the data directory and starts serving.
    *
-   * @throws ConfigurationException for a bad option or setting, a port in use or an unusable
-   *     directory
+   * @throws ConfigurationException for a bad option or setting, a port in use or the directory of
+   *     another node or release
+   * @throws UncheckedIOException for a disk error, which may have ended by the next start
    */
   public static WeirServer start(ServerOptions options) {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -166,7 +168,10 @@ public final class WeirServer implements AutoCloseable {
       return new WeirServer(options, resources);
     } catch (IOException e) {
       closeResources(resources);
-      throw new ConfigurationException(String.valueOf(e.getMessage()), e);
+      String message = String.valueOf(e.getMessage());
+      throw e instanceof DataDirectory.WrongDirectoryException
+          ? new ConfigurationException(message, e)
+          : new UncheckedIOException(message, e);
     } catch (RuntimeException | Error e) {
       closeResources(resources);
       throw e;

@@ -11,6 +11,7 @@ import dev.weir.server.config.Tls;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -208,5 +209,15 @@ class LifecycleTest {
       assertThat(loop.getFailure().get(60, TimeUnit.SECONDS))
           .hasMessageContaining("was deleted or replaced");
     }
+  }
+
+  @Test
+  void reportsAnIoErrorInTheStartAsAFailureThatARestartMayEnd() throws IOException {
+    startNode().close();
+    Path indexLock = directory.resolve("n0/store/index/LOCK");
+    Files.delete(indexLock);
+    Files.createDirectory(indexLock);
+    Files.move(directory.resolve("n0/store/index/CURRENT"), directory.resolve("CURRENT"));
+    assertThatThrownBy(this::startNode).isInstanceOf(UncheckedIOException.class);
   }
 }

@@ -26,6 +26,15 @@ public final class DataDirectory implements AutoCloseable {
   /** Closing any descriptor of a file releases the process's POSIX lock, so never open it twice. */
   private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
+  /** The directory is not one that this node can use, so another start would fail too. */
+  public static final class WrongDirectoryException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    WrongDirectoryException(String message) {
+      super(message);
+    }
+  }
+
   private final Path path;
   private final FileChannel lockChannel;
 
@@ -74,7 +83,8 @@ public final class DataDirectory implements AutoCloseable {
         }
       }
     }
-    throw new IOException("data directory " + path + " is in use by another running node");
+    throw new WrongDirectoryException(
+        "data directory " + path + " is in use by another running node");
   }
 
   private void checkIdentity(String nodeName) throws IOException {
@@ -82,7 +92,7 @@ public final class DataDirectory implements AutoCloseable {
     var identity = new Properties();
     if (!Files.exists(file)) {
       if (Files.exists(getStoreDirectory()) || Files.exists(getBlobDirectory())) {
-        throw new IOException(
+        throw new WrongDirectoryException(
             "data directory %s has a store or blobs entry but no %s file: restore the file or use an empty directory"
                 .formatted(path, IDENTITY_FILE));
       }
@@ -93,18 +103,23 @@ public final class DataDirectory implements AutoCloseable {
     identity.load(new StringReader(new String(Files.readAllBytes(file), UTF_8)));
     String formatVersion = identity.getProperty("format_version", "");
     if (!READABLE_FORMAT_VERSIONS.contains(formatVersion)) {
-      throw new IOException(
+      throw new WrongDirectoryException(
           "%s has format_version=%s, but this release reads only the formats %s"
               .formatted(file, formatVersion, READABLE_FORMAT_VERSIONS));
     }
     String storedName = identity.getProperty("node_name");
     if (!nodeName.equals(storedName)) {
-      throw new IOException(
+      throw new WrongDirectoryException(
           "data directory %s belongs to node '%s', not '%s'".formatted(path, storedName, nodeName));
     }
     // Before any other file changes, so that an older release refuses a partly migrated directory.
     if (!formatVersion.equals(FORMAT_VERSION)) {
-      writeIdentity(file, identity);
+      new ReserveFile(getStoreDirectory(), path.toFile()::getUsableSpace)
+          .callWithSpace(
+              () -> {
+                writeIdentity(file, identity);
+                return true;
+              });
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.weir.server.peer;
 
-import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Network;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +31,18 @@ final class Link {
   /** The first one carries this node's frames. The others only receive, until they are idle. */
   private final List<PeerConnection> connections = new ArrayList<>(2);
 
+  private final PeerCounters counters;
+
+  /** Counts towards the same limit of direct memory as the output of a connection. */
   private @Nullable ByteBuf queuedFrames;
+
   private boolean isDialling;
   private long failureNanos;
   private long backoffNanos;
+
+  Link(PeerCounters counters) {
+    this.counters = counters;
+  }
 
   /** Returns whether the caller must dial, and then report the outcome. */
   boolean startDialIfDue(long nowNanos) {
@@ -44,14 +52,22 @@ final class Link {
     isDialling = true;
     // After a recent failure the peer counts as unreachable, so that senders divert at once.
     if (backoffNanos == 0 || nowNanos - failureNanos > FAILURE_EXPIRY_NANOS) {
-      queuedFrames = Wire.createBuffer(256);
+      queuedFrames = PooledByteBufAllocator.DEFAULT.directBuffer();
     }
     return true;
   }
 
   void finishDial() {
     isDialling = false;
-    queuedFrames = null;
+    releaseQueuedFrames();
+  }
+
+  private void releaseQueuedFrames() {
+    if (queuedFrames != null) {
+      counters.pendingBytes -= queuedFrames.writerIndex();
+      queuedFrames.release();
+      queuedFrames = null;
+    }
   }
 
   void recordDialFailure(long nowNanos) {
@@ -63,30 +79,33 @@ final class Link {
   void resetBackoff() {
     backoffNanos = 0;
     if (isDialling && !isConnected() && queuedFrames == null) {
-      queuedFrames = Wire.createBuffer(256);
+      queuedFrames = PooledByteBufAllocator.DEFAULT.directBuffer();
     }
   }
 
   /** Returns false if the frame was dropped. One frame may exceed {@code maxPendingBytes}. */
   boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes, boolean allowsLargeFrame) {
+    int maxFrameBytes = allowsLargeFrame ? Network.MAX_FRAME_BYTES : MAX_ORDINARY_FRAME_BYTES;
     if (isConnected()) {
       PeerConnection connection = connections.get(0);
       return connection.getPendingBytes() < maxPendingBytes
-          && connection.sendFrame(
-              frameWriter, allowsLargeFrame ? Network.MAX_FRAME_BYTES : MAX_ORDINARY_FRAME_BYTES);
+          && connection.sendFrame(frameWriter, maxFrameBytes);
     }
-    return queuedFrames != null
-        && queuedFrames.readableBytes() < maxPendingBytes
-        && PeerConnection.appendFrame(queuedFrames, frameWriter, MAX_ORDINARY_FRAME_BYTES);
+    if (queuedFrames == null || queuedFrames.writerIndex() >= maxPendingBytes) {
+      return false;
+    }
+    int previousBytes = queuedFrames.writerIndex();
+    boolean isQueued = PeerConnection.appendFrame(queuedFrames, frameWriter, maxFrameBytes);
+    counters.pendingBytes += queuedFrames.writerIndex() - previousBytes;
+    return isQueued;
   }
 
   void addConnection(PeerConnection connection) {
     boolean keepsFirst = isConnected() && connections.get(0).takesPrecedenceOver(connection);
     connections.add(keepsFirst ? 1 : 0, connection);
     if (queuedFrames != null) {
-      ByteBuf frames = queuedFrames;
-      queuedFrames = null;
-      connection.sendFrames(frames);
+      connection.sendFrames(queuedFrames);
+      releaseQueuedFrames();
     }
   }
 

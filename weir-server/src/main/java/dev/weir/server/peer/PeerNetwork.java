@@ -69,9 +69,9 @@ public final class PeerNetwork implements Network {
       long refusedHandshakeCount,
       long lostConnectionCount) {}
 
-  private static final class Peer {
+  private final class Peer {
     final Link[] links =
-        Stream.of(TrafficClass.values()).map(unused -> new Link()).toArray(Link[]::new);
+        Stream.of(TrafficClass.values()).map(unused -> new Link(counters)).toArray(Link[]::new);
     @Nullable HostPort address;
 
     /** An address from the cluster's membership overrules the one in a handshake. */

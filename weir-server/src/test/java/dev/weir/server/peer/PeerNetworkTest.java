@@ -235,21 +235,21 @@ class PeerNetworkTest {
   }
 
   @Test
-  void holdsNoLargeFrameOnTheHeapDuringTheDial() throws Exception {
+  void countsAndDeliversALargeFrameThatWaitsForTheDial() throws Exception {
     var a = new TestNode("a");
     var b = new TestNode("b");
     a.registerAddress(b.self);
     String large = "x".repeat(9 << 20);
-    assertThat(
-            a.callOnLoop(
-                () ->
-                    List.of(
-                        a.messenger.send(b.self.id(), TEXT, large),
-                        a.messenger.send(b.self.id(), TEXT, "small"))))
-        .containsExactly(false, true);
-    waitUntil("the small frame arrives", () -> b.received.contains("small"));
-    assertThat(a.sendText("b", large)).isTrue();
-    waitUntil("the large frame arrives", () -> b.received.size() == 2);
+    long pendingBytes =
+        a.callOnLoop(
+            () -> {
+              assertThat(a.messenger.send(b.self.id(), TEXT, large)).isTrue();
+              return a.network.getStatus().pendingBytes();
+            });
+    assertThat(pendingBytes).isGreaterThan(large.length());
+    waitUntil("the large frame arrives", () -> b.received.contains(large));
+    waitUntil(
+        "its bytes are released", () -> a.callOnLoop(a.network::getStatus).pendingBytes() == 0);
   }
 
   @Test
