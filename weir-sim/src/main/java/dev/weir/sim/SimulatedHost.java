@@ -22,9 +22,6 @@ public final class SimulatedHost {
   private @Nullable SimulatedLoop previousLoop;
   private long clockSkewMs;
 
-  /** The highest skew under which an earlier process may have saved its stamp clock. */
-  private long maxClockSkewMs;
-
   private int clockLossCount;
   private boolean hasOriginalDisk = true;
   private @Nullable SimulatedProcess process;
@@ -60,8 +57,7 @@ public final class SimulatedHost {
     process =
         SimulatedProcess.start(
             descriptor, settings, loop, cluster.getNetwork(), disk, cluster.getNodeIds());
-    if (previousLoop != null
-        && (!process.context().lineage().isContinued() || maxClockSkewMs > clockSkewMs)) {
+    if (previousLoop != null && !process.context().lineage().isContinued()) {
       clockLossCount++;
     }
     var started = new Node(process.context());
@@ -112,7 +108,7 @@ public final class SimulatedHost {
 
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
-    maxClockSkewMs = Math.max(maxClockSkewMs, skewMs);
+
     if (process != null) {
       process.loop().setClockSkewMs(skewMs);
     }

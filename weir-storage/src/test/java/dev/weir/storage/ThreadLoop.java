@@ -56,6 +56,11 @@ final class ThreadLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public long getMonotonicClockId() {
+    return 1;
+  }
+
+  @Override
   public long getWallClockMillis() {
     return System.currentTimeMillis();
   }

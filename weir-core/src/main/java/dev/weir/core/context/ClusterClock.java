@@ -24,7 +24,7 @@ public final class ClusterClock {
   /** The longest round trip that yields a sample. */
   public static final long MAX_ROUND_TRIP_MS = 1_000;
 
-  private static final long MIN_STEP_MS = 500;
+  static final long MIN_STEP_MS = 500;
 
   private final EventLoop loop;
 

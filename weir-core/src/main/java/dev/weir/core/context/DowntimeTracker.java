@@ -1,12 +1,13 @@
 package dev.weir.core.context;
 
 import dev.weir.core.version.Downtime;
-import org.jspecify.annotations.Nullable;
+import dev.weir.core.version.RestorePeriod;
 
 /**
  * Records the {@link Downtime}. A process that could not measure its own stop assumes an outage of
- * all nodes until it hears of one that kept running. It tells its peers of that outage only once
- * all members have reported.
+ * all nodes until it hears of one that kept running. The outage is recorded once all members have
+ * reported. Until then its first measurement is saved and shared, so that no later start measures
+ * it again by other wall clocks.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -16,12 +17,16 @@ final class DowntimeTracker {
   private boolean mayHaveStopped;
 
   /** The assumed outage, once a confirmed wall clock has measured it. */
-  private @Nullable Downtime outage;
+  private Downtime outage;
+
+  private RestorePeriod restores;
 
   DowntimeTracker(ClusterClock wallClock, StampState start) {
     this.wallClock = wallClock;
     recorded = start.downtime();
     mayHaveStopped = start.mayHaveStopped();
+    outage = start.extension().assumedOutage();
+    restores = start.extension().restores();
   }
 
   Downtime getRecorded() {
@@ -32,34 +37,55 @@ final class DowntimeTracker {
     return mayHaveStopped;
   }
 
+  Downtime getAssumedOutage() {
+    return mayHaveStopped ? outage : Downtime.NONE;
+  }
+
+  RestorePeriod getRestores() {
+    return restores;
+  }
+
+  private boolean isOutageMeasured() {
+    return outage.endStampMs() != 0;
+  }
+
   /** Includes the assumed outage. */
   Downtime getDowntime(long stampMs) {
     if (!mayHaveStopped) {
       return recorded;
     }
     return recorded.merge(
-        outage != null ? outage : new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
+        isOutageMeasured() ? outage : new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
   }
 
   /** {@code stampMs} has just been compared with a peer's. */
   void measureOutage(long stampMs) {
-    if (mayHaveStopped && outage == null && wallClock.isConfirmed()) {
+    if (mayHaveStopped && !isOutageMeasured() && wallClock.isConfirmed()) {
       outage = new Downtime(stampMs + SavedClock.MAX_UNSAVED_MS, computeOffsetMs(stampMs), 0);
     }
   }
 
+  /** Keeps the earlier measurement. {@code peerOutage} is from a clock that equals this one. */
+  void adoptMeasurement(Downtime peerOutage) {
+    if (peerOutage.endStampMs() != 0
+        && (!isOutageMeasured() || peerOutage.endStampMs() < outage.endStampMs())) {
+      outage = peerOutage;
+    }
+  }
+
   void discardMeasurement() {
-    outage = null;
+    outage = Downtime.NONE;
   }
 
   void adoptState(StampState peer) {
     recorded = recorded.merge(peer.downtime());
+    restores = restores.merge(peer.extension().restores());
     mayHaveStopped &= peer.mayHaveStopped();
   }
 
   /** No member's clock is ahead, so none kept running. */
   void confirmOutage() {
-    if (mayHaveStopped && outage != null) {
+    if (mayHaveStopped && isOutageMeasured()) {
       recorded = recorded.merge(outage);
       mayHaveStopped = false;
     }
@@ -69,6 +95,10 @@ final class DowntimeTracker {
   void recordImport(long stampMs) {
     long endMs = Math.max(stampMs + 1, recorded.endStampMs());
     recorded = recorded.merge(new Downtime(endMs, computeOffsetMs(stampMs), stampMs + 1));
+    restores =
+        restores.merge(
+            new RestorePeriod(
+                stampMs - StampClock.FLOOR_LAG_MS, stampMs, computeOffsetMs(stampMs)));
   }
 
   private long computeOffsetMs(long stampMs) {

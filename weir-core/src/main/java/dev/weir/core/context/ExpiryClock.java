@@ -26,6 +26,7 @@ public final class ExpiryClock {
   public void start() {
     context.loop().scheduleRepeating(INTERVAL_MS, this::updateExpiryTime);
     context.stamps().setLagListener(this::updateExpiryTime);
+    context.stamps().startPeriodicSaves();
   }
 
   private void updateExpiryTime() {

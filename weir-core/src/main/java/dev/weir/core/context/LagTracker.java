@@ -123,6 +123,10 @@ final class LagTracker {
     return true;
   }
 
+  void addLag(StampLag added) {
+    lag = lag.merge(added);
+  }
+
   void startTracking() {
     isTracking = unconfirmed != null;
   }
@@ -142,6 +146,7 @@ final class LagTracker {
           new WriteRange(
               stampMs - StampClock.FLOOR_LAG_MS,
               stampMs + RESERVED_MS,
+              stampMs - version.writtenAtMs() - RESERVED_OFFSET_MS,
               stampMs - version.writtenAtMs() + RESERVED_OFFSET_MS,
               boundMs + RESERVED_MS);
       addUnconfirmed(new Unconfirmed(timelineId, range, 0));

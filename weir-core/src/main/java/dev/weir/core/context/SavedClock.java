@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
+import dev.weir.core.version.RestorePeriod;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,19 +23,40 @@ public record SavedClock(
     Timeline timeline,
     Downtime downtime,
     boolean mayHaveStopped,
+    Downtime assumedOutage,
+    RestorePeriod restores,
+    BackwardStep backwardStep,
     @Nullable HostTime hostTime) {
-  /** Processes with one {@code lineageId} ran in one boot, so they share the monotonic clock. */
-  public record HostTime(long lineageId, long monotonicNanos, long wallMs) {}
+  /**
+   * Processes with one {@code lineageId} ran in one boot.
+   *
+   * @param monotonicClockId see {@code EventLoop.getMonotonicClockId}; 0 if the blob has none
+   */
+  public record HostTime(long lineageId, long monotonicClockId, long monotonicNanos, long wallMs) {}
 
   public static final Codec<SavedClock> CODEC =
       Codec.json(
           JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build(),
           SavedClock.class);
 
-  /** Exceeds the interval between two saves, by which a reboot can set the clock back. */
+  /**
+   * Below the 5 s for which a rebooted replica counts for no read. The clock has then passed its
+   * value before a power loss, so no expiry that a quorum read has shown is undone.
+   */
+  static final long SAVE_INTERVAL_MS = 3_000;
+
+  /** How far a reboot can set the clock back, with the 10 s between two saves of 0.2.0. */
   static final long MAX_UNSAVED_MS = 15_000;
 
-  public static SavedClock of(StampState state, @Nullable HostTime hostTime) {
+  /** An older blob omits these records. */
+  public SavedClock {
+    assumedOutage = Objects.requireNonNullElse(assumedOutage, Downtime.NONE);
+    restores = Objects.requireNonNullElse(restores, RestorePeriod.NONE);
+    backwardStep = Objects.requireNonNullElse(backwardStep, BackwardStep.NONE);
+  }
+
+  public static SavedClock of(
+      StampState state, BackwardStep backwardStep, @Nullable HostTime hostTime) {
     return new SavedClock(
         state.stampMs(),
         state.horizonMs(),
@@ -40,19 +64,29 @@ public record SavedClock(
         state.timeline(),
         state.downtime(),
         state.mayHaveStopped(),
+        state.extension().assumedOutage(),
+        state.extension().restores(),
+        backwardStep,
         hostTime);
   }
 
   /**
-   * Returns the state from which a new process starts. In the same boot it counts the time that
-   * both host clocks have measured, because a container can offset the monotonic one. Otherwise it
+   * Returns the state from which a new process starts. In the same boot it counts the monotonic
+   * time, or in another time namespace the time that both host clocks have measured. Otherwise it
    * passes at least the stored stamps, since the copy of a write with the lower stamp wins.
    *
    * @param storedEndMs all stored versions have a lower stamp
    */
   StampState computeStartState(HostTime now, long storedEndMs) {
     var saved =
-        new StampState(stampMs, horizonMs, horizonFloorMs, timeline, downtime, mayHaveStopped);
+        new StampState(
+            stampMs,
+            horizonMs,
+            horizonFloorMs,
+            timeline,
+            downtime,
+            mayHaveStopped,
+            StampExtension.NONE);
     if (stampMs == 0 || !saved.isPlausible()) {
       return StampState.NOT_STARTED;
     }
@@ -60,7 +94,12 @@ public record SavedClock(
     boolean isMeasured = false;
     if (hostTime != null && hostTime.lineageId == now.lineageId) {
       long monotonicMs = NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos);
-      long elapsedMs = Math.max(0, Math.min(monotonicMs, now.wallMs - hostTime.wallMs));
+      long elapsedMs =
+          Math.max(
+              0,
+              hostTime.monotonicClockId == now.monotonicClockId
+                  ? monotonicMs
+                  : Math.min(monotonicMs, now.wallMs - hostTime.wallMs));
       startMs += elapsedMs;
       isMeasured = monotonicMs >= 0 && monotonicMs - elapsedMs <= LagTracker.TOLERANCE_MS;
     }
@@ -69,6 +108,27 @@ public record SavedClock(
       startMs = Math.max(startMs, Math.min(storedEndMs, stampMs + MAX_UNSAVED_MS));
     }
     return new StampState(
-        startMs, horizonMs, horizonFloorMs, timeline, downtime, mayHaveStopped || !isMeasured);
+        startMs,
+        horizonMs,
+        horizonFloorMs,
+        timeline,
+        downtime,
+        mayHaveStopped || !isMeasured,
+        new StampExtension(
+            isMeasured ? assumedOutage : Downtime.NONE, restores, HiddenPauseTracker.Report.NONE));
+  }
+
+  /**
+   * Includes a step between the save and the start, at which the stamp clock is {@code startMs}.
+   */
+  BackwardStep computeBackwardStep(HostTime now, long startMs) {
+    if (hostTime == null || startMs == 0) {
+      return backwardStep;
+    }
+    long minWallMs = hostTime.wallMs + startMs - stampMs;
+    return minWallMs - now.wallMs < ClusterClock.MIN_STEP_MS
+        ? backwardStep
+        : backwardStep.merge(
+            new BackwardStep(minWallMs + SAVE_INTERVAL_MS, startMs + SAVE_INTERVAL_MS));
   }
 }

@@ -10,9 +10,11 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DiskLineage;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.RestorePeriod;
 import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteTime;
@@ -66,6 +68,8 @@ public final class StampClock {
   private final boolean countsDowntime;
   private final LagTracker lags;
   private final DowntimeTracker downtimes;
+  private final HiddenPauseTracker hiddenPauses;
+  private final BackwardStepDetector backwardSteps;
   private final JumpDetector lagJumps;
   private final JumpDetector suspensionJumps;
   private final List<Runnable> suspensionListeners = new ArrayList<>();
@@ -94,6 +98,7 @@ public final class StampClock {
   private final Set<NodeId> sampledNodes = new HashSet<>();
 
   private Timeline savedTimeline;
+  private CompletableFuture<?> periodicSave = CompletableFuture.completedFuture(null);
 
   /** The first save that has the present unconfirmed writes and lag. */
   private CompletableFuture<?> timelineSave = CompletableFuture.completedFuture(null);
@@ -115,12 +120,17 @@ public final class StampClock {
     graceMs = settings.get(GRACE);
     countsDowntime = settings.get(COUNT_DOWNTIME);
     byte[] bytes = blobs.get(BLOB_NAME);
-    StampState saved =
+    SavedClock savedClock =
         bytes == null
-            ? StampState.NOT_STARTED
-            : SavedClock.CODEC
-                .fromBytes(bytes)
-                .computeStartState(readHostTime(), store.getEndStampMs());
+            ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null)
+            : SavedClock.CODEC.fromBytes(bytes);
+    SavedClock.HostTime now = readHostTime();
+    StampState saved = savedClock.computeStartState(now, store.getEndStampMs());
+    backwardSteps =
+        new BackwardStepDetector(
+            savedClock.computeBackwardStep(now, saved.stampMs()),
+            now.wallMs() - NANOSECONDS.toMillis(now.monotonicNanos()));
+    hiddenPauses = new HiddenPauseTracker(lineage.id());
     setMillis(saved.stampMs());
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
@@ -202,7 +212,15 @@ public final class StampClock {
         wallClock.getExpiryCutoffMillis(),
         stampMs,
         lags.getLag(),
-        countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE);
+        countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE,
+        countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
+        detectBackwardStep());
+  }
+
+  private BackwardStep detectBackwardStep() {
+    // In this order, a pause between the readings does not look like a backward step.
+    long monotonicMs = NANOSECONDS.toMillis(loop.getNanos());
+    return backwardSteps.detectStep(wallClock.getMillis(), monotonicMs, getMillis());
   }
 
   /** Records that the versions stamped so far may be restored, and so older than their stamps. */
@@ -218,7 +236,9 @@ public final class StampClock {
         horizonFloorMs,
         lags.getTimeline(),
         downtimes.getRecorded(),
-        downtimes.mayHaveStopped());
+        downtimes.mayHaveStopped(),
+        new StampExtension(
+            downtimes.getAssumedOutage(), downtimes.getRestores(), hiddenPauses.getReport()));
   }
 
   /**
@@ -260,12 +280,14 @@ public final class StampClock {
 
   /** Returns what must complete before an accepted write is stored, or null. */
   public @Nullable CompletableFuture<?> trackWrite(Version version) {
+    long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
     // The trailer of an unconfirmed coordinator would have raised the clock to its stamp.
-    if (!lags.tracksWrites() || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
+    if (boundMs == Bounds.PERMANENT
+        || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
       return null;
     }
-    long boundMs = Bounds.computeBoundMs(version, version.timestampMs(), graceMs);
-    if (boundMs == Bounds.PERMANENT) {
+    if (!lags.tracksWrites()) {
+      hiddenPauses.recordWrite(version, boundMs);
       return null;
     }
     boolean isDurable = lags.recordWrite(version, boundMs);
@@ -286,24 +308,19 @@ public final class StampClock {
       return true;
     }
     wallClock.detectStep();
-    StampLag previousLag = lags.getLag();
     long leadMs = state.stampMs() - getMillis();
     if (state.horizonMs() > getMillis()) {
       lags.dropUnconfirmedWrites();
     }
     raiseClock(state.stampMs(), leadMs, state.timeline().id());
+    StampLag previousLag = lags.getLag();
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
     downtimes.adoptState(state);
     boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, horizonMs);
-    if (lags.getLag().lagMs() > previousLag.lagMs()) {
-      LOG.warn(
-          "writes were stamped by a clock that lagged by up to {} ms, which delays their collection",
-          lags.getLag().lagMs());
-    }
-    if (!lags.getLag().equals(previousLag)) {
-      lagListener.run();
-    }
+    lags.addLag(
+        hiddenPauses.computeSharedLag(state.extension().pauseReport()).dropIfPassed(horizonMs));
+    reportLagChange(previousLag);
     // The process may end before its first periodic save. A restart of all nodes would then start
     // from wall time again, or set the clock back by more than the interval between two saves.
     if (!hasHeardFromPeer) {
@@ -312,6 +329,17 @@ public final class StampClock {
     }
     saveIfChanged();
     return isLagKnown;
+  }
+
+  private void reportLagChange(StampLag previousLag) {
+    if (lags.getLag().lagMs() > previousLag.lagMs()) {
+      LOG.warn(
+          "writes were stamped by a clock that lagged by up to {} ms, which delays their collection",
+          lags.getLag().lagMs());
+    }
+    if (!lags.getLag().equals(previousLag)) {
+      lagListener.run();
+    }
   }
 
   /**
@@ -325,12 +353,18 @@ public final class StampClock {
     downtimes.measureOutage(getMillis());
     if (getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS) {
       lags.joinTimeline(state.timeline());
+      downtimes.adoptMeasurement(state.extension().assumedOutage());
     }
     sampledNodes.add(peer);
     if (coversMembers.test(sampledNodes)) {
       confirmClock();
     }
     saveIfChanged();
+  }
+
+  /** Records that every clock source has been sampled since the previous call. */
+  public void finishSampleRound() {
+    hiddenPauses.finishSampleRound();
   }
 
   private void confirmClock() {
@@ -358,12 +392,26 @@ public final class StampClock {
     horizonFloorMs = Math.max(horizonFloorMs, Math.min(timeMs, horizonMs));
   }
 
+  void startPeriodicSaves() {
+    loop.scheduleRepeating(
+        SavedClock.SAVE_INTERVAL_MS,
+        () -> {
+          if (hasHeardFromPeer && periodicSave.isDone()) {
+            periodicSave = saveState();
+            Futures.detachFuture(loop, periodicSave);
+          }
+        });
+  }
+
   /** Returns the state once it is durable. */
   public CompletableFuture<StampState> saveState() {
     StampState state = getState();
     CompletableFuture<StampState> save =
         blobs
-            .put(BLOB_NAME, SavedClock.CODEC.toBytes(SavedClock.of(state, readHostTime())))
+            .put(
+                BLOB_NAME,
+                SavedClock.CODEC.toBytes(
+                    SavedClock.of(state, detectBackwardStep(), readHostTime())))
             .thenRun(() -> lags.recordDurable(state.timeline()))
             .thenApply(durable -> state);
     if (hasUnsavedWrites() || timelineSave.isCompletedExceptionally()) {
@@ -384,6 +432,7 @@ public final class StampClock {
     if (timeMs > horizonMs) {
       horizonMs = timeMs;
       lags.dropPassedLag(timeMs);
+      hiddenPauses.dropPassedReport(timeMs);
     }
   }
 
@@ -395,8 +444,15 @@ public final class StampClock {
     long jumpMs = lagJumps.recordLead(leadMs, baseNanos);
     if (jumpMs > 0) {
       long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
+      StampLag previousLag = lags.getLag();
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, createTimelineId());
       downtimes.discardMeasurement();
+      if (lags.isConfirmed()) {
+        lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
+      } else {
+        hiddenPauses.dropRecentWrites();
+      }
+      reportLagChange(previousLag);
     }
     if (suspensionJumps.recordLead(leadMs, baseNanos) > 0) {
       wallClock.suspectSuspension();
@@ -417,7 +473,8 @@ public final class StampClock {
 
   private SavedClock.HostTime readHostTime() {
     EventLoop.ClockReading reading = loop.readClocks();
-    return new SavedClock.HostTime(lineage.id(), reading.nanos(), reading.wallMs());
+    return new SavedClock.HostTime(
+        lineage.id(), loop.getMonotonicClockId(), reading.nanos(), reading.wallMs());
   }
 
   private void setMillis(long timeMs) {

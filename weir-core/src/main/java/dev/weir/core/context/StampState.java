@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.Downtime;
+import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 
 /**
@@ -20,26 +21,25 @@ public record StampState(
     long horizonFloorMs,
     Timeline timeline,
     Downtime downtime,
-    boolean mayHaveStopped) {
+    boolean mayHaveStopped,
+    StampExtension extension) {
   public static final StampState NOT_STARTED =
-      new StampState(0, 0, 0, Timeline.INITIAL, Downtime.NONE, true);
+      new StampState(0, 0, 0, Timeline.INITIAL, Downtime.NONE, true, StampExtension.NONE);
 
+  /**
+   * The form at the end of a buffer. A peer of protocol 4 ignores the bytes after its own fields.
+   */
+  static final Codec<StampState> TRAILING_CODEC =
+      Codec.of(StampState::encodeWithExtension, StampState::decodeWithExtension);
+
+  /** The form inside a message. The {@link StampTrailer} of its frame has the rest. */
   public static final Codec<StampState> CODEC =
       Codec.of(
-          (state, output) -> {
-            output.writeLong(state.stampMs).writeLong(state.horizonMs);
-            Timeline.CODEC.encode(state.timeline, output.writeLong(state.horizonFloorMs));
-            Downtime.CODEC.encode(state.downtime, output);
-            output.writeBoolean(state.mayHaveStopped);
-          },
-          input ->
-              new StampState(
-                  input.readLong(),
-                  input.readLong(),
-                  input.readLong(),
-                  Timeline.CODEC.decode(input),
-                  Downtime.CODEC.decode(input),
-                  input.readBoolean()));
+          (state, output) ->
+              state
+                  .withTimeline(state.timeline.dropWrites(), StampExtension.NONE)
+                  .encodeBase(output),
+          StampState::decodeBase);
 
   /** In the year 2248. A timeline id has room for no higher stamp. */
   static final long MAX_STAMP_MS = (1L << 43) - 2;
@@ -52,7 +52,8 @@ public record StampState(
 
   /** Returns the state from which a cluster's first clock starts. */
   public static StampState createInitial(long stampMs, long horizonMs, Downtime downtime) {
-    return new StampState(stampMs, horizonMs, horizonMs, Timeline.INITIAL, downtime, false);
+    return new StampState(
+        stampMs, horizonMs, horizonMs, Timeline.INITIAL, downtime, false, StampExtension.NONE);
   }
 
   /**
@@ -69,14 +70,53 @@ public record StampState(
         && lagMs <= MAX_STAMP_MS;
   }
 
+  private void encodeBase(ByteBuf output) {
+    output.writeLong(stampMs).writeLong(horizonMs).writeLong(horizonFloorMs);
+    Timeline.CODEC.encode(timeline, output);
+    Downtime.CODEC.encode(downtime, output);
+    output.writeBoolean(mayHaveStopped);
+  }
+
+  private static StampState decodeBase(ByteBuf input) {
+    return new StampState(
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        Timeline.CODEC.decode(input),
+        Downtime.CODEC.decode(input),
+        input.readBoolean(),
+        StampExtension.NONE);
+  }
+
+  private void encodeWithExtension(ByteBuf output) {
+    encodeBase(output);
+    if (!extension.equals(StampExtension.NONE) || !timeline.equals(timeline.dropWrites())) {
+      timeline.encodeMinOffsets(output);
+      StampExtension.CODEC.encode(extension, output);
+    }
+  }
+
+  private static StampState decodeWithExtension(ByteBuf input) {
+    StampState base = decodeBase(input);
+    return input.isReadable()
+        ? base.withTimeline(
+            base.timeline.decodeMinOffsets(input), StampExtension.CODEC.decode(input))
+        : base;
+  }
+
+  private StampState withTimeline(Timeline newTimeline, StampExtension newExtension) {
+    return new StampState(
+        stampMs, horizonMs, horizonFloorMs, newTimeline, downtime, mayHaveStopped, newExtension);
+  }
+
   /** The form inside JSON messages, which is a quarter of the size. */
   @JsonValue
   byte[] encode() {
-    return CODEC.toBytes(this);
+    return TRAILING_CODEC.toBytes(this);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static StampState decode(byte[] bytes) {
-    return CODEC.fromBytes(bytes);
+    return TRAILING_CODEC.fromBytes(bytes);
   }
 }

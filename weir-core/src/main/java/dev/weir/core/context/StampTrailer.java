@@ -48,14 +48,14 @@ public final class StampTrailer implements FrameTrailer {
             ? stamps.getState()
             : stamps.getStateIfLagging();
     if (state != null) {
-      StampState.CODEC.encode(state, output);
+      StampState.TRAILING_CODEC.encode(state, output);
     }
   }
 
   /** Only a sample starts a clock, because its sender checks that this node is a member. */
   @Override
   public boolean handleTrailer(NodeId sender, int messageId, ByteBuf input) {
-    StampState state = StampState.CODEC.decode(input);
+    StampState state = StampState.TRAILING_CODEC.decode(input);
     if (!stamps.isStarted()) {
       return true;
     }

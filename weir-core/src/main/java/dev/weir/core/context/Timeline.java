@@ -34,6 +34,33 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
     return unconfirmed != null && unconfirmed.hasWrites();
   }
 
+  /** Returns this timeline without its lag and its unconfirmed writes. */
+  Timeline dropWrites() {
+    return new Timeline(id, unconfirmed == null ? null : Unconfirmed.EMPTY, StampLag.NONE);
+  }
+
+  /** Writes what {@link #CODEC} omits. */
+  void encodeMinOffsets(ByteBuf output) {
+    output.writeLong(lag.writes().minOffsetMs());
+    if (unconfirmed != null) {
+      output.writeLong(unconfirmed.writes.minOffsetMs());
+    }
+  }
+
+  Timeline decodeMinOffsets(ByteBuf input) {
+    var newLag =
+        new StampLag(lag.writes().withMinOffset(input.readLong()), lag.lagMs(), lag.offsetMs());
+    return new Timeline(
+        id,
+        unconfirmed == null
+            ? null
+            : new Unconfirmed(
+                unconfirmed.timelineId,
+                unconfirmed.writes.withMinOffset(input.readLong()),
+                unconfirmed.earlierLagMs),
+        newLag);
+  }
+
   private void encode(ByteBuf output) {
     StampLag.CODEC.encode(lag, output);
     output.writeLong(id).writeBoolean(unconfirmed != null);

@@ -68,6 +68,9 @@ public final class ClockSampler {
   private final Format1Guard format1Guard;
   private final Set<NodeId> pendingSources = new HashSet<>();
 
+  /** The sources that the current round has no sample of. */
+  private final Set<NodeId> unsampledSources = new HashSet<>();
+
   /** The sources until there is a view, so that its download and the first samples overlap. */
   private final Set<NodeId> initialSources = new LinkedHashSet<>();
 
@@ -173,6 +176,11 @@ public final class ClockSampler {
     }
     context.clock().setPeerHosts(hostsBySource);
     answersBySource.keySet().retainAll(hostsBySource.keySet());
+    unsampledSources.retainAll(hostsBySource.keySet());
+    if (unsampledSources.isEmpty()) {
+      unsampledSources.addAll(hostsBySource.keySet());
+      context.stamps().finishSampleRound();
+    }
     hostsBySource.keySet().stream()
         .filter(pendingSources::add)
         .toList()
@@ -243,6 +251,7 @@ public final class ClockSampler {
     if (Math.max(roundTripMs, loop.getWallClockMillis() - sentWallClockMs) <= MAX_ROUND_TRIP_MS) {
       context.clock().recordPeerTime(source, sample.wallClockMs() + roundTripMs / 2);
       context.stamps().recordSample(source, sample.stamps(), this::includesOtherMembers);
+      unsampledSources.remove(source);
     }
   }
 

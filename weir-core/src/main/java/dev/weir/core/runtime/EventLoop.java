@@ -20,6 +20,9 @@ public interface EventLoop extends Executor {
   /** Returns monotonic time. Only differences are meaningful. */
   long getNanos();
 
+  /** Within one boot, processes with the same id have the same {@link #getNanos}. It is not 0. */
+  long getMonotonicClockId();
+
   /** Returns the host's uncorrected wall clock. Protocol code uses {@code ClusterClock}. */
   long getWallClockMillis();
 

@@ -4,9 +4,17 @@ import dev.weir.core.codec.Codec;
 
 /**
  * Decides which values a read shows. A value expires when the stamp clock proves that its TTL has
- * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime}.
+ * passed. Wall time can delay that a little, and shorten it only by the {@link Downtime} or a
+ * restore.
  */
-public record ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
+public record ReadTime(
+    long wallMs,
+    long stampMs,
+    StampLag lag,
+    Downtime downtime,
+    RestorePeriod restores,
+    BackwardStep backwardStep) {
+  /** Omits the last two components, so the receiver finds a superset of the values live. */
   public static final Codec<ReadTime> CODEC =
       Codec.of(
           (time, output) -> {
@@ -24,6 +32,10 @@ public record ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtim
   /** A monotonic clock runs fast while its host is slewed, which chrony limits to a twelfth. */
   private static final int TTL_PER_MAX_DELAY = 8;
 
+  public ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
+    this(wallMs, stampMs, lag, downtime, RestorePeriod.NONE, BackwardStep.NONE);
+  }
+
   public static ReadTime ofWallTime(long wallMs) {
     return new ReadTime(
         wallMs, 0, StampLag.NONE, new Downtime(Long.MAX_VALUE, -wallMs, Long.MAX_VALUE));
@@ -35,9 +47,11 @@ public record ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtim
     }
     long countedMs = stampMs - lag.getLagMs(version);
     long overdueMs = countedMs - version.getExpiryStampMs();
-    return version.expiresAtMs() > wallMs
+    return version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version)
         ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
-        : overdueMs < 0 && !downtime.hasExpired(version, countedMs);
+        : overdueMs < 0
+            && !downtime.hasExpired(version, countedMs)
+            && !restores.hasExpired(version, countedMs);
   }
 
   public boolean hasLiveVersion(KeyState state) {

@@ -57,6 +57,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       long requestFailureCount) {}
 
   private final long creationNanos = System.nanoTime();
+  private final long monotonicClockId = TimeNamespace.readId();
   private final Thread thread;
   private final ManualIoEventLoop netty;
   private final BatchingPolicy batchingPolicy;
@@ -182,6 +183,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getNanos() {
     return isTimeCached && netty.inEventLoop() ? cachedNanos : System.nanoTime();
+  }
+
+  @Override
+  public long getMonotonicClockId() {
+    return monotonicClockId;
   }
 
   @Override

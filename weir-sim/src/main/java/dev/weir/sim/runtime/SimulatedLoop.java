@@ -60,6 +60,7 @@ public final class SimulatedLoop implements EventLoop {
   /** Monotonic clocks have an arbitrary origin, so comparing those of two boots is a bug. */
   private long originNanos;
 
+  private long monotonicClockId = 1;
   private long suspensionStartNanos;
   private boolean isSuspended;
 
@@ -79,6 +80,11 @@ public final class SimulatedLoop implements EventLoop {
   @Override
   public long getNanos() {
     return originNanos + (isSuspended ? suspensionStartNanos : simulator.getNanos());
+  }
+
+  @Override
+  public long getMonotonicClockId() {
+    return monotonicClockId;
   }
 
   @Override
@@ -116,11 +122,13 @@ public final class SimulatedLoop implements EventLoop {
   /** Takes the monotonic clock of the host's previous process. Precedes any use of this loop. */
   public void continueClockOf(SimulatedLoop previous) {
     originNanos = previous.originNanos;
+    monotonicClockId = previous.monotonicClockId;
   }
 
   /** Lowers the monotonic clock of a killed loop, for a successor in another time namespace. */
   public void resetClock() {
     originNanos -= 1L << 50;
+    monotonicClockId++;
   }
 
   public void setClockSkewMs(long skewMs) {

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
@@ -234,7 +233,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail("BK-8: with this setting, reads ignore the time before a restore")
   void restoredValueExpiresWithoutCountedDowntime() {
     assertRestoredValueIsExpired(
         SimulatedCluster.builder().setting("ttl.count_downtime", "false"),

@@ -127,7 +127,6 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail("VE-20: a power loss sets the stamp clock back to its last save or write")
   void powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime() {
     startCluster(false, 600_000);
     cluster.runFor(Duration.ofSeconds(30));

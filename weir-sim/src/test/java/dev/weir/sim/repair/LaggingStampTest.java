@@ -22,7 +22,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
@@ -277,7 +276,6 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-12: a version does not name the node that stamped it")
   void lagUnderSlowClocksProlongsNoValueThatOtherNodesStampedDuringTheStop() {
     pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(2);
@@ -292,13 +290,11 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-15: the paused node confirms the clock of the restarted one")
   void valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl() {
     checkValueAfterHiddenPause(/* isPartnerRestarted= */ true);
   }
 
   @Test
-  @ExpectedToFail("VE-15: neither node notices a pause that stops both of its clocks")
   void valueOfTwoNodesWithHiddenPausesLastsForItsTtl() {
     checkValueAfterHiddenPause(/* isPartnerRestarted= */ false);
   }

@@ -7,6 +7,7 @@ import dev.weir.core.context.StampState;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.replica.ReplicaProtocol;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.WriteOutcome;
@@ -320,7 +321,7 @@ class StampClockTest extends SingleKeyScenario {
   @Test
   void savedHorizonAboveItsStampIsReplacedByThePeersState() {
     var state = StampState.createInitial(getStamps(first).getMillis(), 1L << 60, Downtime.NONE);
-    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, null));
+    byte[] blob = SavedClock.CODEC.toBytes(SavedClock.of(state, BackwardStep.NONE, null));
     cluster.callNode(first, node -> node.getContext().blobs().put("stamp-clock", blob));
     first.crash();
     first.start();

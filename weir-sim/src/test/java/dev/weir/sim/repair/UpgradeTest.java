@@ -8,6 +8,7 @@ import dev.weir.core.context.StampState;
 import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
+import dev.weir.core.version.BackwardStep;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
@@ -140,7 +141,8 @@ class UpgradeTest extends SingleKeyScenario {
         node ->
             blobs.put(
                 "stamp-clock",
-                SavedClock.CODEC.toBytes(SavedClock.of(StampState.NOT_STARTED, null))));
+                SavedClock.CODEC.toBytes(
+                    SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null))));
     host.cutPower();
   }
 }

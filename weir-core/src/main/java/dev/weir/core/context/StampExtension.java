@@ -1,0 +1,29 @@
+package dev.weir.core.context;
+
+import dev.weir.core.codec.Codec;
+import dev.weir.core.version.Downtime;
+import dev.weir.core.version.RestorePeriod;
+
+/**
+ * The parts of a {@link StampState} that peer protocol 4 lacks.
+ *
+ * @param assumedOutage the outage of all nodes that the sender has measured but not confirmed
+ */
+record StampExtension(
+    Downtime assumedOutage, RestorePeriod restores, HiddenPauseTracker.Report pauseReport) {
+  static final StampExtension NONE =
+      new StampExtension(Downtime.NONE, RestorePeriod.NONE, HiddenPauseTracker.Report.NONE);
+
+  static final Codec<StampExtension> CODEC =
+      Codec.of(
+          (extension, output) -> {
+            Downtime.CODEC.encode(extension.assumedOutage, output);
+            RestorePeriod.CODEC.encode(extension.restores, output);
+            HiddenPauseTracker.Report.CODEC.encode(extension.pauseReport, output);
+          },
+          input ->
+              new StampExtension(
+                  Downtime.CODEC.decode(input),
+                  RestorePeriod.CODEC.decode(input),
+                  HiddenPauseTracker.Report.CODEC.decode(input)));
+}

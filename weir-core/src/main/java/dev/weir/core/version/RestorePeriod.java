@@ -1,0 +1,37 @@
+package dev.weir.core.version;
+
+import dev.weir.core.codec.Codec;
+
+/**
+ * The stamps that restores have used. A restored value keeps its absolute expiry time, also when
+ * reads count no {@link Downtime}.
+ *
+ * @param offsetMs stamp minus wall time at the latest restore
+ */
+public record RestorePeriod(long minStampMs, long maxStampMs, long offsetMs) {
+  public static final RestorePeriod NONE = new RestorePeriod(Long.MAX_VALUE, 0, 0);
+
+  public static final Codec<RestorePeriod> CODEC =
+      Codec.of(
+          (period, output) ->
+              output
+                  .writeLong(period.minStampMs)
+                  .writeLong(period.maxStampMs)
+                  .writeLong(period.offsetMs),
+          input -> new RestorePeriod(input.readLong(), input.readLong(), input.readLong()));
+
+  public RestorePeriod merge(RestorePeriod other) {
+    boolean isOtherLater =
+        other.maxStampMs > maxStampMs
+            || (other.maxStampMs == maxStampMs && other.offsetMs < offsetMs);
+    RestorePeriod later = isOtherLater ? other : this;
+    return new RestorePeriod(
+        Math.min(minStampMs, other.minStampMs), later.maxStampMs, later.offsetMs);
+  }
+
+  boolean hasExpired(Version version, long stampMs) {
+    return version.timestampMs() >= minStampMs
+        && version.timestampMs() <= maxStampMs
+        && version.expiresAtMs() <= stampMs - offsetMs;
+  }
+}
