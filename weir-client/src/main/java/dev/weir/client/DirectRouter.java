@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import dev.weir.protocol.direct.NodeClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,6 +94,11 @@ final class DirectRouter {
     }
     // With two replicas out of its reach, the client may be cut off where a coordinator is not.
     if (recipients.isEmpty() || recipients.size() + slowDiskCount < 2) {
+      return Result.NEEDS_COORDINATOR;
+    }
+    if (!isWrite
+        && !NodeClock.haveEqualStamps(
+            recipients.stream().map(it -> it.clockPoller.clock).toList())) {
       return Result.NEEDS_COORDINATOR;
     }
     movePrimaryFirst(recipients, selected, nowNanos);

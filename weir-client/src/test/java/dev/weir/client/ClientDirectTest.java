@@ -61,6 +61,18 @@ class ClientDirectTest extends ClientTestBase {
   }
 
   @Test
+  void readsThroughACoordinatorWhileTheStampClockOfAReplicaLags() {
+    replicas.subList(1, 3).forEach(node -> node.stampMs = 60_000);
+    cluster.nodes.forEach(node -> node.fixedReply = null);
+
+    waitUntil(
+        () -> {
+          client.get(key).join();
+          return firstNode.commands.stream().filter(it -> it.startsWith("KV.GET")).count() >= 100;
+        });
+  }
+
+  @Test
   void sendsCopiesBeyondTheWindowsThatOtherCopiesHaveClosed() throws Exception {
     byte[] value = new byte[WriteCommand.MAX_DIRECT_VALUE_BYTES];
     int writeCount = (int) (2 * SendWindow.MIN_LIMIT_BYTES / value.length);

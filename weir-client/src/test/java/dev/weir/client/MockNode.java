@@ -67,6 +67,8 @@ final class MockNode {
   /** If set, the node gives clock samples, and this is its raw vote or error. */
   volatile String directReply;
 
+  volatile long stampMs;
+
   private final MockCluster cluster;
   private final ServerBootstrap bootstrap;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
@@ -170,7 +172,7 @@ final class MockNode {
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
-          output.writeCharSequence("*6\r\n" + ":0\r\n".repeat(6), UTF_8);
+          output.writeCharSequence("*6\r\n:0\r\n:" + stampMs + "\r\n" + ":0\r\n".repeat(4), UTF_8);
         } else {
           RespWriter.writeBulkString(output, name);
         }

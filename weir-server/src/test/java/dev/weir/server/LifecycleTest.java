@@ -4,12 +4,15 @@ import static dev.weir.server.RespTestClient.asList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.context.SavedClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.Tls;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
+import dev.weir.storage.FileBlobStore;
+import dev.weir.storage.io.DiskFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -91,6 +94,26 @@ class LifecycleTest {
         cluster.restartNode(2);
         TestSupport.waitUntil(
             "n2 is a primary", () -> listPrimaryPorts(client).contains(stoppedPort));
+      }
+    }
+  }
+
+  @Test
+  void savesTheStampClockAtACleanStop() throws Exception {
+    try (var cluster = new TestCluster(directory, Map.of())) {
+      cluster.formRing();
+      Path blobDirectory = directory.resolve("n2").resolve("blobs");
+      TestSupport.waitUntil(
+          "the stamp clock is confirmed",
+          () -> cluster.getServer(2).queryNode(node -> node.getContext().stamps().isConfirmed()));
+      long stampMs = cluster.getServer(2).queryNode(node -> node.getContext().stamps().getMillis());
+
+      cluster.stopNode(2);
+
+      try (var loop = new NettyEventLoop("blob-reader", Settings.DEFAULTS);
+          var blobs = FileBlobStore.open(blobDirectory, loop, new DiskFaults())) {
+        assertThat(SavedClock.CODEC.fromBytes(blobs.get("stamp-clock")).stampMs())
+            .isGreaterThan(stampMs);
       }
     }
   }

@@ -5,7 +5,9 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
+import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.storage.index.PartitionKey;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +22,22 @@ final class KeyErrors {
   private final EventLoop loop;
   private @Nullable String latestError;
   private long latestErrorNanos;
+  private ReadTime readTime = ReadTime.INITIAL;
 
   KeyErrors(EventLoop loop) {
     this.loop = loop;
+  }
+
+  void setReadTime(ReadTime time) {
+    readTime = time;
   }
 
   /** As {@link WriteRule#decideWrite}; a delta that gives no storable state gets {@code FAILED}. */
   WriteRule.Decision decideWrite(
       PartitionKey key, KeyState current, KeyState delta, Origin origin, long watermarkMs) {
     try {
-      WriteRule.Decision decision = WriteRule.decideWrite(current, delta, origin, watermarkMs);
+      WriteRule.Decision decision =
+          WriteRule.decideWrite(current, delta, origin, watermarkMs, KeyLimits.DEFAULT, readTime);
       decision.state().checkInvariant();
       return decision;
     } catch (RuntimeException e) {

@@ -23,6 +23,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.storage.index.IndexMigration;
 import dev.weir.storage.index.PartitionKey;
@@ -491,6 +492,11 @@ public final class LogStore implements Store, AutoCloseable {
   @Override
   public void setCatchUpCheck(IntPredicate isCatchingUp) {
     writer.setCatchUpCheck(isCatchingUp);
+  }
+
+  @Override
+  public void setReadTime(ReadTime time) {
+    index.errors.setReadTime(time);
   }
 
   @Override

@@ -27,12 +27,14 @@ public final class ExpiryClock {
     context.loop().scheduleRepeating(INTERVAL_MS, this::updateExpiryTime);
     context.stamps().setLagListener(this::updateExpiryTime);
     context.stamps().startPeriodicSaves();
+    context.store().setReadTime(context.stamps().getReadTime());
   }
 
   private void updateExpiryTime() {
     if (context.clock().isVerified() && !context.clock().isSkewed()) {
       wallMs = context.clock().getMillis() - Version.MAX_CLOCK_SKEW_MS;
     }
+    context.store().setReadTime(context.stamps().getReadTime());
     context.store().setExpiryTime(computeExpiryTime(context.stamps().getLag()));
   }
 

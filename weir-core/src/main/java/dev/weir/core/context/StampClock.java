@@ -125,7 +125,7 @@ public final class StampClock {
             ? SavedClock.of(StampState.NOT_STARTED, BackwardStep.NONE, null)
             : SavedClock.CODEC.fromBytes(bytes);
     SavedClock.HostTime now = readHostTime();
-    StampState saved = savedClock.computeStartState(now, store.getEndStampMs());
+    StampState saved = savedClock.computeStartState(now, bytes == null ? 0 : store.getEndStampMs());
     backwardSteps =
         new BackwardStepDetector(
             savedClock.computeBackwardStep(now, saved.stampMs()),

@@ -44,7 +44,7 @@ public final class StampTrailer implements FrameTrailer {
   @Override
   public void writeTrailer(int messageId, ByteBuf output) {
     StampState state =
-        stamps.isStarted() && messenger.isQuorumMessage(messageId)
+        stamps.isStarted() && messenger.getTrailerMode(messageId) != Mode.OPTIONAL
             ? stamps.getState()
             : stamps.getStateIfLagging();
     if (state != null) {
@@ -60,7 +60,7 @@ public final class StampTrailer implements FrameTrailer {
       return true;
     }
     boolean isOutdated =
-        messenger.isQuorumMessage(messageId)
+        messenger.getTrailerMode(messageId) == Mode.QUORUM
             && stamps.getMillis() - state.stampMs() > StampClock.FLOOR_LAG_MS;
     if ((stamps.adoptState(state) && !isOutdated) || safeMessageIds.contains(messageId)) {
       return true;

@@ -1,6 +1,7 @@
 package dev.weir.core.metadata;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.ring.ClusterView;
@@ -47,7 +48,7 @@ final class LocalVoter {
     this.numbers = new RecoveryNumbers(context);
     this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
     context.stamps().addSuspensionListener(this::restartRecovery);
-    context.messenger().markQuorumMessage(MetadataLog.RAFT_MESSAGE.id());
+    context.messenger().setTrailerMode(MetadataLog.RAFT_MESSAGE.id(), FrameTrailer.Mode.QUORUM);
     context
         .messenger()
         .register(

@@ -4,6 +4,15 @@ import io.netty.buffer.ByteBuf;
 
 /** Optional bytes after a message, which the receiver handles before that message. */
 public interface FrameTrailer {
+  /** What a message type needs from the trailer. */
+  enum Mode {
+    OPTIONAL,
+    /** The receiver must learn the sender's clock before it answers. */
+    REQUIRED,
+    /** The message also counts towards a quorum, so it is dropped if the sender's clock lags. */
+    QUORUM
+  }
+
   /** May write nothing. */
   void writeTrailer(int messageId, ByteBuf output);
 

@@ -5,7 +5,6 @@ import dev.weir.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -44,7 +43,7 @@ public final class Messenger {
   private final List<Consumer<NodeDescriptor>> identifiedListeners = new ArrayList<>();
   private final List<Consumer<NodeId>> unreachableListeners = new ArrayList<>();
   private final List<BiConsumer<NodeId, Long>> foreignFrameListeners = new ArrayList<>();
-  private final BitSet quorumMessageIds = new BitSet();
+  private final FrameTrailer.Mode[] trailerModes = new FrameTrailer.Mode[routes.length];
   private final CRC32C checksum = new CRC32C();
   private final ByteBuf smallFrame = Wire.createBuffer(4096);
   private IntPredicate sendFilter = id -> true;
@@ -58,6 +57,7 @@ public final class Messenger {
     this.selfId = selfId;
     this.loop = loop;
     this.network = network;
+    Arrays.fill(trailerModes, FrameTrailer.Mode.OPTIONAL);
   }
 
   /** From now on, frames of any other cluster are dropped. */
@@ -76,13 +76,12 @@ public final class Messenger {
     this.receiveFilter = receiveFilter;
   }
 
-  /** Tells the {@link FrameTrailer} that messages with this id count towards a quorum. */
-  public void markQuorumMessage(int messageId) {
-    quorumMessageIds.set(messageId);
+  public void setTrailerMode(int messageId, FrameTrailer.Mode mode) {
+    trailerModes[messageId] = mode;
   }
 
-  public boolean isQuorumMessage(int messageId) {
-    return quorumMessageIds.get(messageId);
+  public FrameTrailer.Mode getTrailerMode(int messageId) {
+    return trailerModes[messageId];
   }
 
   public void setTrailer(FrameTrailer trailer) {

@@ -1,6 +1,7 @@
 package dev.weir.core.range;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.range.RangeProtocol.Request;
@@ -31,7 +32,9 @@ public final class RangeReplica {
   }
 
   public void start() {
-    context.messenger().markQuorumMessage(RangeProtocol.READ.id() + Rpc.RESPONSE_ID_OFFSET);
+    context
+        .messenger()
+        .setTrailerMode(RangeProtocol.READ.id() + Rpc.RESPONSE_ID_OFFSET, FrameTrailer.Mode.QUORUM);
     context
         .rpc()
         .registerQuery(

@@ -1,10 +1,8 @@
 package dev.weir.core.store;
 
-import dev.weir.core.version.Downtime;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
-import dev.weir.core.version.StampLag;
 import dev.weir.core.version.Version;
 
 /**
@@ -13,7 +11,8 @@ import dev.weir.core.version.Version;
  *
  * <p>Invariant: no limit refuses a write that has the key's current context and adds no marker.
  */
-record LimitRule(KeyState current, KeyState merged, Version write, KeyLimits limits) {
+record LimitRule(
+    KeyState current, KeyState merged, Version write, KeyLimits limits, ReadTime readTime) {
   boolean hasTooManySiblings() {
     if (merged.versions().size() <= limits.maxSiblingCount()) {
       return false;
@@ -65,9 +64,8 @@ record LimitRule(KeyState current, KeyState merged, Version write, KeyLimits lim
     return state.versions().stream().filter(this::isSibling).count();
   }
 
-  /** No context covers a value that reads hide, so such a value must not count. */
+  /** Counts exactly what reads show, because no context covers a value that they hide. */
   private boolean isSibling(Version version) {
-    var time = new ReadTime(write.writtenAtMs(), write.timestampMs(), StampLag.NONE, Downtime.NONE);
-    return version.isLive(time.wallMs()) && time.isLive(version);
+    return readTime.withTimesOf(write).isLive(version);
   }
 }

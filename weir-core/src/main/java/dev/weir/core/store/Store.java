@@ -7,6 +7,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
@@ -237,6 +238,9 @@ public interface Store {
 
   /** Gives the store the cluster's time, about once a second. It may be lower than the last one. */
   void setExpiryTime(ExpiryTime time);
+
+  /** Tells the store how reads count lags and downtime, so that a key's limits agree with them. */
+  void setReadTime(ReadTime time);
 
   /**
    * Does about {@code maxBytes} of garbage collection and other deferrable work.

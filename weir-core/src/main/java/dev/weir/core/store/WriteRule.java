@@ -5,6 +5,7 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.SupersededTerm;
@@ -30,9 +31,20 @@ public final class WriteRule {
 
   public static Decision decideWrite(
       KeyState current, KeyState delta, Origin origin, long watermarkMs, KeyLimits limits) {
+    return decideWrite(current, delta, origin, watermarkMs, limits, ReadTime.INITIAL);
+  }
+
+  /** {@code readTime} is the latest argument of {@link Store#setReadTime}. */
+  public static Decision decideWrite(
+      KeyState current,
+      KeyState delta,
+      Origin origin,
+      long watermarkMs,
+      KeyLimits limits,
+      ReadTime readTime) {
     return origin == Origin.REPAIR
         ? acceptDelta(current, delta, mergeUnchecked(current, delta))
-        : decideClientWrite(current, delta, origin, watermarkMs, limits);
+        : decideClientWrite(current, delta, origin, watermarkMs, limits, readTime);
   }
 
   /**
@@ -121,7 +133,12 @@ public final class WriteRule {
   }
 
   private static Decision decideClientWrite(
-      KeyState current, KeyState write, Origin origin, long watermarkMs, KeyLimits limits) {
+      KeyState current,
+      KeyState write,
+      Origin origin,
+      long watermarkMs,
+      KeyLimits limits,
+      ReadTime readTime) {
     Version version = write.versions().get(0);
     if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
@@ -145,7 +162,7 @@ public final class WriteRule {
           current,
           null);
     }
-    if (new LimitRule(current, merged, version, limits).hasTooManySiblings()) {
+    if (new LimitRule(current, merged, version, limits, readTime).hasTooManySiblings()) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
     }
     if (merged.countMetadataEntries() <= limits.maxEntryCount() || decision.loggedDelta() == null) {
@@ -153,7 +170,7 @@ public final class WriteRule {
     }
     // The answer must not depend on whether the store has collected the key yet.
     KeyState collected = merged.collect(watermarkMs);
-    return new LimitRule(current.collect(watermarkMs), collected, version, limits)
+    return new LimitRule(current.collect(watermarkMs), collected, version, limits, readTime)
             .hasTooMuchMetadata()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
         : new Decision(ApplyResult.DURABLE, collected, write);

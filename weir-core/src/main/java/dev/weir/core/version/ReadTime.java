@@ -14,6 +14,8 @@ public record ReadTime(
     Downtime downtime,
     RestorePeriod restores,
     BackwardStep backwardStep) {
+  public static final ReadTime INITIAL = new ReadTime(0, 0, StampLag.NONE, Downtime.NONE);
+
   /** Omits the last two components, so the receiver finds a superset of the values live. */
   public static final Codec<ReadTime> CODEC =
       Codec.of(
@@ -34,6 +36,12 @@ public record ReadTime(
 
   public ReadTime(long wallMs, long stampMs, StampLag lag, Downtime downtime) {
     this(wallMs, stampMs, lag, downtime, RestorePeriod.NONE, BackwardStep.NONE);
+  }
+
+  /** Returns the time of a read that runs when {@code write} is stamped. */
+  public ReadTime withTimesOf(Version write) {
+    return new ReadTime(
+        write.writtenAtMs(), write.timestampMs(), lag, downtime, restores, backwardStep);
   }
 
   public static ReadTime ofWallTime(long wallMs) {

@@ -16,7 +16,6 @@ import dev.weir.protocol.SupersededTerm;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteRuleTest {
   private static final long TIMESTAMP_MS = 1_000;
@@ -223,7 +222,6 @@ class WriteRuleTest {
   }
 
   @Test
-  @ExpectedToFail("VE-22: the limit ignores values that only ttl.count_downtime=false keeps live")
   void siblingLimitCountsValuesThatReadsShowAfterUncountedDowntime() {
     KeyState state = KeyState.EMPTY;
     for (int writer = 0; writer < TINY_LIMITS.maxSiblingCount(); writer++) {

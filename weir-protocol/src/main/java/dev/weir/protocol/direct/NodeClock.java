@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public final class NodeClock {
 
   /** Keeps the error of an estimate below the 500 ms that a node accepts. */
   public static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(400);
+
+  /** The lag up to which nodes accept each other's stamps. */
+  private static final long MAX_STAMP_DIFFERENCE_MS = 2_500;
 
   /** Covers a drift of 0.1% between the monotonic clocks. */
   private static final long MAX_DRIFT_MS = 2;
@@ -80,6 +84,21 @@ public final class NodeClock {
       wallTimesMs[index] = (clock.wallOffsetMicros + NANOSECONDS.toMicros(nowNanos)) / 1_000;
     }
     return new DirectTime(stampMs, horizonMs, findMedian(wallTimesMs));
+  }
+
+  /**
+   * Returns false if one of the current {@code clocks} lags. Its node may have resumed from a
+   * memory snapshot without knowing it, so its vote must not count for a read.
+   */
+  public static boolean haveEqualStamps(List<NodeClock> clocks) {
+    long referenceNanos = clocks.get(0).receivedNanos;
+    LongSummaryStatistics stampsMs = new LongSummaryStatistics();
+    for (NodeClock clock : clocks) {
+      stampsMs.accept(
+          Objects.requireNonNull(clock.sample).time().stampMs()
+              + NANOSECONDS.toMillis(referenceNanos - clock.receivedNanos));
+    }
+    return stampsMs.getMax() - stampsMs.getMin() <= MAX_STAMP_DIFFERENCE_MS;
   }
 
   private static long findMedian(long[] values) {

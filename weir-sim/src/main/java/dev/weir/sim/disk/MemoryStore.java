@@ -20,6 +20,7 @@ import dev.weir.core.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class MemoryStore implements Store {
 
   private long peakLoadBytes;
   private ExpiryTime expiryTime = ExpiryTime.NONE;
+  private ReadTime readTime = ReadTime.INITIAL;
   private long corruptionCount;
   private boolean isMaintenancePaused;
   private boolean isCollectionPaused;
@@ -133,7 +135,12 @@ public final class MemoryStore implements Store {
     MemoryPartition partition = getPartition(partitionIndex);
     WriteRule.Decision decision =
         WriteRule.decideWrite(
-            partition.getState(key), delta, origin, partition.watermarkMs, disk.getKeyLimits());
+            partition.getState(key),
+            delta,
+            origin,
+            partition.watermarkMs,
+            disk.getKeyLimits(),
+            readTime);
     KeyState loggedDelta = decision.loggedDelta();
     if (loggedDelta != null) {
       partition.setState(key, decision.state());
@@ -353,6 +360,11 @@ public final class MemoryStore implements Store {
     getPartition(partitionIndex).watermarkMs = watermarkMs;
     log.append(() -> image.watermarksMs.put(partitionIndex, watermarkMs));
     return log.sync();
+  }
+
+  @Override
+  public void setReadTime(ReadTime time) {
+    readTime = time;
   }
 
   @Override

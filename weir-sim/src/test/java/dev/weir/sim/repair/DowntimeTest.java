@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.ConvergenceChecker;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -87,6 +90,82 @@ class DowntimeTest {
     assertThat(readValues()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartOfAllProcessesUnderSlowClocksCountsTheOutage(boolean countsDowntime) {
+    startCluster(countsDowntime, 600_000);
+    writeValue();
+    cluster.getHosts().forEach(SimulatedHost::crash);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      cluster.getHosts().forEach(SimulatedHost::start);
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(readValues()).isEmpty();
+      cluster.getHosts().forEach(SimulatedHost::crash);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backwardStepOfAllWallClocksRevivesNoExpiredValue(boolean cutsPower) {
+    startCluster(true, 600_000);
+    writeValue();
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    assertThat(readValues()).isEmpty();
+
+    if (cutsPower) {
+      cluster.getHosts().forEach(SimulatedHost::cutPower);
+    }
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofMillis(6_500));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartUnderFastClocksHidesNoValueWhileAMemberIsDown(boolean rebootsOneHost) {
+    startCluster(true, 600_000);
+    List<SimulatedHost> replicas = cluster.getReplicas(KEY);
+    SimulatedHost coordinator = replicas.get(0);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(30));
+    writeValue(coordinator).getResult();
+
+    if (rebootsOneHost) {
+      coordinator.cutPower();
+    } else {
+      replicas.forEach(SimulatedHost::crash);
+    }
+    setClockSkews(SingleKeyScenario.HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(5));
+    replicas.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siblingLimitCountsWhatReadsShowAfterAnOutage(boolean countsDowntime) {
+    startCluster(countsDowntime, 600_000);
+    for (int i = 0; i < Limits.MAX_SIBLING_COUNT; i++) {
+      writeValue();
+    }
+    cluster.waitUntilConverged();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(writeValue(cluster.getHost(0)).isSuccess()).isEqualTo(countsDowntime);
+    assertThat(readValues()).hasSize(countsDowntime ? 1 : Limits.MAX_SIBLING_COUNT);
+  }
+
   @Test
   void retryAfterPowerLossOfAllHostsRevivesNoExpiredValue() {
     // One of these delays puts the write long after the last save of the stamp clocks.
@@ -161,8 +240,12 @@ class DowntimeTest {
   }
 
   private void writeValue() {
+    writeValue(cluster.getHost(0)).getResult();
+  }
+
+  private Response<WriteOutcome> writeValue(SimulatedHost coordinator) {
     var request = new WriteRequest(Key.of(KEY), "a".getBytes(UTF_8), null, 0, null, TTL_SECONDS);
-    cluster.waitForResponse(cluster.submitWrite(cluster.getHost(0), request)).getResult();
+    return cluster.waitForResponse(cluster.submitWrite(coordinator, request));
   }
 
   private void setClockSkews(long skewMs) {

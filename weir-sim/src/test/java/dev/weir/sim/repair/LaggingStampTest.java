@@ -2,12 +2,15 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.StampClock;
+import dev.weir.core.context.StampState;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
+import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -22,6 +25,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes acknowledge a write while their stamp clocks lag by more than its TTL. */
 class LaggingStampTest extends SingleKeyScenario {
@@ -318,6 +322,73 @@ class LaggingStampTest extends SingleKeyScenario {
     fixture.runSeconds(10);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void hintOfTwoNodesWithHiddenPausesLastsForItsTtl() {
+    pauseBothClocks(fallbacks);
+    assertThat(putSequence(fallbacks.get(0), 1, TTL_SECONDS).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 15);
+    assertReplicasHold("writer:1");
+
+    fixture.runSeconds(6);
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag() {
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    fixture.runSeconds(0.1);
+    pauseBothClocks(List.of(first));
+    cluster.getNetwork().heal();
+    fixture.runSeconds(3);
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+
+    fixture.runSeconds(20);
+    assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getLag().lagMs() == 0);
+  }
+
+  @Test
+  @ExpectedToFail("VE-15: this equals a write that precedes an ordinary power loss of the two")
+  void valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss() {
+    pauseBothClocks(pair);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    pair.forEach(SimulatedHost::cutPower);
+    healFaults();
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void jumpInManySmallStepsIsALag() {
+    restartInIsolation(pair, -HOUR_MS);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    for (SimulatedHost host : pair) {
+      StampClock stamps = getStamps(host);
+      while (getStamps(third).getMillis() - stamps.getMillis() > 500) {
+        stamps.adoptState(StampState.createInitial(stamps.getMillis() + 500, 0, Downtime.NONE));
+      }
+    }
+    healFaults();
+    fixture.runSeconds(TTL_SECONDS - 10);
+
+    assertReplicasHold("writer:1");
+  }
+
+  /** Leaves {@code hosts} cut off from the others. */
+  private void pauseBothClocks(List<SimulatedHost> hosts) {
+    hosts.forEach(host -> host.getLoop().suspend());
+    separateHosts(hosts);
+    fixture.runSeconds(OUTAGE_SECONDS);
+    hosts.forEach(host -> host.setClockSkewMs(-OUTAGE_SECONDS * 1_000));
+    hosts.forEach(host -> host.getLoop().resume());
+    fixture.runSeconds(3);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.weir.core.repair.sync;
 
+import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.Rpc;
 import dev.weir.core.repair.sync.SyncProtocol.DescribeRequest;
@@ -70,6 +71,10 @@ public final class SyncSource {
   }
 
   public void start() {
+    // This node must learn of a hidden pause before it hands out a value that it stamped after it.
+    for (int id : List.of(SyncProtocol.FETCH.id(), SyncProtocol.FETCH_PART.id())) {
+      context.node().messenger().setTrailerMode(id, FrameTrailer.Mode.REQUIRED);
+    }
     Rpc rpc = context.node().rpc();
     rpc.register(SyncProtocol.DESCRIBE, this::describeTree);
     rpc.registerQuery(
