@@ -5,7 +5,6 @@ The values are written 30 s after that power loss. --control lets the fourth mem
 """
 import sys, time
 
-sys.path.insert(0, "/tmp/w/review-time/checkout/tools/reproducers")
 from lib.harness import build_keys, build_put, require_precondition, run_main, wait_until
 from lib.history_cluster import FaultCluster
 from lib.namespaces import enter_private_namespaces

@@ -6,7 +6,6 @@ The nodes start with wall clocks that are 60 s slow. --control starts them with 
 """
 import signal, sys, time
 
-sys.path.insert(0, "/tmp/w/review-time/checkout/tools/reproducers")
 from lib.harness import Cluster, build_keys, read_keys, require_precondition, run_main, wait_until, write_keys
 from lib.storage_clocks import install_clock_offsets, set_clock_offset
 

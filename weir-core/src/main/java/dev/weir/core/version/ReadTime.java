@@ -55,7 +55,7 @@ public record ReadTime(
     }
     long countedMs = stampMs - lag.getLagMs(version);
     long overdueMs = countedMs - version.getExpiryStampMs();
-    return version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version)
+    return (version.expiresAtMs() > wallMs && !backwardStep.hasPassed(version))
         ? overdueMs < version.getTtlMs() / TTL_PER_MAX_DELAY + Version.MAX_CLOCK_SKEW_MS
         : overdueMs < 0
             && !downtime.hasExpired(version, countedMs)
