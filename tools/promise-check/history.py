@@ -33,7 +33,7 @@ class Write:
     error_message: str = ""
 
     def is_permanent(self):
-        return self.value is not None and self.ttl_seconds is None
+        return self.writer is not None if self.value is None else self.ttl_seconds is None
 
 
 @dataclass(eq=False)

@@ -10,7 +10,7 @@ from workload import HIGH_SEQUENCE
 
 
 def list_restart_delays(writes):
-    """Returns the seconds from each OK delete or expiring value to the first OK of a lower sequence."""
+    """Returns the seconds from each OK expiring value to the first OK of a lower sequence."""
     removals, delays = {}, []
     for write in (write for write in writes if write.outcome == "OK"):
         if write.sequence == HIGH_SEQUENCE and not write.is_permanent():

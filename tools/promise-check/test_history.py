@@ -80,12 +80,15 @@ class HistoryTest(unittest.TestCase):
 
     def test_allows_unanswered_attempt_to_arrive_after_grace_period(self):
         unanswered = create_write("a", 2, "UNKNOWN", writer="w", sequence=1, has_unanswered_attempt=True)
-        writes = [create_write(None, 0, writer="w", sequence=9), unanswered]
+        writes = [create_write("high", 0, writer="w", sequence=9, ttl_seconds=1), unanswered]
         self.assertEqual(list_violations(writes, ["a"]), ["stale read"])
         self.assertEqual(list_violations(writes, ["a"], start=30), [])
 
     def test_requires_restarted_sequence_after_grace_period(self):
-        writes = [create_write(None, 0, writer="w", sequence=9), create_write("a", 30, writer="w", sequence=1)]
+        writes = [
+            create_write("high", 0, writer="w", sequence=9, ttl_seconds=1),
+            create_write("a", 30, writer="w", sequence=1),
+        ]
         self.assertEqual(list_violations(writes, ["a"], start=40), [])
         self.assertEqual(list_violations(writes, [], start=40), ["lost write"])
         writes.append(create_write("b", 35, "SUPERSEDED", writer="w", sequence=2))
@@ -94,7 +97,7 @@ class HistoryTest(unittest.TestCase):
     def test_requires_permanent_marker_of_value_without_ttl(self):
         writes = [
             create_write("a", 0, writer="w", sequence=8),
-            create_write(None, 2, writer="w", sequence=9),
+            create_write("high", 2, writer="w", sequence=9, ttl_seconds=1),
             create_write("b", 500, writer="w", sequence=1),
         ]
         for value in "ab":

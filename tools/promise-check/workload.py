@@ -327,9 +327,8 @@ class RestartingClient(Client):
                 self.write_sequence(key, HIGH_SEQUENCE + 1 + step)
 
     def restart_after_retention(self, key):
-        """Sends low sequences until the key forgets a delete or an expired value. Returns the epoch and sequence."""
-        is_delete = self.random.random() < 0.5
-        self.write_sequence(key, HIGH_SEQUENCE, is_delete, ttl_seconds=None if is_delete else 1)
+        """Sends low sequences until the key forgets an expired value. Returns the epoch and sequence."""
+        self.write_sequence(key, HIGH_SEQUENCE, ttl_seconds=1)
         for sequence in itertools.count(1):
             yield from [True] * self.random.randrange(1, 6)
             if self.write_sequence(key, sequence)[0].outcome == "OK":

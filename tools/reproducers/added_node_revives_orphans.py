@@ -2,7 +2,7 @@
 """A17: adding a node to a cluster that has ever banned one must not disable the orphan check.
 
 n4 is removed by force before any write. The isolated n2 stores sequence 1 without an acknowledgement, and then runs on an empty
-directory. A delete gets OK and is collected. n5 is added, and n2 starts on its old directory. The keys must stay absent.
+directory. Sequence 2 expires and is collected. n5 is added, and n2 starts on its old directory. The keys must stay absent.
 
 --control omits the addition. --graceful removes n4 without force.
 """
@@ -58,9 +58,9 @@ def run_scenario():
         cluster.unblock_links()
         cluster.start_node(2)
         require_health()
-        deletes = [("KV.DEL", key, "WRITER", "gateway", "SEQ", 2) for key in keys]
+        writes = [("KV.PUT", key, "next", "WRITER", "gateway", "SEQ", 2, "TTL", 1) for key in keys]
         require_precondition(
-            wait_until(lambda: set(cluster.execute_pipeline(0, deletes)) == {"OK"}, 10), "the deletes did not get OK"
+            wait_until(lambda: set(cluster.execute_pipeline(0, writes)) == {"OK"}, 10), "the writes did not get OK"
         )
         require_precondition(
             wait_until(
@@ -68,7 +68,7 @@ def run_scenario():
                 120,
                 2,
             ),
-            "the deletes were not collected",
+            "the expired values were not collected",
         )
         if "--control" not in sys.argv:
             cluster.start_node(5)
@@ -82,7 +82,7 @@ def run_scenario():
         time.sleep(20)
         log_message(f"discard messages: {(cluster.directory / 'n2.log').read_text().count('discarding')}")
         revived_count = sum(bool(cluster.read_key(0, key)[1]) for key in keys)
-        return [f"{revived_count} of {len(keys)} deleted keys have a value"] if revived_count else []
+        return [f"{revived_count} of {len(keys)} replaced keys have a value"] if revived_count else []
 
 
 run_main(run_scenario)

@@ -36,7 +36,9 @@ def run_scenario():
             contexts = read_contexts(port, keys)
             require_precondition(all(read_values(port, keys)), "the values expired during the upgrade")
         require_precondition(
-            wait_until(lambda: count_reply_codes(execute_commands(port, build_reports(keys, 1))) == {"OK": 100}, 240, 5),
+            wait_until(
+                lambda: count_reply_codes(execute_commands(port, build_reports(keys, 1))) == {"OK": 100}, 240, 5
+            ),
             "the keys did not forget sequence 100",
         )
         require_precondition(

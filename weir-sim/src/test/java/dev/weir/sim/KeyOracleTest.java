@@ -73,7 +73,7 @@ class KeyOracleTest {
 
   @Test
   void rejectsLowerSequenceWithinGracePeriodAndRequiresItAfter() {
-    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
     nowNanos += 50 * SECOND_NANOS;
     assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
     assertThat(checkRead("a")).get().asString().contains("visible although replaced");
@@ -86,11 +86,11 @@ class KeyOracleTest {
     assertThat(checkRead("b")).isEmpty();
   }
 
-  /** The limit is 9/8 of the grace period of 60 s, plus 12 s for the watermark. */
+  /** The limit is 9/8 of the TTL and the grace period, plus 12 s for the watermark. */
   @Test
   void rejectsSupersededOnceTheWatermarkAllowanceHasPassed() {
-    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
-    nowNanos += 79 * SECOND_NANOS;
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
+    nowNanos += 80 * SECOND_NANOS;
     assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
     nowNanos += SECOND_NANOS;
     assertThat(oracle.checkSuperseded(sendPut("b", "first", 2, Set.of(), 0))).isPresent();
@@ -98,7 +98,7 @@ class KeyOracleTest {
 
   @Test
   void requiresLowerSequenceOnceAQuorumReadHasShownIt() {
-    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
     nowNanos += 65 * SECOND_NANOS;
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
     assertThat(checkRead()).isEmpty();
@@ -107,8 +107,16 @@ class KeyOracleTest {
   }
 
   @Test
-  void rejectsValueThatGotSuperseded() {
+  void rejectsLowerSequenceAtAnyTimeAfterADelete() {
     acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    nowNanos += 1000 * SECOND_NANOS;
+    assertThat(oracle.checkSuperseded(sendPut("a", "first", 1, Set.of(), 0))).isEmpty();
+    assertThat(checkRead("a")).get().asString().contains("visible although replaced");
+  }
+
+  @Test
+  void rejectsValueThatGotSuperseded() {
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
     nowNanos += 65 * SECOND_NANOS;
     sendPut("a", "first", 1, Set.of(), 0).recordSuperseded();
     assertThat(checkRead("a")).get().asString().contains("superseded value is visible");
@@ -158,7 +166,7 @@ class KeyOracleTest {
 
   @Test
   void requiresLaterSequencesOnceAQuorumReadHasShownARestart() {
-    acknowledgeWrite(sendDelete(9), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("high", "first", 9, Set.of(), 1), WriteOutcome.OK);
     nowNanos += 65 * SECOND_NANOS;
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
     assertThat(checkRead("a")).isEmpty();

@@ -128,7 +128,8 @@ class CausalityIT extends Scenario {
     settings.put("tombstone.grace_ms", "5000");
     settings.put("storage.checkpoint_interval_ms", "1000");
     startClusterWithLoad();
-    // A key remembers a value without a TTL for ever, so only the second is collected.
+    // A key remembers a value without a TTL and a writer's delete for ever, so only the second is
+    // collected.
     String permanentKey = keys.findKey("deleted", replicas -> replicas.contains("n1"));
     String expiringKey = keys.findKey("expiring", replicas -> replicas.contains("n1"));
     List<String> deletedKeys = List.of(permanentKey, expiringKey);
@@ -142,7 +143,10 @@ class CausalityIT extends Scenario {
     load.beginCheckedPhase("missed-delete");
     nodes.stop("n1");
     Keys.callAll(
-        deletedKeys, k -> keys.client.delete(encode(k), WriteOptions.ofWriter("vehicle", 2)));
+        List.of(permanentKey),
+        k -> keys.client.delete(encode(k), WriteOptions.ofWriter("vehicle", 2)));
+    WriteOptions context = WriteOptions.ofContext(keys.read(expiringKey).context());
+    Keys.callAll(List.of(expiringKey), k -> keys.client.delete(encode(k), context));
     Polling.sleep(Duration.ofSeconds(20));
     startAndRepair("n1");
     deletedKeys.forEach(keys::assertReplicasHold);

@@ -119,8 +119,7 @@ final class DeltaFactory {
       throw new RefusedException(ErrorCode.SUPERSEDED, describeSuperseded(dot, refusal));
     }
     KeyState delta =
-        KeyState.ofWrite(
-            version, Bounds.computeBoundMs(version, time.stampMs(), graceMs), replaced);
+        KeyState.ofWrite(version, Bounds.computeNewWriteBoundMs(version, graceMs), replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {
       throw createContextRefusal();

@@ -15,6 +15,16 @@ public final class Bounds {
   private Bounds() {}
 
   /**
+   * Returns the bound that a coordinator gives to {@code version}. A writer's delete is permanent,
+   * because a restore can bring a lower sequence that the key has never seen.
+   */
+  public static long computeNewWriteBoundMs(Version version, long graceMs) {
+    return version.kind() == Version.Kind.TOMBSTONE && version.dot().actor().isWriter()
+        ? PERMANENT
+        : computeBoundMs(version, version.timestampMs(), graceMs);
+  }
+
+  /**
    * Returns {@code stampMs} plus the TTL, which is 0 for a delete, plus {@code graceMs}. The sum is
    * rounded up by one to two steps, so that most retries get the same bound and the drift of the
    * stamp clock shortens none.

@@ -22,7 +22,7 @@ public record WriteRecord(
 
   /** Returns whether Weir must remember this write for ever, also after its replacement. */
   boolean isPermanent() {
-    return !isDelete && ttlSeconds == 0;
+    return isDelete ? writer != null : ttlSeconds == 0;
   }
 
   boolean followsInSequence(WriteRecord other) {

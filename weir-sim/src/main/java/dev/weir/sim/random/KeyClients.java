@@ -135,9 +135,9 @@ final class KeyClients {
     return addWrite(false, 0, ++sequences[0], null, 0);
   }
 
-  /** Returns a delete with a sequence that the writer's counter does not reach. */
-  Write createHighDelete() {
-    return addWrite(true, 0, Long.MAX_VALUE, null, 0);
+  /** Returns a value with a TTL of 1 s, and a sequence that the writer's counter does not reach. */
+  Write createHighSequence() {
+    return addWrite(false, 0, Long.MAX_VALUE, null, 1);
   }
 
   private Write addWrite(

@@ -193,13 +193,11 @@ final class Workload {
     return added;
   }
 
-  /**
-   * Deletes a high sequence, and writes low ones throughout the time in which the key forgets it.
-   */
+  /** Writes a high sequence, and low ones throughout the time in which the key forgets it. */
   private void restartWriter() {
     TrackedKey added = addIdleKey();
-    sendWrite(added, added.clients.createHighDelete(), MAX_RETRY_COUNT);
-    long delayMs = gracePeriod.toMillis();
+    sendWrite(added, added.clients.createHighSequence(), MAX_RETRY_COUNT);
+    long delayMs = gracePeriod.plusSeconds(1).toMillis();
     for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
       delayMs += random.nextLong(400);
       scheduleWhileRunning(

@@ -332,6 +332,20 @@ class BackupTest {
   }
 
   @Test
+  void deleteOfAbsentKeyOutlastsTheGracePeriod() {
+    var source = new RepairFixture(configureThreeNodes());
+    submitWrite(source, "key", "value", "a", 1, 0).getResult();
+    List<KeyEntry> backup = readBackup(source, () -> {});
+    RepairFixture target = createTargetWithWatermark(2, source.getNowMs());
+    submitWrite(target, "key", null, "a", 2, 0).getResult();
+    target.runSeconds(60);
+
+    restoreBackup(target, backup, () -> {});
+
+    assertThat(readSiblings(target, "key")).isEmpty();
+  }
+
+  @Test
   void restoreContinuesAfterKeysWithMuchMetadata() {
     var target = new RepairFixture(configureThreeNodes());
     List<KeyEntry> backup = new ArrayList<>();

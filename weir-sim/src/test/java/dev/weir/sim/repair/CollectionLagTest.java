@@ -18,7 +18,7 @@ class CollectionLagTest extends SingleKeyScenario {
     first.getStore().pauseCollection();
     second.getStore().pauseCollection();
     putSequence(first, 100, 1).getResult();
-    fixture.deleteKey(first, KEY, 101);
+    fixture.storeExpiringDelete(KEY, 101, replicas);
     fixture.runSeconds(1);
     waitUntilCollected(List.of(third));
     assertThat(getState(first).versions()).hasSize(1);
@@ -37,7 +37,7 @@ class CollectionLagTest extends SingleKeyScenario {
   @Test
   void coordinatorWithOldHorizonDoesNotReportRestartedSequenceAsSuperseded() {
     assertThat(putSequence(second, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
-    fixture.deleteKey(second, KEY, 200);
+    fixture.storeExpiringDelete(KEY, 200, replicas);
     fixture.runSeconds(1);
     first.getLoop().pause();
     cluster.isolateHost(first);

@@ -433,7 +433,7 @@ class LaggingStampTest extends SingleKeyScenario {
     fallbacks.get(0).crash();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
     fixture.runSeconds(5);
-    fixture.deleteKey(first, KEY, 9);
+    putSequence(first, 9, 1).getResult();
     fallbacks.get(0).start();
 
     waitUntilCollected(replicas);

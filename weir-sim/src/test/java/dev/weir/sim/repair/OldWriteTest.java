@@ -73,7 +73,7 @@ class OldWriteTest extends SingleKeyScenario {
     writeKey(first, "other", 1, "other:1", null, 0).getResult();
     putSequence(first, 100, 2).getResult();
     if (holdsTombstone) {
-      fixture.deleteKey(second, KEY, 101);
+      fixture.storeExpiringDelete(KEY, 101, replicas);
     }
     fixture.runSeconds(1);
     DiskImage oldImage = first.getDisk().getImage().copy();
@@ -93,7 +93,7 @@ class OldWriteTest extends SingleKeyScenario {
   void oldDiskDoesNotReturnWriteThatArrivedAfterItsDelete() {
     fixture.runSeconds(15);
     cluster.isolateHost(first);
-    fixture.deleteKey(second, KEY, 2);
+    fixture.storeExpiringDelete(KEY, 2, List.of(second, third));
     fixture.runSeconds(20);
     assertThat(putSequence(first, 1, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(cluster.getDurableValues(first, KEY)).containsExactly("writer:1");
@@ -124,7 +124,11 @@ class OldWriteTest extends SingleKeyScenario {
     restored.replaceDisk(new DiskImage());
     cluster.getNetwork().heal();
     restored.start();
-    writeKey(second, "writer", 2, isDelete ? null : "writer:2", null, isDelete ? 0 : 1).getResult();
+    if (isDelete) {
+      fixture.storeExpiringDelete(KEY, 2, List.of(second, third));
+    } else {
+      putSequence(second, 2, 1).getResult();
+    }
     fixture.waitUntil(
         () -> getState(second).versions().size() == 1 && getState(third).versions().size() == 1,
         TIMEOUT);
@@ -133,6 +137,26 @@ class OldWriteTest extends SingleKeyScenario {
     restored.start();
 
     assertReplicasHold("other:1");
+  }
+
+  @Test
+  void oldDiskDoesNotReturnItsOnlyCopyOfADeleteAboveARestartedSequence() {
+    waitUntilWatermarkPassesNow();
+    cluster.isolateHost(first);
+    assertThat(writeKey(first, "writer", 50, null, null, 0).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    DiskImage oldImage = first.getDisk().getImage().copy();
+    first.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    first.start();
+    putSequence(second, 100, 1).getResult();
+    fixture.runSeconds(40);
+    putSequence(second, 1, 0).getResult();
+
+    first.replaceDisk(oldImage);
+    first.start();
+
+    assertReplicasHold("writer:1");
   }
 
   /** The replicas have the promises of the disk in between, but have not acted on them yet. */
@@ -147,7 +171,7 @@ class OldWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
     restored.start();
-    fixture.deleteKey(second, KEY, 2);
+    fixture.storeExpiringDelete(KEY, 2, replicas);
     fixture.runSeconds(25);
     dropMessages(
         RepairFixture.DESCRIBE_MESSAGE_ID, HORIZON_MESSAGE_ID, RepairFixture.HINT_OFFER_MESSAGE_ID);
@@ -189,7 +213,7 @@ class OldWriteTest extends SingleKeyScenario {
 
   /** Hands the replicas sequence 1 before their watermarks have passed the delete of 100. */
   private void restartSequenceOnFallbacks() {
-    fixture.deleteKey(first, KEY, 100);
+    fixture.storeExpiringDelete(KEY, 100, replicas);
     long boundMs = getState(first).getCollectionTimeMs();
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);
     fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);

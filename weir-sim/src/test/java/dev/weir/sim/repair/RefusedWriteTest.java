@@ -58,7 +58,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   @Test
   void refusalOfAQuorumSaysSoAndNamesItsTerm() {
-    fixture.deleteKey(first, KEY, 100);
+    putSequence(first, 100, 1).getResult();
 
     assertThat(putSequence(first, 50, 0).getErrorMessage())
         .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX)
@@ -67,7 +67,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   @Test
   void supersededWriteDoesNotSupersedeLaterWrites() {
-    fixture.deleteKey(first, KEY, 100);
+    putSequence(first, 100, 1).getResult();
     third.crash();
     fixture.runSeconds(1);
 
@@ -96,7 +96,7 @@ class RefusedWriteTest extends SingleKeyScenario {
   @ExpectedToFail("VE-8: the key remembers the sequence of every stored value without a TTL")
   void supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites() {
     cluster.isolateHost(third);
-    fixture.deleteKey(first, KEY, 100);
+    putSequence(first, 100, 1).getResult();
     cluster.getNetwork().heal();
 
     putSequence(third, 50, 0);
@@ -205,7 +205,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   @Test
   void replicaWithLaggingWatermarkDoesNotBlockARestartThatAnotherHasAccepted() {
-    fixture.deleteKey(first, KEY, 100);
+    putSequence(first, 100, 1).getResult();
     fixture.runSeconds(0.1);
     long boundMs = getState(first).getCollectionTimeMs();
     dropMessages(RepairFixture.DESCRIBE_MESSAGE_ID);

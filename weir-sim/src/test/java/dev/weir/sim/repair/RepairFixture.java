@@ -3,15 +3,19 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.StampClock;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.repair.RepairStatus;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import java.time.Duration;
@@ -70,6 +74,22 @@ final class RepairFixture {
   void deleteKey(SimulatedHost coordinator, String key, long sequence) {
     var request = new WriteRequest(Key.of(key), null, "writer".getBytes(UTF_8), sequence, null, 0);
     cluster.waitForResponse(cluster.submitWrite(coordinator, request)).getResult();
+  }
+
+  /** Stores a delete of release 0.2.0, which the key forgets, at the first host's time. */
+  void storeExpiringDelete(String key, long sequence, List<SimulatedHost> hosts) {
+    NodeContext context = hosts.get(0).getNode().getContext();
+    WriteTime time = context.stamps().getWriteTime();
+    var dot = new Dot(new Actor(true, "writer".getBytes(UTF_8)), sequence, 0);
+    Version delete =
+        Version.ofTombstone(dot, time.wallMs()).withStamp(time.stampMs(), time.horizonMs());
+    long boundMs =
+        Bounds.computeBoundMs(delete, time.stampMs(), context.settings().get(StampClock.GRACE));
+    storeState(
+        key,
+        KeyState.ofWrite(delete, boundMs, VersionVector.EMPTY),
+        hosts.toArray(SimulatedHost[]::new));
+    runSeconds(0.01);
   }
 
   static RepairStatus getStatus(SimulatedHost host) {

@@ -107,7 +107,7 @@ class RestoredDiskTest {
             RepairFixture.configureThreeNodes().setting("tombstone.grace_ms", "120000"));
     SimulatedHost restarted = fixture.first;
     restarted.getStore().pauseCollection();
-    fixture.deleteKey(restarted, TAG, 1);
+    fixture.storeExpiringDelete(TAG, 1, fixture.cluster.getHosts());
     fixture.runSeconds(1);
     // The collection follows a step of the watermark, so the restart is between two steps.
     fixture.waitUntil(

@@ -104,8 +104,9 @@ class StampClockTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  @Test
-  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfTwoNodesThatRestartInIsolationReplacesWritesOfTheOutage(boolean isPermanent) {
     fallbacks.forEach(SimulatedHost::cutPower);
     fixture.runSeconds(60);
     putSequence(first, 8, 0).getResult();
@@ -114,7 +115,16 @@ class StampClockTest extends SingleKeyScenario {
     fixture.runSeconds(3);
     assertThat(getStamps(first).getMillis() - getStamps(fallbacks.get(0)).getMillis())
         .isBetween(59_000L, 62_000L);
-    fixture.deleteKey(fallbacks.get(0), KEY, 9);
+    if (isPermanent) {
+      fixture.deleteKey(fallbacks.get(0), KEY, 9);
+    } else {
+      fixture.storeExpiringDelete(KEY, 9, fallbacks);
+      fallbacks.forEach(
+          host ->
+              host.getNode()
+                  .getHandoff()
+                  .recordHint(fixture.getPartitionIndex(KEY), Key.of(KEY), false));
+    }
     cluster.getNetwork().heal();
 
     assertReplicasHold();
@@ -165,7 +175,7 @@ class StampClockTest extends SingleKeyScenario {
         .allSatisfy(
             host -> assertThat(getStamps(host).getMillis()).isBetween(horizonMs, stampMs + 10));
     fixture.runSeconds(15);
-    fixture.deleteKey(first, KEY, 1);
+    writeKey(first, null, 0, null, readContext(first), 0).getResult();
     assertThat(getState(first).getCollectionTimeMs() - getStamps(first).getMillis())
         .isLessThan(RepairFixture.GRACE_MS * 17 / 16);
   }
@@ -231,7 +241,7 @@ class StampClockTest extends SingleKeyScenario {
   void coordinatorWithOldDiskRestampsWriteAndStoresItOnce(boolean hasWriter) {
     DiskImage oldImage = first.getDisk().getImage().copy();
     second.getStore().pauseCollection();
-    fixture.deleteKey(second, KEY, 101);
+    fixture.storeExpiringDelete(KEY, 101, replicas);
     fixture.runSeconds(40);
     dropMessages(
         GET_TIME_MESSAGE_ID,

@@ -93,7 +93,7 @@ class WatermarkTest extends SingleKeyScenario {
   @ValueSource(ints = {2, 12, 25})
   void hintThatCrashRestoresDoesNotOutliveItsDelete(int crashDelaySeconds) {
     fallback.getStore().pauseMaintenance();
-    fixture.deleteKey(second, KEY, 2);
+    fixture.storeExpiringDelete(KEY, 2, replicas);
     fixture.runSeconds(3);
     fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), fallback);
     fixture.runSeconds(crashDelaySeconds);
@@ -109,7 +109,7 @@ class WatermarkTest extends SingleKeyScenario {
   @Test
   void delayedHintOfRetriedWriteDoesNotOutliveItsDelete() {
     dropMessages(RepairFixture.HINT_OFFER_MESSAGE_ID);
-    fixture.deleteKey(second, KEY, 2);
+    fixture.storeExpiringDelete(KEY, 2, replicas);
     fixture.runSeconds(3);
     fixture.storeState(KEY, createWrite("writer", 1, fixture.getNowMs()), fallback);
     fixture.runSeconds(30);
@@ -130,6 +130,8 @@ class WatermarkTest extends SingleKeyScenario {
     for (SimulatedHost replica : replicas) {
       assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
     }
+    replicas.forEach(
+        host -> host.getNode().getRepair().getCatchUp().getLossDetector().acknowledgeLosses());
     waitUntilWatermarkPassesNow();
   }
 

@@ -13,6 +13,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Store;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -324,8 +325,11 @@ public final class OrphanCheck {
         long completeMs = response.state().completeTimeMs();
         VersionVector vector = response.keyStates().get(index).vector();
         for (Version version : entry.state().dropPassedVersions(completeMs).versions()) {
+          // A permanent delete would replace a sequence that has restarted since.
+          boolean isPermanent =
+              entry.state().vector().findCoveringDot(version.dot(), Bounds.PERMANENT) != null;
           // A generated dot is replaced only by a context, which lasts as long as its value.
-          if (version.kind() == Version.Kind.VALUE
+          if ((version.kind() == Version.Kind.VALUE || isPermanent)
               && version.dot().actor().isWriter()
               && version.timestampMs() < completeMs
               && !vector.covers(version.withStamp(version.timestampMs(), completeMs))
