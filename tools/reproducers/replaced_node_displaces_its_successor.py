@@ -7,7 +7,9 @@ destroyed and no command accepted data loss, so no quorum read may miss a write.
 
 --control leaves the replaced node stopped.
 --restart-only has no fault: it restarts the successor while the replaced node runs. The successor must rejoin.
+--mixed runs all nodes but n2 on release 0.2.0, and so the metadata leader.
 """
+import os
 import shutil
 import signal
 import sys
@@ -16,6 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
 from harness import (
+    LAUNCHER,
     build_keys,
     build_put,
     execute_commands,
@@ -28,6 +31,12 @@ from harness import (
 from operator_tools import IS_CONTROL, ReleaseCluster
 
 
+class MixedCluster(ReleaseCluster):
+    def start_node(self, name):
+        self.launcher = LAUNCHER if name == "n2" else os.environ["PREVIOUS_WEIR_LAUNCHER"]
+        super().start_node(name)
+
+
 def get_recorded_port(cluster):
     return int(
         next(node for node in cluster.get_status()["nodes"] if node["name"] == "n2")["address"].rpartition(":")[2]
@@ -35,7 +44,8 @@ def get_recorded_port(cluster):
 
 
 def run_scenario():
-    with ReleaseCluster() as cluster, ReleaseCluster() as successor:
+    cluster_class = MixedCluster if "--mixed" in sys.argv else ReleaseCluster
+    with cluster_class() as cluster, ReleaseCluster() as successor:
         cluster.form_cluster(5)
         port, original_port = cluster.ports["n0"], cluster.ports["n2"]
         cluster.stop_node("n2", signal.SIGKILL)

@@ -4,10 +4,12 @@
 n2 is stopped, and n0 and n1 acknowledge 1,000 writes and a key with five siblings of 1 MB. n1 is restored from an earlier copy,
 and n0 starts on an empty mount point. After the watermark has advanced, n0 gets its intact volume back.
 
---restore first restores what n0 has saved, as the runbook says. --control leaves the rollback out.
+--unrecorded takes the copy so shortly before the stop that the volume of n0 has no record of a later state of n1.
+--restore then restores what n0 has saved, as the runbook says. --control leaves the rollback out.
 """
 import json
 import shutil
+import signal
 import sys
 import time
 
@@ -36,17 +38,26 @@ def run_scenario():
         names = cluster.form_cluster(3, 8)
         directory, port = cluster.directory, cluster.ports["n0"]
         cluster.stop_node("n2")
-        cluster.stop_node("n1")
-        shutil.copytree(directory / "n1", directory / "n1-snapshot")
-        cluster.start_nodes(["n1"])
+        if "--unrecorded" in sys.argv:
+            positions = next(directory.glob("n0/blobs/repair-peer-positions*"))
+            saved_at_ns = positions.stat().st_mtime_ns
+            write_keys(port, ["earlier"])
+            require_precondition(wait_until(lambda: positions.stat().st_mtime_ns != saved_at_ns, 20, 0.02), "no save")
+            cluster.processes["n1"].send_signal(signal.SIGSTOP)
+            shutil.copytree(directory / "n1", directory / "n1-snapshot")
+            cluster.processes["n1"].send_signal(signal.SIGCONT)
+        else:
+            cluster.stop_node("n1")
+            shutil.copytree(directory / "n1", directory / "n1-snapshot")
+            cluster.start_nodes(["n1"])
         keys = build_keys("vehicle", 1000)
         require_precondition(wait_until(lambda: write_keys(port, keys) == {"OK": len(keys)}, 20), "a write failed")
         for index, value in enumerate(LARGE_VALUES):
             put = ("KV.PUT", "large", value, "WRITER", f"writer{index}", "SEQ", 1)
             require_precondition(wait_until(lambda: execute_commands(port, [put]) == ["OK"], 20), "a write failed")
         write_time_ms = time.time() * 1000
-        cluster.stop_node("n0")
-        cluster.stop_node("n1")
+        cluster.stop_node("n0", signal.SIGKILL)
+        cluster.stop_node("n1", signal.SIGKILL)
         (directory / "n0").rename(directory / "n0-volume")
         if "--control" not in sys.argv:
             shutil.rmtree(directory / "n1")
@@ -61,8 +72,10 @@ def run_scenario():
         cluster.start_nodes(["n0"])
         require_precondition(wait_until(cluster.is_healthy, 60), f"failed checks: {cluster.get_failed_checks()}")
 
+        shards = list(directory.glob("n0/discarded/*/slots-*"))
+        log_message(f"n0 has saved {len(shards)} backups")
         failures = []
-        for shard in directory.glob("n0/discarded/*/slots-*") if "--restore" in sys.argv else []:
+        for shard in shards if "--restore" in sys.argv else []:
             slots = shard.name.removeprefix("slots-")
             exit_status, output = cluster.run_cli("n0", "restore", "--dir", shard.parent, "--slots", slots)
             failures += [output] if exit_status else []

@@ -1,5 +1,6 @@
 package dev.weir.storage;
 
+import dev.weir.core.store.LogPosition;
 import dev.weir.storage.io.ChecksummedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,7 +31,8 @@ record StoreIdentity(long salt, long incarnation) {
 
   /** Durably starts the next incarnation and returns its number. */
   long startIncarnation(Path directory) throws IOException {
-    long next = Math.max(incarnation + 1, System.currentTimeMillis());
+    long next =
+        LogPosition.createIncarnation(incarnation, System.currentTimeMillis(), new SecureRandom());
     ChecksummedFile.replaceContent(
         directory.resolve(FILE_NAME),
         ByteBuffer.allocate(2 * Long.BYTES).putLong(salt).putLong(next).array());

@@ -42,7 +42,7 @@ final class DiskLossTime {
     if (saved == null
         && view != null
         && !catchUp.getLossDetector().hasOpenRecord()
-        && !catchUp.getRecoveredPositions().hasStartedEmpty()) {
+        && !catchUp.hasStartedEmpty()) {
       // Directory format 2 has no other record of earlier losses.
       saved = new Saved(NO_LOSS_MS, countForcedRemovals(view));
       blob.requestWrite();

@@ -23,7 +23,6 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.LogPosition;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,13 +69,15 @@ public final class LastCopyTracker implements DataLossCheck {
    * @param diskFailing whether the responder has failed its {@link DiskProbe}
    * @param diskUnchecked whether its peers may still reveal a rollback of its directory
    * @param diskLossMs its {@link DiskLossTime}, or null from protocol version 4
+   * @param checkingIncarnation see {@link CatchUp#findCheckingIncarnation}
    */
   private record Risks(
       int notCaughtUpPartitionCount,
       boolean unconfirmed,
       boolean diskFailing,
       boolean diskUnchecked,
-      @Nullable Long diskLossMs) {}
+      @Nullable Long diskLossMs,
+      @Nullable Long checkingIncarnation) {}
 
   /**
    * {@code peerPosition} is the last one that the node in the request reported to {@code self}. It
@@ -150,7 +151,11 @@ public final class LastCopyTracker implements DataLossCheck {
     diskLossTime.start();
     fanOut.registerCommand(LIST_HOLDERS, lossId -> completedFuture(listHolders(lossId)));
     fanOut.registerCommand(GET_RISKS, this::answerRiskQuery);
-    fanOut.registerCommand(GET_POSITIONS, node -> completedFuture(getPositions(node)));
+    fanOut.registerCommand(
+        GET_POSITIONS,
+        node ->
+            DiskProbe.probeDisk(context.loop(), context.store())
+                .thenApply(isWorking -> getPositions(node, isWorking)));
     repair.getCatchUp().addRollbackListener(this::recordLoss);
     context.store().addDataLossListener(partitionIndex -> recordLoss());
     membership.addListener(this::followView);
@@ -206,19 +211,18 @@ public final class LastCopyTracker implements DataLossCheck {
         .callMembers(view, GET_POSITIONS, successor.id(), QUERY_TIMEOUT_MS)
         .thenCombine(
             listRisks(view, successor.id()),
-            (positions, risks) ->
-                hasCurrentDirectory(view, successor, positions) ? List.of() : risks);
+            (positions, risks) -> hasCurrentDirectory(successor, positions) ? List.of() : risks);
   }
 
   private static boolean hasCurrentDirectory(
-      ClusterView view, NodeDescriptor successor, FanOut.Result<Positions> result) {
+      NodeDescriptor successor, FanOut.Result<Positions> result) {
     Positions own = result.responses().get(successor.id());
     List<LogPosition> reported =
         result.responses().values().stream()
             .map(Positions::peerPosition)
             .filter(Objects::nonNull)
             .toList();
-    return Collections.disjoint(result.unreachableNodes(), view.getPeers(successor.id()))
+    return result.unreachableNodes().isEmpty()
         && own != null
         && own.self().equals(successor)
         && !reported.isEmpty()
@@ -227,13 +231,13 @@ public final class LastCopyTracker implements DataLossCheck {
         && reported.stream().noneMatch(own.recovered()::lacksPosition);
   }
 
-  private Positions getPositions(NodeId node) {
+  private Positions getPositions(NodeId node, boolean isDiskWorking) {
     CatchUp catchUp = repair.getCatchUp();
     return new Positions(
         context.self(),
         catchUp.getRecoveredPositions(),
         catchUp.findPeerPosition(node),
-        findDiskLossMs().isEmpty());
+        !isDiskWorking || findDiskLossMs().isEmpty());
   }
 
   /** Asks the other members, any of which may have acknowledged a write together with this node. */
@@ -252,9 +256,17 @@ public final class LastCopyTracker implements DataLossCheck {
                               Objects.requireNonNullElse(it.diskLossMs(), DiskLossTime.UNKNOWN_MS))
                       .reduce(requireView().getControl().departures().diskLossMs(), Math::max),
                   result.unreachableNodes().stream().allMatch(self::equals)
-                      && others.values().stream()
-                          .noneMatch(it -> it.diskFailing() || it.diskUnchecked()));
+                      && others.values().stream().allMatch(this::hasVerifiedDisk));
             });
+  }
+
+  /** This directory may have the only record of a position that the responder has lost. */
+  private boolean hasVerifiedDisk(Risks risks) {
+    Long incarnation = risks.checkingIncarnation();
+    return !risks.diskFailing()
+        && !risks.diskUnchecked()
+        && (incarnation == null
+            || incarnation == context.store().getDurablePosition().incarnation());
   }
 
   private static List<String> describeRisks(NodeId node, FanOut.Result<Risks> result) {
@@ -314,7 +326,8 @@ public final class LastCopyTracker implements DataLossCheck {
         loss != null && !loss.confirmedNodes.contains(node),
         !isDiskWorking,
         !repair.getCatchUp().isDiskChecked(),
-        diskLossTime.getLossMs());
+        diskLossTime.getLossMs(),
+        repair.getCatchUp().findCheckingIncarnation(node));
   }
 
   /** Counts from the first query: an age from another node's clock would ignore a suspension. */

@@ -13,8 +13,8 @@ public interface DataLossCheck {
 
   /**
    * As {@link #listRisks}, for giving a member's name to the process {@code successor}. No disk is
-   * given up if all its peers answer, and that process has every log position that they know of the
-   * member.
+   * given up if all members answer from working disks, and that process has every log position that
+   * they know of the member.
    */
   CompletableFuture<List<String>> listMoveRisks(ClusterView view, NodeDescriptor successor);
 }

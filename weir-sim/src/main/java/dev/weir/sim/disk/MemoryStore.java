@@ -76,7 +76,9 @@ public final class MemoryStore implements Store {
     if (image.isCorrupt) {
       image.watermarksMs.clear();
     }
-    long incarnation = Math.max(loop.getWallClockMillis(), image.position.incarnation() + 1);
+    long incarnation =
+        LogPosition.createIncarnation(
+            image.position.incarnation(), loop.getWallClockMillis(), loop.getRandom());
     image.position = new LogPosition(incarnation, image.position.offset());
     image.partitions.forEach((index, states) -> states.forEach(getPartition(index)::setState));
     image.watermarksMs.forEach(

@@ -98,7 +98,6 @@ final class FaultInjector {
         () -> {
           if (!isActive) {
             hostFaults.restartDestroyedVoters();
-            cluster.getHosts().forEach(operator::readmitNode);
           }
         });
     operator.finishOperations();

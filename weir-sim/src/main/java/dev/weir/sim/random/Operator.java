@@ -76,18 +76,6 @@ final class Operator {
                 : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
   }
 
-  /**
-   * Gives up the disk of a stopped clone, which Weir does not do by itself while that is a risk.
-   */
-  void readmitNode(SimulatedHost host) {
-    sendUntil(
-        () ->
-            cluster.getView().isBanned(host.getId())
-                || !cluster.getView().hasAddressConflict(host.getDescriptor()),
-        "readmit node",
-        target -> target.getOperations().replaceNode(host.getId(), null, true, false));
-  }
-
   void hangTransfers(int count) {
     isHangExpected = true;
     sendCommand("hang transfers", target -> target.getOperations().hangTransfers(null, count));

@@ -12,6 +12,7 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -309,6 +310,37 @@ class ClonedDiskTest {
     fixture.runSeconds(15);
 
     assertThat(cluster.readValues(third, KEY)).containsExactly("value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDoesNotDisplaceAWriteWhoseSecondNodeIsNoPeer(boolean isOnlyDiskDead) {
+    SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(2).build();
+    SimulatedHost replica = large.getReplicas(KEY).get(0);
+    SimulatedHost fallback = large.getFallbacks(KEY).get(0);
+    assertThat(large.getView().getPeers(replica.getId())).doesNotContain(fallback.getId());
+    large.runFor(Duration.ofSeconds(10));
+    for (SimulatedHost host : large.getHosts()) {
+      if (host != replica && host != fallback) {
+        large.isolateHost(host);
+      }
+    }
+    large.runFor(Duration.ofSeconds(5));
+    DiskImage outdated = replica.getDisk().getImage().copy();
+    large.writeValue(replica, KEY, "value");
+    replica.crash();
+    if (isOnlyDiskDead) {
+      fallback.getDisk().setCondition(SimulatedDisk.Condition.FAILING);
+      fallback.getDisk().enableAnomaly(SimulatedDisk.Anomaly.READ_ERROR);
+    } else {
+      fallback.crash();
+    }
+    large.getNetwork().heal();
+
+    large.startClone(replica, outdated);
+    large.runFor(TIMEOUT);
+
+    assertThat(large.getView().hasAddressConflict(replica.getDescriptor())).isFalse();
   }
 
   @Test

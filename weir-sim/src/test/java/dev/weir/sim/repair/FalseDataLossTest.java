@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FalseDataLossTest {
   private static final int RING_ANNOUNCEMENT_MESSAGE_ID = 20;
@@ -77,8 +76,9 @@ class FalseDataLossTest {
     assertNoLossIsReported();
   }
 
-  @Test
-  void restoredCopyIsNotLostWhileOtherPartitionsOfItsDiskWait() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredCopyIsNotLostWhileOtherPartitionsOfItsDiskWait(boolean isReboot) {
     SimulatedCluster large = SimulatedCluster.builder().nodeCount(6).partitionCount(32).build();
     List<SimulatedHost> replicas = large.getReplicas("key");
     SimulatedHost restored = replicas.get(0);
@@ -93,7 +93,11 @@ class FalseDataLossTest {
     restored.start();
     large.runFor(Duration.ofSeconds(15));
 
-    restored.crash();
+    if (isReboot) {
+      restored.cutPower();
+    } else {
+      restored.crash();
+    }
     replicas.get(1).replaceDisk(new DiskImage());
     replicas.forEach(SimulatedHost::start);
     large.runFor(Duration.ofSeconds(15));
@@ -106,7 +110,6 @@ class FalseDataLossTest {
   }
 
   @Test
-  @ExpectedToFail("ME-15: incarnations of different directories are ordered by wall time")
   void rebootIsNoRollbackIfARestoredPeerRemembersADiskThatHadFastClock() {
     SimulatedHost rebooted = cluster.getHost(0);
     SimulatedHost restored = cluster.getHost(1);

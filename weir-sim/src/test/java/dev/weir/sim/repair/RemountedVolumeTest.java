@@ -53,9 +53,9 @@ class RemountedVolumeTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("ME-1: a rollback that no running peer can show looks like a reboot")
+  @ExpectedToFail("ME-1: a rollback that no directory has recorded looks like a reboot")
   void acknowledgedWriteReturnsWithOneVolumeAfterAnUnobservedRollbackOfTheOther() {
-    unmountOneVolumeAndRollBackTheOther();
+    unmountOneVolumeAndRollBackTheOther(0);
 
     mountVolume(first);
 
@@ -64,7 +64,7 @@ class RemountedVolumeTest extends SingleKeyScenario {
 
   @Test
   void discardedWriteIsRestoredFromTheArchive() {
-    unmountOneVolumeAndRollBackTheOther();
+    unmountOneVolumeAndRollBackTheOther(0);
     mountVolume(first);
     cluster.waitUntilConverged();
     waitUntilWatermarkPassesNow();
@@ -82,17 +82,50 @@ class RemountedVolumeTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
-  private void unmountOneVolumeAndRollBackTheOther() {
+  @Test
+  void returningVolumeRevealsTheRollbackOfTheOtherDisk() {
+    unmountOneVolumeAndRollBackTheOther(7);
+
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
+  }
+
+  /** With a slow clock, both starts from the snapshot derive their incarnation from its own. */
+  @Test
+  void rollbackUnderASlowClockIsDetected() {
+    waitUntilWatermarkPassesNow();
+    second.crash();
+    second.setClockSkewMs(-HOUR_MS);
+    DiskImage snapshot = second.getDisk().getImage().copy();
+    second.start();
+    fixture.runSeconds(5);
+    separateHosts(List.of(first, second));
+    putSequence(first, 1, 0).getResult();
+    unmountFirstVolumeAndRestore(snapshot);
+
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
+  }
+
+  private void unmountOneVolumeAndRollBackTheOther(int secondsAfterWrite) {
     waitUntilWatermarkPassesNow();
     separateHosts(List.of(first, second));
     fixture.runSeconds(5);
     DiskImage snapshot = second.getDisk().getImage().copy();
     putSequence(first, 1, 0).getResult();
+    fixture.runSeconds(secondsAfterWrite);
+    unmountFirstVolumeAndRestore(snapshot);
+  }
+
+  private void unmountFirstVolumeAndRestore(DiskImage secondSnapshot) {
     volumes.put(first, first.getDisk().getImage().copy());
     first.replaceDisk(new DiskImage());
-    second.replaceDisk(snapshot);
+    second.replaceDisk(secondSnapshot);
     cluster.getNetwork().heal();
     replicas.forEach(SimulatedHost::start);
+    fixture.runSeconds(2);
     waitUntilWatermarkPassesNow();
   }
 

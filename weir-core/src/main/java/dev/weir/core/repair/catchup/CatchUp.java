@@ -105,7 +105,7 @@ public final class CatchUp {
     this.sync = sync;
     this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
     this.registry = new PositionRegistry(context.node());
-    this.lossDetector = new DataLossDetector(context.node(), diskCheck.getPositions());
+    this.lossDetector = new DataLossDetector(context.node(), diskCheck);
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -117,6 +117,7 @@ public final class CatchUp {
   }
 
   public void start() {
+    diskCheck.addRollbackListener(() -> lossDetector.recordRollback(synced));
     registry.start();
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
@@ -169,6 +170,18 @@ public final class CatchUp {
     return diskCheck.isChecked();
   }
 
+  /** See {@link DiskCheck#hasStartedEmpty}. */
+  public boolean hasStartedEmpty() {
+    return diskCheck.hasStartedEmpty();
+  }
+
+  /**
+   * Returns the process of {@code node} that last checked this directory, or null if it is no peer.
+   */
+  public @Nullable Long findCheckingIncarnation(NodeId node) {
+    return context.getPeers().contains(node) ? diskCheck.getAnsweringIncarnation(node) : null;
+  }
+
   public RecoveredPositions getRecoveredPositions() {
     return diskCheck.getPositions();
   }
@@ -191,6 +204,7 @@ public final class CatchUp {
       return;
     }
     synced.set(partitionIndex);
+    lossDetector.recordRestoredCopy(partitionIndex);
     attempts.remove(partitionIndex);
     setCaughtUp(partitionIndex);
     if (attempts.isEmpty()) {
@@ -284,9 +298,6 @@ public final class CatchUp {
       return;
     }
     diskCheck.reportToSilentPeers();
-    if (diskCheck.isRolledBack()) {
-      lossDetector.recordRollback();
-    }
 
     for (int partitionIndex : context.getOwnedPartitions()) {
       if (!synced.get(partitionIndex)) {

@@ -1,5 +1,7 @@
 package dev.weir.core.repair.catchup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
@@ -23,7 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class DataLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataLossDetector.class);
 
-  record Saved(boolean isDiskLost, List<DataLoss> losses) {}
+  record Saved(
+      boolean isDiskLost,
+      List<DataLoss> losses,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Integer> restoredPartitions) {}
 
   private final NodeContext context;
   private final BlobWriter<Saved> blob;
@@ -42,18 +47,25 @@ public final class DataLossDetector {
   /** From a rollback until every partition is caught up, across restarts. */
   private boolean isDiskLost;
 
+  /** While {@link #isDiskLost}, the partitions that have been synced since the rollback. */
+  private final Set<Integer> restoredPartitions = new TreeSet<>();
+
   private boolean hasRecordedRollback;
 
-  DataLossDetector(NodeContext context, RecoveredPositions positions) {
+  DataLossDetector(NodeContext context, DiskCheck diskCheck) {
     this.context = context;
-    this.isDiskUnverified = positions.hasStartedEmpty();
-    this.isFirstProcess = positions.getLatest().equals(LogPosition.EMPTY);
+    this.isDiskUnverified = diskCheck.hasStartedEmpty();
+    this.isFirstProcess = diskCheck.getPositions().getLatest().equals(LogPosition.EMPTY);
     this.blob =
         new BlobWriter<>(
-            context, "repair-data-loss", Saved.class, () -> new Saved(isDiskLost, listLosses()));
+            context,
+            "repair-data-loss",
+            Saved.class,
+            () -> new Saved(isDiskLost, listLosses(), restoredPartitions));
     Saved saved = blob.readBlob();
     if (saved != null) {
       isDiskLost = saved.isDiskLost();
+      restoredPartitions.addAll(saved.restoredPartitions());
       saved.losses().forEach(loss -> losses.put(loss.partitionIndex(), loss));
     }
   }
@@ -84,21 +96,32 @@ public final class DataLossDetector {
 
   /** For a partition that is not caught up: returns whether data may be missing from the disk. */
   boolean mayHaveLostCopy(int partitionIndex) {
-    return isDiskLost
-        || (isDiskUnverified && isFirstProcess)
+    return hasLostCopy(partitionIndex) || (isDiskUnverified && isFirstProcess);
+  }
+
+  private boolean hasLostCopy(int partitionIndex) {
+    return (isDiskLost && !restoredPartitions.contains(partitionIndex))
         || corruptPartitions.get(partitionIndex);
+  }
+
+  void recordRestoredCopy(int partitionIndex) {
+    if (isDiskLost && restoredPartitions.add(partitionIndex)) {
+      blob.requestWrite();
+    }
   }
 
   void recordCorruption(int partitionIndex) {
     corruptPartitions.set(partitionIndex);
   }
 
-  void recordRollback() {
+  void recordRollback(BitSet syncedPartitions) {
     if (hasRecordedRollback) {
       return;
     }
     hasRecordedRollback = true;
     isDiskLost = true;
+    restoredPartitions.clear();
+    syncedPartitions.stream().forEach(restoredPartitions::add);
     isDiskUnverified = false;
     blob.requestWrite();
     unconfirmedLosses.forEach((index, nodes) -> nodes.forEach(node -> addLoss(index, node)));
@@ -112,13 +135,14 @@ public final class DataLossDetector {
     isDiskUnverified = false;
     if (isDiskLost) {
       isDiskLost = false;
+      restoredPartitions.clear();
       blob.requestWrite();
     }
   }
 
   /** Reports that {@code replica} has lost a copy that this node has not yet synced from it. */
   void recordLostReplica(int partitionIndex, NodeId replica) {
-    if (isDiskLost || corruptPartitions.get(partitionIndex)) {
+    if (hasLostCopy(partitionIndex)) {
       addLoss(partitionIndex, replica);
     } else if (isDiskUnverified) {
       unconfirmedLosses.computeIfAbsent(partitionIndex, index -> new TreeSet<>()).add(replica);

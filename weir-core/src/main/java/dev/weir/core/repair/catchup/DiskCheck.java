@@ -1,5 +1,6 @@
 package dev.weir.core.repair.catchup;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.PositionRegistry.Reply;
 import dev.weir.core.repair.catchup.PositionRegistry.Report;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,21 +38,23 @@ final class DiskCheck {
 
   private static final long LEASE_RENEWAL_NANOS = LEASE_NANOS / 2;
 
-  /** {@code uncheckedPositions} is null once all peers have answered. */
-  record Saved(@Nullable RecoveredPositions uncheckedPositions) {}
+  /** {@code checked} holds once all peers have answered a process on this directory. */
+  record Saved(
+      @JsonAlias("uncheckedPositions") @Nullable RecoveredPositions positions, boolean checked) {}
 
   private final RepairContext context;
   private final Consumer<NodeId> conflictListener;
   private final Consumer<NodeId> suspensionListener;
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
-  private final RecoveredPositions positions;
+  private final boolean wasChecked;
   private final BlobWriter<Saved> blob;
   private final List<Runnable> rollbackListeners = new ArrayList<>();
   private final Map<NodeId, Reply> replies = new HashMap<>();
   private final Map<NodeId, Long> firstReplyTimesNanos = new HashMap<>();
   private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
+  private RecoveredPositions positions;
   private boolean isRolledBack;
   private boolean isChecked;
 
@@ -71,9 +75,10 @@ final class DiskCheck {
             context.node(), "repair-recovered-positions", Saved.class, this::createSaved);
     LogPosition recovered = context.store().getRecoveredPosition();
     Saved saved = recovered.equals(LogPosition.EMPTY) ? null : blob.readBlob();
-    RecoveredPositions earlier = saved == null ? null : saved.uncheckedPositions();
+    RecoveredPositions earlier = saved == null ? null : saved.positions();
+    this.wasChecked = saved != null && saved.checked();
     this.positions =
-        Objects.requireNonNullElse(earlier, new RecoveredPositions(List.of()))
+        Objects.requireNonNullElse(earlier, RecoveredPositions.NONE)
             .withStart(
                 new RecoveredPositions.Start(
                     recovered, context.store().getDurablePosition().incarnation()));
@@ -137,14 +142,20 @@ final class DiskCheck {
     return reply != null && reply.claim().firstIncarnation() <= incarnation;
   }
 
-  /** Returns whether any peer remembers a later position than the one recovered. */
-  boolean isRolledBack() {
-    return isRolledBack;
-  }
-
   /** Returns whether all peers have answered this process, at some time. */
   boolean isChecked() {
     return isChecked;
+  }
+
+  /** Returns whether the directory began empty, and no earlier process has heard from all peers. */
+  boolean hasStartedEmpty() {
+    return !wasChecked && positions.hasStartedEmpty();
+  }
+
+  /** Returns the process of {@code peer} that answered last, or 0 if none has. */
+  long getAnsweringIncarnation(NodeId peer) {
+    Reply reply = replies.get(peer);
+    return reply == null ? 0 : reply.time().incarnation();
   }
 
   RecoveredPositions getPositions() {
@@ -156,7 +167,7 @@ final class DiskCheck {
   }
 
   private Saved createSaved() {
-    return new Saved(isChecked ? null : positions);
+    return new Saved(positions, wasChecked || isChecked);
   }
 
   /** Returns whether the disk was empty, and no other process has claimed at {@code peers}. */
@@ -196,30 +207,32 @@ final class DiskCheck {
     Reply previous = replies.put(peer, reply);
     firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
     leaseStartTimesNanos.put(peer, sentNanos);
-    boolean showsRollback =
-        previous == null
-            ? isAheadOfRecoveredPosition(reply.position())
-            : !reply.lineagePosition().equals(previous.lineagePosition())
-                && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
-    if (showsRollback) {
+    // Any reply can have new ones, since the peer may have returned with another directory.
+    List<LogPosition> lostPositions =
+        Stream.concat(Stream.ofNullable(reply.position()), reply.earlierPositions().stream())
+            .filter(positions::lacksPosition)
+            .toList();
+    boolean isProcessRolledBack =
+        previous != null
+            && !reply.lineagePosition().equals(previous.lineagePosition())
+            && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
+    if (isProcessRolledBack || !lostPositions.isEmpty()) {
       isRolledBack = true;
       rollbackListeners.forEach(Runnable::run);
+      positions = positions.withLostPositions(lostPositions);
+      blob.requestWrite();
     }
     // A snapshot of a running machine restores the evidence, and the process, with the disk.
-    boolean isEvidenceWrong = showsRollback && (previous != null || lineage.isContinued());
+    boolean isEvidenceWrong =
+        isProcessRolledBack
+            || (previous == null
+                && lineage.isContinued()
+                && lostPositions.contains(reply.position()));
     if (isEvidenceWrong
         || (previous != null
             && reply.claim().predecessorCount() > previous.claim().predecessorCount())) {
       conflictListener.accept(peer);
     }
     finishCheckIfAnswered();
-  }
-
-  private boolean isAheadOfRecoveredPosition(@Nullable LogPosition remembered) {
-    // Only an earlier lineage with a fast clock can be ahead of a continued one's new incarnation.
-    return remembered != null
-        && positions.lacksPosition(remembered)
-        && !(lineage.isContinued()
-            && remembered.compareTo(context.store().getDurablePosition()) > 0);
   }
 }

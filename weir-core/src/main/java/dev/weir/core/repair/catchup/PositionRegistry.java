@@ -1,14 +1,18 @@
 package dev.weir.core.repair.catchup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.store.LogPosition;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +26,12 @@ final class PositionRegistry {
 
   /**
    * @param position the last one reported by another process, or null if none did
+   * @param earlierPositions those of the processes before that one; none from protocol version 4
    * @param lineagePosition the highest one that this process has received from the lineage
    */
   record Reply(
       @Nullable LogPosition position,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlierPositions,
       LineageClaims.Claim claim,
       LogPosition lineagePosition,
       SuspensionDetector.PeerTime time) {}
@@ -33,11 +39,26 @@ final class PositionRegistry {
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
 
-  /**
-   * The last two processes to report. {@code previous} can have the higher incarnation: it may have
-   * been a clone, or have had a fast wall clock and lost its disk.
-   */
-  record History(LogPosition latest, @Nullable LogPosition previous) {}
+  /** The last position of each process, most recent report first. */
+  record History(
+      LogPosition latest,
+      @Nullable LogPosition previous,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlier) {
+    private static final int MAX_EARLIER_COUNT = 14;
+
+    History withReport(LogPosition position) {
+      if (position.incarnation() == latest.incarnation()) {
+        return new History(position, previous, earlier);
+      }
+      return new History(
+          position,
+          latest,
+          Stream.concat(Stream.ofNullable(previous), earlier.stream())
+              .filter(it -> it.incarnation() != position.incarnation())
+              .limit(MAX_EARLIER_COUNT)
+              .toList());
+    }
+  }
 
   record Saved(Map<String, History> histories) {}
 
@@ -82,14 +103,17 @@ final class PositionRegistry {
   }
 
   private CompletableFuture<Reply> handleReport(NodeId sender, Report report) {
-    LogPosition remembered = recordPosition(sender, report.durablePosition());
+    History history = recordPosition(sender, report.durablePosition());
     Report highest = highestReports.merge(sender, report, PositionRegistry::selectHigherReport);
     var time =
         new SuspensionDetector.PeerTime(
             context.store().getDurablePosition().incarnation(), context.loop().getNanos());
     return claims
         .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
-        .thenApply(claim -> new Reply(remembered, claim, highest.durablePosition(), time));
+        .thenApply(
+            claim ->
+                new Reply(
+                    history.previous(), history.earlier(), claim, highest.durablePosition(), time));
   }
 
   private static Report selectHigherReport(Report old, Report report) {
@@ -99,18 +123,16 @@ final class PositionRegistry {
         : report;
   }
 
-  private @Nullable LogPosition recordPosition(NodeId sender, LogPosition position) {
-    History history = histories.get(sender.name());
-    if (history == null || position.incarnation() != history.latest().incarnation()) {
-      LogPosition previous = history == null ? null : history.latest();
-      histories.put(sender.name(), new History(position, previous));
+  private History recordPosition(NodeId sender, LogPosition position) {
+    History old = histories.get(sender.name());
+    History history =
+        old == null ? new History(position, null, List.of()) : old.withReport(position);
+    histories.put(sender.name(), history);
+    if (old == null || position.incarnation() != old.latest().incarnation()) {
       blob.requestWrite();
-      return previous;
-    }
-    if (!position.equals(history.latest())) {
-      histories.put(sender.name(), new History(position, history.previous()));
+    } else if (!position.equals(old.latest())) {
       hasUnsavedOffsets = true;
     }
-    return history.previous();
+    return history;
   }
 }

@@ -1,28 +1,57 @@
 package dev.weir.core.repair.catchup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The log positions that a directory's processes have recovered since all peers last checked it.
- * Each start raises the position above the peers' records, which would hide an earlier rollback.
+ * The log positions that a directory has had. Those of any other directory fall between or after
+ * its incarnations, whatever the wall clocks showed.
  *
  * @param starts in order; the last is that of the running process
+ * @param lostPositions those of other directories whose loss this one has already recorded
  */
-public record RecoveredPositions(List<Start> starts) {
-  private static final int MAX_EARLIER_START_COUNT = 100;
+public record RecoveredPositions(
+    List<Start> starts, @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> lostPositions) {
+  static final RecoveredPositions NONE = new RecoveredPositions(List.of(), List.of());
+
+  private static final int MAX_LIST_SIZE = 64;
 
   /** The directory has no position between {@code recovered} and {@code incarnation}. */
   public record Start(LogPosition recovered, long incarnation) {}
 
+  /** Keeps the first start, which shows whether the directory began empty. */
   RecoveredPositions withStart(Start start) {
-    return new RecoveredPositions(
-        Stream.concat(starts.stream().limit(MAX_EARLIER_START_COUNT), Stream.of(start)).toList());
+    List<Start> updated = new ArrayList<>(starts);
+    updated.add(start);
+    if (updated.size() > MAX_LIST_SIZE) {
+      updated.remove(1);
+    }
+    return new RecoveredPositions(updated, lostPositions);
   }
 
-  /** Returns whether the directory lacks a position that a process with its name has reported. */
+  RecoveredPositions withLostPositions(List<LogPosition> positions) {
+    return new RecoveredPositions(
+        starts,
+        Stream.concat(positions.stream(), lostPositions.stream()).limit(MAX_LIST_SIZE).toList());
+  }
+
+  /**
+   * Returns whether the directory lacks a position that another process with its name has reported,
+   * and has not recorded that loss.
+   */
   public boolean lacksPosition(LogPosition reported) {
+    if (reported.incarnation() == starts.get(starts.size() - 1).incarnation()
+        || lostPositions.stream()
+            .anyMatch(
+                it ->
+                    it.incarnation() == reported.incarnation()
+                        && it.offset() >= reported.offset())) {
+      return false;
+    }
     return reported.compareTo(getLatest()) > 0
         || starts.stream()
             .anyMatch(
@@ -35,7 +64,7 @@ public record RecoveredPositions(List<Start> starts) {
     return starts.get(starts.size() - 1).recovered();
   }
 
-  public boolean hasStartedEmpty() {
+  boolean hasStartedEmpty() {
     return starts.get(0).recovered().equals(LogPosition.EMPTY);
   }
 }
