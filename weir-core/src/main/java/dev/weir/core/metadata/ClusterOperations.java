@@ -48,6 +48,7 @@ public final class ClusterOperations implements TransferLog {
   private final CommandServer server;
   private final CommandClient client;
   private final SuccessorAdmission admission;
+  private final DescriptorPublisher publisher;
 
   public ClusterOperations(NodeContext context, Membership membership, DataLossCheck lossCheck) {
     this.context = context;
@@ -56,13 +57,14 @@ public final class ClusterOperations implements TransferLog {
     this.monitor = new TransferMonitor(context, membership);
     this.server = new CommandServer(context, membership.getViewStore(), monitor, lossCheck);
     this.client = new CommandClient(context, membership);
+    this.publisher = new DescriptorPublisher(context, membership, client, lossCheck);
     this.admission = new SuccessorAdmission(context, membership, client, lossCheck);
   }
 
   public void start() {
     monitor.start();
     server.start();
-    new DescriptorPublisher(context, membership, client).start();
+    publisher.start();
   }
 
   /**
