@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,32 +41,47 @@ public final class StatusCommands {
 
     @Override
     public void run() {
-      JsonNode status =
-          waitsUntilHealthy ? pollStatus() : host.createQueryClient().get("/v1/status");
-      host.printReply(status, Status::printStatus);
-      if (waitsUntilHealthy && !listBlockingCodes(status).isEmpty()) {
-        throw new CommandException(
-            "the cluster is not healthy at the end of --timeout: " + listBlockingCodes(status));
+      if (waitsUntilHealthy) {
+        pollStatus();
+      } else {
+        host.printReply(host.createQueryClient().get("/v1/status"), Status::printStatus);
       }
     }
 
-    /** A certificate that is still valid makes no restart unsafe. */
-    static Set<String> listBlockingCodes(JsonNode status) {
+    /**
+     * A certificate that is still valid makes no restart unsafe. The health checks tolerate a
+     * replication lag, but one above {@code elapsedMs} may hide a write from before the command.
+     */
+    static Set<String> listBlockingCodes(JsonNode status, long elapsedMs) {
       Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
       codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
+      if (codes.isEmpty()
+          && Stream.of("sync_lag_ms", "hint_age_ms")
+              .flatMap(field -> status.findValues(field).stream())
+              .anyMatch(lagMs -> lagMs.asLong() >= elapsedMs)) {
+        codes.add(HealthCode.COPIES_MISSING.name());
+      }
       return codes;
     }
 
-    /** Returns the first healthy status, or the last one. The node at --host may be restarting. */
-    private JsonNode pollStatus() {
+    /** Prints the first healthy status, or the last one. The node at --host may be restarting. */
+    private void pollStatus() {
       Duration timeout = host.getTimeout(WAIT_TIMEOUT);
-      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      long startNanos = System.nanoTime();
+      long deadlineNanos = startNanos + timeout.toNanos();
       AdminClient client = host.createPollingClient(timeout);
       while (true) {
         try {
+          long elapsedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
           JsonNode status = client.get("/v1/status");
-          if (listBlockingCodes(status).isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
-            return status;
+          Set<String> codes = listBlockingCodes(status, elapsedMs);
+          if (codes.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+            host.printReply(status, Status::printStatus);
+            if (codes.isEmpty()) {
+              return;
+            }
+            throw new CommandException(
+                "the cluster is not healthy at the end of --timeout: " + codes);
           }
         } catch (CommandException e) {
           boolean isPermanent =
