@@ -80,6 +80,7 @@ final class FaultInjector {
    */
   void runRound(Duration duration, long meanIntervalMs, Runnable changeListener) {
     dataLossFaults.startRound();
+    hostFaults.hostsWithoutEvidence.clear();
     onChange = changeListener;
     isActive = true;
     hasRemovedNode = false;
@@ -98,9 +99,20 @@ final class FaultInjector {
         () -> {
           if (!isActive) {
             hostFaults.restartDestroyedVoters();
+            cluster.getHosts().stream()
+                .filter(this::mayCloneHoldLastCopy)
+                .forEach(operator::readmitNode);
           }
         });
     operator.finishOperations();
+  }
+
+  /**
+   * A member that has lost its evidence may have been rolled back. Without one, an original must
+   * take its name back from a stopped clone by itself.
+   */
+  private boolean mayCloneHoldLastCopy(SimulatedHost original) {
+    return hostFaults.hostsWithoutEvidence.stream().anyMatch(host -> host != original);
   }
 
   /** After a round with a loss, erases one more disk at the instant that status allows it. */
@@ -223,9 +235,11 @@ final class FaultInjector {
     String end = "end " + fault;
     switch (fault) {
       case CRASH -> hostFaults.stopTemporarily(host, host::crash);
-      case POWER_LOSS -> hostFaults.stopTemporarily(host, host::cutPower);
+      case POWER_LOSS -> hostFaults.stopTemporarily(host, () -> hostFaults.cutPower(host));
       case CLUSTER_POWER_LOSS ->
-          cluster.getHosts().forEach(each -> hostFaults.stopTemporarily(each, each::cutPower));
+          cluster
+              .getHosts()
+              .forEach(each -> hostFaults.stopTemporarily(each, () -> hostFaults.cutPower(each)));
       case PAUSE -> hostFaults.pauseHost(host);
       case SUSPENSION -> drawHosts(host, 0.15).forEach(hostFaults::suspendHost);
       case LAGGING_PAIR -> interruptPair(List.of(host, pickRandom(random, cluster.getHosts())));

@@ -17,6 +17,9 @@ import java.util.SplittableRandom;
 
 /** The faults of processes, disks and clocks that lose no data. A destroyed node stays down. */
 final class HostFaults {
+  /** The hosts that have lost power or been suspended in this round. */
+  final Set<SimulatedHost> hostsWithoutEvidence = new HashSet<>();
+
   private final SimulatedCluster cluster;
   private final Simulator simulator;
   private final SplittableRandom random;
@@ -40,6 +43,11 @@ final class HostFaults {
 
   void destroyHost(SimulatedHost host) {
     destroyedNodes.add(host.getId());
+    cutPower(host);
+  }
+
+  void cutPower(SimulatedHost host) {
+    hostsWithoutEvidence.add(host);
     host.cutPower();
   }
 
@@ -77,7 +85,7 @@ final class HostFaults {
     if (random.nextBoolean()) {
       host.crashAndResetMonotonicClock();
     } else {
-      host.cutPower();
+      cutPower(host);
     }
     return () -> startUnlessDestroyed(host);
   }
@@ -87,6 +95,7 @@ final class HostFaults {
     SimulatedLoop loop = host.getLoop();
     long wallClockMs = loop.getWallClockMillis();
     loop.suspend();
+    hostsWithoutEvidence.add(host);
     return () -> {
       loop.resume();
       if (random.nextInt(3) == 0) {
@@ -136,7 +145,7 @@ final class HostFaults {
         random.nextLong(8_000),
         () -> {
           if (random.nextBoolean()) {
-            hosts.forEach(SimulatedHost::cutPower);
+            hosts.forEach(this::cutPower);
             undos.scheduleUndo(
                 "start " + hosts,
                 random.nextLong(4_000),

@@ -3,6 +3,7 @@ package dev.weir.sim.random;
 import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.HealthCode;
+import dev.weir.core.metadata.ClusterOperationException;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.MemberState;
@@ -74,6 +75,26 @@ final class Operator {
                     || !cluster.getView().getMemberList().hasState(node, MemberState.ACTIVE)
                 ? target.getOperations().replaceNode(node, replacement, acceptDataLoss, false)
                 : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
+  }
+
+  /** Gives up the disk of a stopped clone, but only after the data loss check has refused that. */
+  void readmitNode(SimulatedHost host) {
+    sendUntil(
+        () ->
+            cluster.getView().isBanned(host.getId())
+                || !cluster.getView().hasAddressConflict(host.getDescriptor()),
+        "readmit node",
+        target ->
+            target
+                .getOperations()
+                .replaceNode(host.getId(), null, false, true)
+                .exceptionallyCompose(
+                    failure ->
+                        OperationException.unwrap(failure)
+                                    instanceof ClusterOperationException refusal
+                                && refusal.getCode() == ClusterOperationException.Code.REFUSED
+                            ? target.getOperations().replaceNode(host.getId(), null, true, false)
+                            : CompletableFuture.failedFuture(failure)));
   }
 
   void hangTransfers(int count) {

@@ -2,6 +2,7 @@ package dev.weir.sim.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +25,31 @@ class OutageLimitsTest extends SingleKeyScenario {
     fixture.runSeconds(60);
 
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("TI-9: a process at a new address may be a clone, so it is no copy of a write")
+  void writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns() {
+    stopAllButFirst();
+    cluster.startClone(second, second.getDisk().getImage().copy());
+    fixture.runSeconds(60);
+
+    assertThat(putSequence(first, 1, 0).isSuccess()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("TI-9: empty nodes have neither the ring nor the stamp clock")
+  void twoEmptyNodesAcceptWritesWhileAllOthersAreDown() {
+    stopAllButFirst();
+    List.of(first, second).forEach(host -> host.replaceDisk(new DiskImage()));
+    List.of(first, second).forEach(SimulatedHost::start);
+    fixture.runSeconds(60);
+
+    assertThat(putSequence(first, 1, 0).isSuccess()).isTrue();
+  }
+
+  private void stopAllButFirst() {
+    cluster.getHosts().stream().filter(host -> host != first).forEach(SimulatedHost::crash);
   }
 
   @Test
