@@ -26,6 +26,7 @@ class RunbookCluster(OperatorCluster):
     def add_keys(self):
         keys = build_keys(f"batch{len(self.keys)}", 1000)
         assert wait_until(lambda: set(write_keys(self.ports["n0"], keys)) <= {"OK", "HINTED"}, 10), "writes fail"
+        log_message(f"wrote {len(keys)} keys")
         self.keys += keys
 
     def start_new_node(self):

@@ -77,11 +77,15 @@ final class Operator {
                 : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
   }
 
-  /** Gives up the disk of a stopped clone, but only after the data loss check has refused that. */
+  /**
+   * Gives up the disk of a stopped clone, as the runbook says after a refusal or without a metadata
+   * quorum.
+   */
   void readmitNode(SimulatedHost host) {
     sendUntil(
         () ->
-            cluster.getView().isBanned(host.getId())
+            (cluster.getView().isBanned(host.getId())
+                    && !cluster.getView().getControl().isVoter(host.getId()))
                 || !cluster.getView().hasAddressConflict(host.getDescriptor()),
         "readmit node",
         target ->
@@ -92,7 +96,7 @@ final class Operator {
                     failure ->
                         OperationException.unwrap(failure)
                                     instanceof ClusterOperationException refusal
-                                && refusal.getCode() == ClusterOperationException.Code.REFUSED
+                                && refusal.getCode() != ClusterOperationException.Code.INVALID
                             ? target.getOperations().replaceNode(host.getId(), null, true, false)
                             : CompletableFuture.failedFuture(failure)));
   }

@@ -125,7 +125,8 @@ class RemountedVolumeTest extends SingleKeyScenario {
     second.replaceDisk(secondSnapshot);
     cluster.getNetwork().heal();
     replicas.forEach(SimulatedHost::start);
-    fixture.runSeconds(2);
+    fixture.waitUntilCaughtUp();
+    cluster.callNode(third, node -> node.getAdmin().acknowledgeDataLoss());
     waitUntilWatermarkPassesNow();
   }
 
