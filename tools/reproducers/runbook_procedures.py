@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Runs the section of docs/runbook.md that the argument names. The cluster must end HEALTHY, with every write on all replicas."""
+import contextlib
 import json
 import shutil
 import signal
@@ -153,7 +154,10 @@ def run_full_disk(cluster):
     mount_volumes(cluster)
     cluster.form_cluster(3)
     filler = cluster.directory / "n2" / "file-of-another-program"
-    filler.write_bytes(bytes(shutil.disk_usage(filler.parent).free - (4 << 20)))
+    with contextlib.suppress(OSError), open(filler, "wb") as output:
+        while True:
+            output.write(bytes(1 << 20))
+    log_message("filled the volume of n2")
     cluster.add_keys()
     cluster.wait_for_check("DISK_FULL")
     cluster.add_keys()
