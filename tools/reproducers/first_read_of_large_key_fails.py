@@ -9,7 +9,7 @@ traffic. Link.sendFrame drops a frame over 8 MiB while that dial runs, and the c
 import sys
 import time
 
-from lib.harness import Cluster, execute_commands, log_message, require_precondition, run_main
+from lib.harness import Cluster, execute_commands, log_message, require_precondition, run_main, wait_until
 
 KEY = "large"
 SIBLING_COUNT = 7 if "--control" in sys.argv else 9
@@ -34,7 +34,7 @@ def run_scenario():
         puts = [("KV.PUT", KEY, bytes(1 << 20), "WRITER", f"w{index}", "SEQ", 1) for index in range(SIBLING_COUNT)]
         require_precondition(set(execute_commands(cluster.ports["n0"], puts, 1)) <= {"OK", "HINTED"}, "a write failed")
         time.sleep(10)
-        require_precondition(cluster.is_healthy(), "the cluster is not healthy")
+        require_precondition(wait_until(cluster.is_healthy, 60), "the cluster is not healthy")
         failures = read_through_each_node(cluster, "first read") + read_through_each_node(cluster, "second read")
         if "--idle" in sys.argv:
             time.sleep(IDLE_S)

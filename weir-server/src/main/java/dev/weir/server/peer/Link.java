@@ -36,6 +36,8 @@ final class Link {
   /** Counts towards the same limit of direct memory as the output of a connection. */
   private @Nullable ByteBuf queuedFrames;
 
+  private long largeFrameBytes;
+  private long bytesAfterLargeFrame;
   private boolean isDialling;
   private long failureNanos;
   private long backoffNanos;
@@ -83,15 +85,43 @@ final class Link {
     }
   }
 
-  /** Returns false if the frame was dropped. One frame may exceed {@code maxPendingBytes}. */
+  /**
+   * Returns false if the frame was dropped. One frame may exceed {@code maxPendingBytes}. The last
+   * large frame counts only against another large one, so it makes no ordinary frame drop.
+   */
   boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes, boolean allowsLargeFrame) {
-    int maxFrameBytes = allowsLargeFrame ? Network.MAX_FRAME_BYTES : MAX_ORDINARY_FRAME_BYTES;
-    if (isConnected()) {
-      PeerConnection connection = connections.get(0);
-      return connection.getPendingBytes() < maxPendingBytes
-          && connection.sendFrame(frameWriter, maxFrameBytes);
+    long pendingBytes = getPendingBytes();
+    long pendingLargeBytes =
+        Math.max(0, Math.min(largeFrameBytes, pendingBytes - bytesAfterLargeFrame));
+    int maxFrameBytes =
+        allowsLargeFrame && pendingBytes < maxPendingBytes
+            ? Network.MAX_FRAME_BYTES
+            : MAX_ORDINARY_FRAME_BYTES;
+    if (pendingBytes - pendingLargeBytes >= maxPendingBytes
+        || !appendFrame(frameWriter, maxFrameBytes)) {
+      return false;
     }
-    if (queuedFrames == null || queuedFrames.writerIndex() >= maxPendingBytes) {
+    long frameBytes = Math.max(0, getPendingBytes() - pendingBytes);
+    bytesAfterLargeFrame += frameBytes;
+    if (frameBytes > MAX_ORDINARY_FRAME_BYTES) {
+      largeFrameBytes = frameBytes;
+      bytesAfterLargeFrame = 0;
+    }
+    return true;
+  }
+
+  private long getPendingBytes() {
+    if (isConnected()) {
+      return connections.get(0).getPendingBytes();
+    }
+    return queuedFrames == null ? 0 : queuedFrames.writerIndex();
+  }
+
+  private boolean appendFrame(Consumer<ByteBuf> frameWriter, int maxFrameBytes) {
+    if (isConnected()) {
+      return connections.get(0).sendFrame(frameWriter, maxFrameBytes);
+    }
+    if (queuedFrames == null) {
       return false;
     }
     int previousBytes = queuedFrames.writerIndex();

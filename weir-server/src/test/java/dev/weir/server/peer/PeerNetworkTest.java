@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -250,6 +251,23 @@ class PeerNetworkTest {
     waitUntil("the large frame arrives", () -> b.received.contains(large));
     waitUntil(
         "its bytes are released", () -> a.callOnLoop(a.network::getStatus).pendingBytes() == 0);
+  }
+
+  @Test
+  void sendsSmallFramesBehindOneThatExceedsTheSendBuffer() throws Exception {
+    var a = new TestNode("a");
+    var b = new TestNode("b");
+    a.registerAddress(b.self);
+    a.sendUntilReceived(b, "before");
+    String large = "x".repeat(40 << 20);
+    assertThat(
+            a.callOnLoop(
+                () ->
+                    Stream.of(large, "first", large, "second")
+                        .map(text -> a.messenger.send(b.self.id(), TEXT, text))
+                        .toList()))
+        .containsExactly(true, true, false, true);
+    waitUntil("the small frames arrive", () -> b.received.contains("second"));
   }
 
   @Test

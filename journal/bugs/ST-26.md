@@ -1,0 +1,15 @@
+# ST-26: One read of a key over 32 MiB fails other clients' reads
+
+Status: fixed
+
+**Found by.** The independent client tester (a model).
+
+**How it showed.** With no fault, each read of a 40 MiB key gave another client's range read and 4 KB read `UNAVAILABLE`, also on 0.2.0.
+
+**Cause.** The reply alone exceeded `peer.send_buffer_bytes`, so its connection dropped every frame until it had drained.
+
+**Fix.** A connection's last large frame counts only against other large frames. Two such reads at once over one connection can still get one refused, which is the memory limit.
+
+**Tests.** `PeerNetworkTest.sendsSmallFramesBehindOneThatExceedsTheSendBuffer` and `large_key_read_fails_other_reads.py` failed before the fix.
+
+**Cost.** A connection can hold one more `peer.send_buffer_bytes`, within the node's shared limit.
