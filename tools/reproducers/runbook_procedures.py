@@ -8,7 +8,7 @@ import sys
 
 from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
 from lib.membership_cluster import OperatorCluster, delete_evidence
-from lib.volumes import enter_mount_namespace, mount_volumes
+from lib.volumes import VOLUME_MIB, enter_mount_namespace, mount_volumes
 
 
 class RunbookCluster(OperatorCluster):
@@ -17,6 +17,7 @@ class RunbookCluster(OperatorCluster):
     def __init__(self):
         super().__init__(["fault_injection.enabled=true"])
         self.keys = []
+        self.mounts = contextlib.ExitStack()
 
     def run_step(self, *arguments, name="n0"):
         exit_status, output = self.run_cli(name, *arguments)
@@ -151,11 +152,11 @@ def run_lost_metadata_quorum(cluster):
 
 
 def run_full_disk(cluster):
-    mount_volumes(cluster)
+    cluster.mounts.enter_context(mount_volumes(cluster))
     cluster.form_cluster(3)
     filler = cluster.directory / "n2" / "file-of-another-program"
     with contextlib.suppress(OSError), open(filler, "wb") as output:
-        while True:
+        for _ in range(VOLUME_MIB):
             output.write(bytes(1 << 20))
     log_message("filled the volume of n2")
     cluster.add_keys()
@@ -181,7 +182,7 @@ PROCEDURES = {
 def run_scenario():
     require_precondition(sys.argv[-1] in PROCEDURES, f"expected one of the arguments {list(PROCEDURES)}")
     enter_mount_namespace()
-    with RunbookCluster() as cluster:
+    with RunbookCluster() as cluster, cluster.mounts:
         try:
             PROCEDURES[sys.argv[-1]](cluster)
             cluster.verify_recovery()
