@@ -2,7 +2,6 @@ package dev.weir.sim.check;
 
 import static dev.weir.sim.check.RequestInterval.ClockFault.EARLIER_WRONG_WALL_TIME;
 import static dev.weir.sim.check.RequestInterval.ClockFault.REPEATED_INTERRUPTION;
-import static dev.weir.sim.check.RequestInterval.ClockFault.UNDETECTABLE_STOP;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weir.protocol.WriteOutcome;
@@ -297,10 +296,7 @@ public final class KeyOracle {
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
-                    latestNanos
-                            - (it.interval.hasClockFault(UNDETECTABLE_STOP)
-                                ? 0
-                                : it.interval.startNanos)
+                    latestNanos - (it.interval.hasUnknownLag(read) ? 0 : it.interval.startNanos)
                         <= getRetentionNanos(write));
   }
 
@@ -359,7 +355,8 @@ public final class KeyOracle {
     boolean hadWrongWallTime = read.hasClockFault(EARLIER_WRONG_WALL_TIME);
     long maxDelayNanos =
         (hadWrongWallTime ? ttlNanos / 8 : 0)
-            + (hadWrongWallTime || read.hasClockFault(REPEATED_INTERRUPTION)
+            + ((hadWrongWallTime || read.hasClockFault(REPEATED_INTERRUPTION))
+                    && attempt.interval.startNanos <= read.lagEndNanos
                 ? read.maxLagNanos
                 : 0);
     return ttlNanos > 0
@@ -373,7 +370,7 @@ public final class KeyOracle {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
     return ttlNanos > 0
         && (read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS
-            || attempt.interval.hasClockFault(UNDETECTABLE_STOP)
+            || attempt.interval.hasUnknownLag(read)
             || (read.hasClockFault(EARLIER_WRONG_WALL_TIME)
                 && attempt.interval.startNanos <= read.downtimeEndNanos));
   }

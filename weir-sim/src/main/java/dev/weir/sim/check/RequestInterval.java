@@ -2,6 +2,7 @@ package dev.weir.sim.check;
 
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** When one client request ran, in true simulated time, and which clock faults it may have met. */
 public final class RequestInterval {
@@ -11,9 +12,7 @@ public final class RequestInterval {
     /** It may have been wrong on some node, now or earlier. */
     EARLIER_WRONG_WALL_TIME,
     /** One of two resumed clocks stopped again, so its second lag may count as the first. */
-    REPEATED_INTERRUPTION,
-    /** Two hosts may lag, and one cannot detect it because both its clocks stopped together. */
-    UNDETECTABLE_STOP
+    REPEATED_INTERRUPTION
   }
 
   final long startNanos;
@@ -31,6 +30,11 @@ public final class RequestInterval {
 
   /** How far the clocks of two hosts that acknowledged a write may have lagged. */
   long maxLagNanos;
+
+  /** Until when two such hosts may have used the stamps that other writes have. */
+  long lagEndNanos = -1;
+
+  private @Nullable HiddenPause hiddenPause;
 
   private final Set<ClockFault> clockFaults = EnumSet.noneOf(ClockFault.class);
 
@@ -63,8 +67,18 @@ public final class RequestInterval {
     downtimeEndNanos = endNanos;
   }
 
-  public void recordLag(long lagNanos) {
+  public void recordLag(long lagNanos, long endNanos) {
+    lagEndNanos = endNanos;
     maxLagNanos = lagNanos;
+  }
+
+  public void recordHiddenPause(HiddenPause pause) {
+    hiddenPause = pause;
+  }
+
+  /** Returns whether this write's stamp may have a lag that no node knows during {@code read}. */
+  boolean hasUnknownLag(RequestInterval read) {
+    return hiddenPause != null && read.startNanos < hiddenPause.resolutionNanos;
   }
 
   boolean hasClockFault(ClockFault fault) {

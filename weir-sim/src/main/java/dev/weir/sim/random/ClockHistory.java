@@ -2,6 +2,7 @@ package dev.weir.sim.random;
 
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.check.HiddenPause;
 import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.check.RequestInterval.ClockFault;
 import dev.weir.sim.runtime.Simulator;
@@ -9,8 +10,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the injected faults, and from no node's clock, what {@code KeyOracle} may assume
@@ -38,8 +41,19 @@ final class ClockHistory {
   /** The hosts whose monotonic clocks have run since the cluster was formed. */
   private final Set<SimulatedHost> uninterruptedHosts;
 
-  /** The hosts whose wall clocks hid a suspension, until they have met all the others again. */
-  private final Set<SimulatedHost> unawareHosts = new HashSet<>();
+  /** Until when each host's stamp clock may have missed time. An absent host has missed none. */
+  private final Map<SimulatedHost, Long> stopEndNanos = new LinkedHashMap<>();
+
+  /** When each of those hosts has measured that time by wall clocks, at the latest. */
+  private final Map<SimulatedHost, Long> measurementNanos = new LinkedHashMap<>();
+
+  /** Set from a suspension that a wall clock hid until all members have met again. */
+  private @Nullable HiddenPause hiddenPause;
+
+  /** When all members last met after an interruption. */
+  private long comparisonNanos = -1;
+
+  private final Map<SimulatedHost, Long> previousSkewsMs = new LinkedHashMap<>();
 
   private final Set<SimulatedHost> knownHosts;
   private final Map<SimulatedHost, Integer> clockLossCounts = new LinkedHashMap<>();
@@ -74,8 +88,9 @@ final class ClockHistory {
     List<SimulatedHost> hosts = cluster.getHosts();
     cluster.getHostsAndClones().stream()
         .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
-        .forEach(resumedHosts::add);
+        .forEach(this::recordResumption);
     for (SimulatedHost host : hosts) {
+      recordAmbiguity(host);
       recordInterruption(host);
       if (Math.abs(host.getClockSkewMs()) >= MIN_ERROR_MS) {
         correctionNanos.put(host, UNCORRECTED);
@@ -84,6 +99,7 @@ final class ClockHistory {
         correctionNanos.replace(host, UNCORRECTED, simulator.getNanos());
       }
     }
+    hosts.forEach(this::adoptPeerClocks);
     hadWrongWallTime |= countWrongClocks() > 1;
     suspensionEndNanos =
         updateEnd(
@@ -91,6 +107,37 @@ final class ClockHistory {
             hosts.stream().anyMatch(host -> host.isRunning() && host.getLoop().isSuspended()));
     outageEndNanos = updateEnd(outageEndNanos, !hosts.stream().allMatch(SimulatedHost::isRunning));
     openIntervals.forEach(this::recordAllClockFaults);
+  }
+
+  private void recordAmbiguity(SimulatedHost host) {
+    boolean hasStepped = host.getClockSkewMs() > previousSkewsMs.getOrDefault(host, 0L);
+    previousSkewsMs.put(host, host.getClockSkewMs());
+    if (hiddenPause != null
+        && resumedHosts.contains(host)
+        && (hasStepped || !host.isRunning() || host.getLoop().isSuspended())) {
+      hiddenPause.markAmbiguous();
+    }
+  }
+
+  private void recordResumption(SimulatedHost host) {
+    resumedHosts.add(host);
+    stopEndNanos.put(host, simulator.getNanos());
+    measurementNanos.put(host, Long.MAX_VALUE);
+  }
+
+  /** A host has the stamp clock, and the measured downtime, of the members that it has reached. */
+  private void adoptPeerClocks(SimulatedHost host) {
+    if (stopEndNanos.getOrDefault(host, -1L) < 0) {
+      return;
+    }
+    List<SimulatedHost> members = health.listConnectedMembers(host);
+    for (SimulatedHost member : members) {
+      stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
+      measurementNanos.merge(host, measurementNanos.getOrDefault(member, -1L), Math::min);
+    }
+    if (members.size() >= 3) {
+      measurementNanos.merge(host, simulator.getNanos(), Math::min);
+    }
   }
 
   private void recordInterruption(SimulatedHost host) {
@@ -106,13 +153,13 @@ final class ClockHistory {
               && resumedHosts.stream().anyMatch(other -> other != host);
     }
     if (host.isRunning() && !isSuspended && interruptedHosts.remove(host)) {
-      resumedHosts.add(host);
+      recordResumption(host);
     }
   }
 
-  /** Records that the wall clock of {@code host} did not step forward at its resumption. */
-  void recordHiddenSuspension(SimulatedHost host) {
-    unawareHosts.add(host);
+  /** Records that the wall clock of a host did not step forward at its resumption. */
+  void recordHiddenSuspension() {
+    hiddenPause = Objects.requireNonNullElseGet(hiddenPause, HiddenPause::new);
     openIntervals.forEach(this::recordAllClockFaults);
   }
 
@@ -134,8 +181,13 @@ final class ClockHistory {
             HealthHistory.isMember(coordinator, cluster.getView())
                 ? health.getClusterHealthySinceNanos()
                 : Long.MAX_VALUE);
-    if (simulator.getNanos() - health.getClusterHealthySinceNanos() > SAMPLE_LIFETIME_NANOS) {
-      unawareHosts.clear();
+    if (simulator.getNanos() - health.getClusterHealthySinceNanos() > SAMPLE_LIFETIME_NANOS
+        && !resumedHosts.isEmpty()) {
+      comparisonNanos = simulator.getNanos();
+      if (hiddenPause != null) {
+        hiddenPause.recordComparison(comparisonNanos);
+        hiddenPause = null;
+      }
       resumedHosts.clear();
     }
     setClockHosts(interval, List.of(coordinator));
@@ -175,22 +227,27 @@ final class ClockHistory {
     int interruptedCount = cluster.getHosts().size() - uninterruptedHosts.size();
     // A node takes a forward step of its wall clock for a suspension.
     if (interruptedCount > (hadRepeatedInterruption || hadWrongWallTime ? 0 : 1)) {
-      interval.recordLag(Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos);
+      interval.recordLag(
+          Math.min(interruptionEndNanos, simulator.getNanos()) - formationNanos,
+          resumedHosts.isEmpty() ? comparisonNanos : Long.MAX_VALUE);
     }
     if (hadRepeatedInterruption) {
       interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
     }
-    if (interruptedCount > 1 && !unawareHosts.isEmpty()) {
-      interval.recordClockFault(ClockFault.UNDETECTABLE_STOP);
+    if (hiddenPause != null && resumedHosts.size() > 1) {
+      interval.recordHiddenPause(hiddenPause);
     }
     // Only a peer that kept running can tell how long the coordinator's clock has stopped.
-    if (!uninterruptedHosts.contains(coordinator)
-        && members.stream().noneMatch(uninterruptedHosts::contains)) {
+    adoptPeerClocks(coordinator);
+    long endNanos = stopEndNanos.getOrDefault(coordinator, -1L);
+    if (endNanos >= 0) {
       boolean isOutageMeasured = countsDowntime && !hadWrongWallTime;
-      interval.recordStandstill(isOutageMeasured ? suspensionEndNanos : interruptionEndNanos);
+      interval.recordStandstill(
+          isOutageMeasured ? Math.min(suspensionEndNanos, endNanos) : endNanos);
       if (countsDowntime && outageEndNanos >= 0) {
         interval.recordDowntime(
-            Math.min(outageEndNanos, simulator.getNanos()) + DOWNTIME_MARGIN_NANOS);
+            Math.min(measurementNanos.getOrDefault(coordinator, -1L), simulator.getNanos())
+                + DOWNTIME_MARGIN_NANOS);
       }
     }
   }

@@ -105,7 +105,7 @@ final class HostFaults {
           0,
           () -> {
             if (loop.getWallClockMillis() - wallClockMs < ClockHistory.MIN_ERROR_MS) {
-              clocks.recordHiddenSuspension(host);
+              clocks.recordHiddenSuspension();
             }
           });
     };
