@@ -34,6 +34,7 @@ final class Dispatcher {
   final Topology topology;
   final PeerHealth health;
   final FallbackSelector fallbacks;
+  final OwnCopyQueue ownCopies;
   final DeadlineMargin margin;
   private final Long2ObjectOpenHashMap<Attempt> pendingAttempts = new Long2ObjectOpenHashMap<>();
   private final ArrayDeque<Operation<?>> operations = new ArrayDeque<>();
@@ -50,6 +51,7 @@ final class Dispatcher {
     this.topology = topology;
     this.health = health;
     this.fallbacks = new FallbackSelector(context, health);
+    this.ownCopies = new OwnCopyQueue(context, health);
     this.margin =
         new DeadlineMargin(
             context.loop(), MILLISECONDS.toNanos(context.settings().get(Coordinator.TIMEOUT_MS)));

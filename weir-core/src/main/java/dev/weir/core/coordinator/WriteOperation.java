@@ -35,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  * cluster spans three. {@code SUPERSEDED} follows {@link SupersededRule}, and a write with a
  * context gets no refusal if a node can have stored it. A spare copy is sent only after a replica
  * has stored the write, because a fallback would store what the replicas refuse.
- *
- * <p>Invariant: this node stores a generated dot or a TTL only after another node has accepted the
- * stamp. Nothing local shows a memory snapshot, after which the dot is reused, or a pause of both
- * host clocks, after which the stamp lags.
  */
 final class WriteOperation extends Operation<WriteOutcome> {
   /** The loss of that node would make {@code SUPERSEDED} false. */
@@ -95,11 +91,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** This node's own copy, which it refuses until a peer has vouched for its stamp clock. */
   private @Nullable Attempt deferredOwnAttempt;
 
-  /** Stands for this node's own copy until another node has accepted the stamp. */
+  /** Stands for this node's own copy while it is in the {@link OwnCopyQueue}. */
   private @Nullable Attempt delayedOwnAttempt;
 
-  /** Another node has accepted the current stamp. */
-  private boolean isStampAccepted;
+  /** The stamp clock has been compared with a peer's since {@link #delta} got its stamp. */
+  private boolean isClockCompared;
+
+  /** No later request was sent before {@link #delta} got its stamp. */
+  private long firstRequestId;
 
   /** The owners whose watermark refused a restarted sequence. They count for no quorum. */
   private int laggingOwnerMask;
@@ -199,7 +198,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     refusal = null;
     deferredOwnAttempt = null;
     delayedOwnAttempt = null;
-    isStampAccepted = false;
+    isClockCompared = false;
     supersedingOwnerMask = 0;
     supersedingNodeCount = 0;
     stampNanos = nowNanos;
@@ -228,6 +227,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /** Sends the write to the usable replicas, with a fallback in place of each other one. */
   private void sendToOwners(long nowNanos) {
+    firstRequestId = dispatcher.allocateRequestId();
     List<NodeId> replicas = placement.replicas();
     for (int i = 0; i < replicas.size(); i++) {
       Peer peer = findAvailablePeer(replicas.get(i));
@@ -263,6 +263,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
         deltaFactory.finishWrite(key, delta, DotGenerator.Outcome.REFUSED);
       }
     }
+    boolean isStampAccepted =
+        status != ApplyResult.Status.FAILED
+            && status != ApplyResult.Status.NOT_ADMITTED
+            && !attempt.peer.getId().equals(dispatcher.context.selfId());
+    if (isStampAccepted) {
+      dispatcher.ownCopies.releaseCopies(attempt.requestId);
+    }
     if (!isActive() || !attempts.contains(attempt)) {
       return;
     }
@@ -270,15 +277,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
       restampWrite(nowNanos);
       return;
     }
-    isStampAccepted |=
-        status != ApplyResult.Status.FAILED
-            && status != ApplyResult.Status.NOT_ADMITTED
-            && !attempt.peer.getId().equals(dispatcher.context.selfId());
-    isHorizonConfirmed |= isStampAccepted;
-    if (isStampAccepted && delayedOwnAttempt != null) {
-      attempts.remove(delayedOwnAttempt);
-      delayedOwnAttempt = null;
-      sendOwnCopy(nowNanos);
+    if (isStampAccepted) {
+      isHorizonConfirmed = true;
+      releaseOwnCopy(nowNanos);
     }
     switch (status) {
       case DURABLE -> {
@@ -377,6 +378,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
       deferredOwnAttempt = null;
       sendOwnCopy(nowNanos);
     }
+    boolean isAwaitingPeerClock =
+        delayedOwnAttempt != null
+            && (!hasPendingAttempt() || nowNanos - sentNanos >= dispatcher.getHedgeDelayNanos())
+            && dispatcher.ownCopies.requestClocks(placement, dispatcher.allocateRequestId());
     // A caught-up replica stores a restarted sequence only once a watermark has passed the marker.
     if (refusal != null
         && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
@@ -413,7 +418,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
       }
       return;
     }
-    if (!reachedAllReplicas && isAwaitingFirstReplica(nowNanos)) {
+    if (!reachedAllReplicas
+        && (delayedOwnAttempt == null || hasPendingAttempt() || isAwaitingPeerClock)
+        && isAwaitingFirstReplica(nowNanos)) {
       return;
     }
     while (countExpectedCopies(startNanos) < QUORUM_SIZE && sendToNextNode(nowNanos)) {}
@@ -446,7 +453,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
         && attempts.stream()
             .anyMatch(
                 it ->
-                    it.isInFlight()
+                    it.isPending()
                         && it.peer.isUsable()
                         && placement.isReplica(it.peer.getId())
                         && getWindow(it.peer).getOldestAgeNanos(nowNanos)
@@ -615,16 +622,32 @@ final class WriteOperation extends Operation<WriteOutcome> {
     return peer != null;
   }
 
+  boolean isOwnCopyDelayed(Attempt attempt) {
+    return isActive() && attempt == delayedOwnAttempt;
+  }
+
+  void releaseOwnCopy(long nowNanos) {
+    isClockCompared = true;
+    if (delayedOwnAttempt != null) {
+      attempts.remove(delayedOwnAttempt);
+      delayedOwnAttempt = null;
+      sendOwnCopy(nowNanos);
+    }
+  }
+
   private void sendOwnCopy(long nowNanos) {
     sendIfPresent(findAvailablePeer(dispatcher.context.selfId()), false, nowNanos);
   }
 
   private void sendWrite(Peer peer, boolean isSpare, long nowNanos) {
-    if (!isStampAccepted
+    if (!isClockCompared
         && peer.getId().equals(dispatcher.context.selfId())
-        && (!delta.versions().get(0).dot().actor().isWriter() || delta.hasExpiringVersion())) {
+        && (!dispatcher.ownCopies.isEmpty()
+            || !delta.versions().get(0).dot().actor().isWriter()
+            || delta.hasExpiringVersion())) {
       delayedOwnAttempt = addAttempt(peer);
       delayedOwnAttempt.markDelayed(nowNanos);
+      dispatcher.ownCopies.addCopy(this, delayedOwnAttempt, firstRequestId);
       return;
     }
     Attempt attempt = sendDelta(peer, delta, isSpare, nowNanos);

@@ -90,6 +90,10 @@ public final class ClockSampler {
     this.format1Guard = new Format1Guard(context, topology.getView());
   }
 
+  public static CompletableFuture<StampState> fetchStampState(NodeContext context, NodeId peer) {
+    return context.rpc().call(peer, GET_TIME, false, MAX_ROUND_TRIP_MS).thenApply(Sample::stamps);
+  }
+
   /** Completes when this node's directory is known not to predate an upgrade from format 1. */
   public CompletableFuture<Void> awaitDirectoryCheck() {
     return format1Guard.passed;

@@ -12,6 +12,8 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.Limits;
+import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import java.util.List;
@@ -45,6 +47,39 @@ class MemorySnapshotTest extends SingleKeyScenario {
 
     fallbacks.get(0).start();
     assertReplicasHold("before", "forgotten", "after");
+  }
+
+  @Test
+  void delayedOwnCopyIsNotOvertakenByTheNextWrite() {
+    third.crash();
+    fixture.runSeconds(3);
+
+    var put = submitWrite(first, "writer", 1, "value", null, 3_600);
+    var delete = submitWrite(first, "writer", 2, null, null, 0);
+
+    assertThat(cluster.waitForResponse(put).getResult()).isEqualTo(WriteOutcome.OK);
+    assertThat(cluster.waitForResponse(delete).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noFallbackStoresAWriteThatTheDelayedOwnCopyRefuses(boolean isSecondPaused) {
+    for (int i = 0; i < Limits.MAX_SIBLING_COUNT; i++) {
+      writeKey(first, null, 0, "sibling", null, 0).getResult();
+    }
+    third.crash();
+    if (!isSecondPaused) {
+      second.crash();
+    }
+    fixture.runSeconds(3);
+    if (isSecondPaused) {
+      second.getLoop().pause();
+    }
+
+    assertThat(writeKey(first, null, 0, "refused", null, 0).isSuccess()).isFalse();
+
+    assertThat(fallbacks)
+        .allMatch(host -> host.getNode().getReplica().getStatus().writeCount() == 0);
   }
 
   @ParameterizedTest
