@@ -67,13 +67,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Dispatcher dispatcher;
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Operation<String> ping = new Operation<>(PING, Operation.NO_SLOT, List.of());
+  private final Operation<String> fingerprintQuery =
+      new Operation<>(ClusterIdentity.CONTEXT_QUERY, Operation.NO_SLOT, List.of());
   private final SendWindow window;
   private final SendQueue unsentBatches;
   private final Authentication authentication;
   private final OverdueDetector overdueDetector;
   private final Channel channel;
   private final WriteBatcher batcher;
+
+  /** On a clock that stops while the event loop is blocked, since a handshake needs the loop. */
   private final long openNanos;
+
   private long handshakeStartNanos;
   private long lastResultNanos;
   private int handshakeReplyCount = 3;
@@ -84,7 +89,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(Node node, Dispatcher dispatcher, long nowNanos) {
     this.node = node;
     this.dispatcher = dispatcher;
-    openNanos = nowNanos;
+    openNanos = nowNanos - dispatcher.getBlockedNanos();
     lastResultNanos = nowNanos;
     clockPoller = new ClockPoller(nowNanos);
     window = new SendWindow(inFlight, nowNanos);
@@ -282,7 +287,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Closes a stalled connection, which bounds the memory that a frozen node retains. */
   private void checkStall(long nowNanos) {
     long stallTimeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, dispatcher.config.timeoutNanos());
-    long oldestNanos = isReady() ? inFlight.getSendNanos(inFlight.getOldestIndex()) : openNanos;
+    long oldestNanos =
+        isReady()
+            ? inFlight.getSendNanos(inFlight.getOldestIndex())
+            : openNanos + dispatcher.getBlockedNanos();
     if (isAwaitingReply() && nowNanos - oldestNanos > stallTimeoutNanos) {
       close("no reply within " + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos) + " ms");
     }
@@ -310,7 +318,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       long nowNanos = System.nanoTime();
       Reply reply;
       while (!closed && (reply = decoder.decode(input)) != null) {
-        if (isReady()) {
+        if (isReady() || reply instanceof Reply.Array) {
           handleReply(reply, nowNanos);
         } else {
           handleHandshakeReply(reply, nowNanos);
@@ -326,23 +334,38 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleHandshakeReply(Reply reply, long nowNanos) {
-    String refusal =
-        reply instanceof Reply.BulkString
-            ? dispatcher
-                .config
-                .cluster()
-                .findRefusal(new Endpoint(node.address), ClusterIdentity.QUERY.parseReply(reply))
-            : null;
-    if (refusal != null) {
-      close(refusal);
-    } else if (reply instanceof Reply.SimpleError error) {
+    if (reply instanceof Reply.BulkString) {
+      checkClusterInfo(ClusterIdentity.QUERY.parseReply(reply), nowNanos);
+    } else if (reply instanceof Reply.Array) {
+      checkFingerprint(ClusterIdentity.CONTEXT_QUERY.parseReply(reply));
+    }
+    if (reply instanceof Reply.SimpleError error) {
       WeirException failure = WeirException.fromReply(error);
       close(
           failure.getCode() == ErrorCode.NOAUTH ? ErrorCode.NOAUTH : ErrorCode.UNAVAILABLE,
           "handshake refused: " + error.text());
-    } else if (--handshakeReplyCount == 0) {
+    } else if (!closed && --handshakeReplyCount == 0) {
       node.health.recordLatency(nowNanos - handshakeStartNanos);
       handshakeEnd.complete(null);
+    }
+  }
+
+  private void checkClusterInfo(String info, long nowNanos) {
+    String fingerprint = ClusterIdentity.findFingerprint(info);
+    if (info.contains("cluster_state:fail")) { // It can still join any cluster.
+      close("this node is not in a cluster yet; see weir cluster init");
+    } else if (fingerprint == null) {
+      handshakeReplyCount++;
+      writeRequest(fingerprintQuery, false, nowNanos);
+    } else {
+      checkFingerprint(fingerprint);
+    }
+  }
+
+  private void checkFingerprint(String fingerprint) {
+    if (!dispatcher.config.cluster().tryBindCluster(fingerprint)) {
+      close(
+          "this node is not in the cluster that the client reached first; a new cluster needs a new client");
     }
   }
 
@@ -375,6 +398,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       copy.handleReply(this, reply, nowNanos);
     } else if (!(request instanceof Operation<?> operation)) {
       handleClockReply(reply, latencyNanos, nowNanos);
+    } else if (operation == fingerprintQuery) {
+      handleHandshakeReply(reply, nowNanos);
     } else if (operation == ping) {
       pingPending = false;
       node.health.recordPingReply(latencyNanos, nowNanos);

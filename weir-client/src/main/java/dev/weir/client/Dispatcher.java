@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,9 @@ final class Dispatcher {
 
   final DirectRouter directRouter = new DirectRouter(this, router);
 
+  private long lastTickNanos = System.nanoTime();
+  private final AtomicLong blockedNanos = new AtomicLong();
+
   Dispatcher(
       SingleThreadEventLoop eventLoop,
       ClientConfig config,
@@ -72,6 +76,11 @@ final class Dispatcher {
   void startTimer() {
     eventLoop.scheduleWithFixedDelay(
         this::runTick, NodeHealth.TICK_NANOS, NodeHealth.TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns for how long the event loop has been too busy to tick, in total. Thread-safe. */
+  long getBlockedNanos() {
+    return blockedNanos.get();
   }
 
   <T> CompletableFuture<T> submit(Operation<T> operation) {
@@ -166,7 +175,9 @@ final class Dispatcher {
     }
     boolean isResend =
         operation.getSendCount() > 1 && (operation.hasDirectAttempt || node != operation.firstNode);
-    if (isResend && latencyNanos < hedgePolicy.getDelayNanos() + getTransferNanos(operation)) {
+    if (isResend
+        && operation.isRefundable
+        && latencyNanos < hedgePolicy.getDelayNanos() + getTransferNanos(operation)) {
       getBudget(operation).refundAttempt(operation);
     }
     if (result instanceof MultiGetBatch.Results results) {
@@ -286,7 +297,7 @@ final class Dispatcher {
         && (!(operation.command instanceof WriteCommand)
             || (connection != null && connection.hasStoppedBefore(next.getConnection())))) {
       // This retry needs no budget, and leaves the reserve to the failover of writes.
-      budget.tryReserveAttempt(operation);
+      operation.isRefundable = budget.tryReserveAttempt(operation);
       return true;
     }
     return (mayBeCutOff || isHealthier(next, node))
@@ -344,6 +355,8 @@ final class Dispatcher {
 
   private void runTick() {
     long nowNanos = System.nanoTime();
+    blockedNanos.addAndGet(Math.max(0, nowNanos - lastTickNanos - 2 * NodeHealth.TICK_NANOS));
+    lastTickNanos = nowNanos;
     Operation<?> oldest;
     while ((oldest = pending.getOldest()) != null && isExpired(oldest, nowNanos)) {
       failWithTimeout(oldest);

@@ -32,11 +32,16 @@ final class HedgePolicy {
   }
 
   boolean tryReserveAttempt(Operation<?> operation) {
-    return tokenCount >= getCost(operation) && tryReserveFailover(operation);
+    return tokenCount >= getCost(operation) && tryRemoveTokens(operation);
   }
 
-  /** Like {@link #tryReserveAttempt}, but may spend the reserved tokens. */
+  /** Like {@link #tryReserveAttempt}, but may spend the reserved tokens, and can be refunded. */
   boolean tryReserveFailover(Operation<?> operation) {
+    operation.isRefundable = true;
+    return tryRemoveTokens(operation);
+  }
+
+  private boolean tryRemoveTokens(Operation<?> operation) {
     int shortfall = Math.max(0, getCost(operation) - tokenCount);
     if (shortfall > reservedTokenCount) {
       return false;

@@ -44,6 +44,9 @@ final class Operation<T> implements OutboundRequest {
 
   boolean hasDirectAttempt;
 
+  /** It was due for failover. A hedge is never refunded, because both of its attempts run. */
+  boolean isRefundable;
+
   /** Sent attempts and direct copies that may take effect, or may have done so. */
   int possiblyStoredCount;
 

@@ -41,6 +41,9 @@ public final class WeirClient implements AutoCloseable {
   /** Bounds the delay that an unresponsive node adds to {@link WeirClientBuilder#build}. */
   private static final long MAX_CONNECT_WAIT_MS = 500;
 
+  /** No attempt to load the first topology starts later than this. */
+  private static final long MAX_START_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** A longer list is a bulk read, for which CPU time matters more than latency. */
   private static final int MAX_DIRECT_KEY_COUNT = 64;
 
@@ -56,7 +59,7 @@ public final class WeirClient implements AutoCloseable {
   private final Dispatcher[] dispatchers;
   private final boolean directRequests;
 
-  private WeirClient(ClientConfig config) {
+  WeirClient(ClientConfig config) {
     admission = new Admission(config);
     directRequests = config.directRequests();
     credentials = config.credentials();
@@ -88,12 +91,37 @@ public final class WeirClient implements AutoCloseable {
   static WeirClient connect(ClientConfig config) {
     WeirClient client = new WeirClient(config);
     try {
-      client.refresher.start();
+      client.loadFirstTopology();
       client.credentials.startReloading();
       return client;
     } catch (RuntimeException failure) {
       client.close();
       throw failure instanceof WeirException cause ? cause.captureStackTrace() : failure;
+    }
+  }
+
+  /**
+   * A cold JVM loads its network and TLS classes on the event loop, which can take seconds. A
+   * timeout in which the loop was blocked for long says nothing about the seeds.
+   */
+  void loadFirstTopology() {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        refresher.start();
+        return;
+      } catch (WeirException failure) {
+        long elapsedNanos = System.nanoTime() - startNanos;
+        long blockedNanos =
+            Stream.of(dispatchers).mapToLong(Dispatcher::getBlockedNanos).max().orElseThrow();
+        long timeoutNanos = dispatchers[0].config.timeoutNanos();
+        boolean isTimeout = counters.timeouts.sumThenReset() > 0;
+        if (!isTimeout
+            || elapsedNanos - blockedNanos > timeoutNanos - timeoutNanos / 4
+            || elapsedNanos > MAX_START_NANOS) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -133,7 +133,8 @@ public final class WeirClientBuilder {
   /**
    * Connects and blocks until the topology is known.
    *
-   * @throws WeirException if no seed returns the topology within the timeout
+   * @throws WeirException if no seed returns the topology within the timeout. Time in which the
+   *     client itself is busy, as with class loading, does not count.
    * @throws IllegalArgumentException if the settings conflict or a file is unusable
    */
   public WeirClient build() {

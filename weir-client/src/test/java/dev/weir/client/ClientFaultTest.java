@@ -13,11 +13,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
@@ -220,7 +220,7 @@ class ClientFaultTest extends ClientTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "cluster_state:ok\r\nweir_cluster_id:0b\r\n",
+        "cluster_state:ok\r\nweir_cluster_fingerprint:0b\r\n",
         "cluster_state:fail\r\n",
         "cluster_state:ok\r\n"
       })
@@ -228,6 +228,7 @@ class ClientFaultTest extends ClientTestBase {
     connectClient();
     firstNode.kill();
     firstNode.clusterInfo = clusterInfo;
+    firstNode.fingerprint = "0b";
     firstNode.restart();
 
     waitUntilFirstNodeIsIdentified();
@@ -345,11 +346,11 @@ class ClientFaultTest extends ClientTestBase {
   }
 
   @Test
-  @ExpectedToFail("CL-2: a node of 0.2.0 cannot show its cluster")
   void refusesAnUnidentifiedNodeAtAnAddressThatWasNeverReached() {
     firstNode.kill();
     client = cluster.createBuilder().timeout(Duration.ofSeconds(50)).build();
     firstNode.clusterInfo = "cluster_state:ok\r\n";
+    firstNode.fingerprint = "0b";
     firstNode.restart();
     waitUntilFirstNodeIsIdentified();
 
@@ -388,5 +389,46 @@ class ClientFaultTest extends ClientTestBase {
     replyGate.complete(null);
 
     assertAcknowledged(futures);
+  }
+
+  /** The node answers two thirds of its writes, so it is not cooled down. */
+  @Test
+  void limitsRetriesThatSucceedToTheBudget() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    firstNode.overloadedKey = key;
+    int refusedCount = 0;
+    for (int round = 0; round < 1000 && refusedCount == 0; round++) {
+      List<CompletableFuture<WriteOutcome>> futures = new ArrayList<>(putMany(8, WRITER));
+      IntStream.range(0, 4).forEach(unused -> futures.add(client.put(key, VALUE, WRITER)));
+      for (CompletableFuture<WriteOutcome> future : futures) {
+        refusedCount += future.handle((outcome, failure) -> failure == null ? 0 : 1).join();
+      }
+    }
+
+    assertThat(refusedCount).isPositive();
+  }
+
+  /** As in a cold JVM, the loop is blocked for longer than the timeout. */
+  @Test
+  void startsAlthoughItsEventLoopIsBlockedAtFirst() {
+    long timeoutNanos = Duration.ofMillis(1900).toNanos();
+    client =
+        new WeirClient(
+            new ClientConfig(
+                List.of(firstNode.address),
+                new ClientCredentials(null, null, null),
+                timeoutNanos,
+                1,
+                0,
+                100,
+                1 << 20,
+                true,
+                null,
+                new ClusterIdentity()));
+    client.eventLoops.execute(() -> LockSupport.parkNanos(timeoutNanos + timeoutNanos / 4));
+
+    client.loadFirstTopology();
+
+    assertThat(client.getNodeAddresses()).hasSize(4);
   }
 }

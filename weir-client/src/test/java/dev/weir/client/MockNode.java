@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.protocol.ClusterFingerprint;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
@@ -42,7 +43,10 @@ final class MockNode {
 
   volatile boolean recording = true;
 
-  volatile String clusterInfo = "cluster_state:ok\r\nweir_cluster_id:0a\r\n";
+  volatile String clusterInfo = "cluster_state:ok\r\nweir_cluster_fingerprint:0a\r\n";
+
+  /** The context of {@link ClusterFingerprint#KEY}. */
+  volatile String fingerprint = "0a";
 
   /** Data commands that match are never answered. PING still is. */
   volatile Predicate<byte[][]> dropFilter = arguments -> false;
@@ -57,6 +61,9 @@ final class MockNode {
 
   /** A key for which this node alone finds no quorum. */
   volatile byte[] unavailableKey;
+
+  /** A key whose writes this node alone refuses. */
+  volatile byte[] overloadedKey;
 
   /** The error for {@link #unavailableKey} in a {@code KV.MGET}. */
   volatile String multiGetError = "UNAVAILABLE no quorum";
@@ -166,6 +173,14 @@ final class MockNode {
         return;
       }
       long index = nextIndex++;
+      if (name.equals("KV.LOCAL")
+          && new String(arguments[1], UTF_8).equals(ClusterFingerprint.KEY)) {
+        RespWriter.writeUnorderedHeader(output, index);
+        RespWriter.writeArrayHeader(output, 3);
+        RespWriter.writeBulkString(output, fingerprint);
+        output.writeCharSequence("*0\r\n+LOCAL\r\n", UTF_8);
+        return;
+      }
       if (!name.startsWith("KV.") && !DIRECT_COMMANDS.contains(name)) {
         otherCommandCount.incrementAndGet();
         RespWriter.writeUnorderedHeader(output, index);
@@ -227,7 +242,9 @@ final class MockNode {
           }
         }
       }
-      default -> output.writeCharSequence(OK, UTF_8);
+      default ->
+          output.writeCharSequence(
+              Arrays.equals(arguments[1], overloadedKey) ? "-OVERLOADED shed\r\n" : OK, UTF_8);
     }
   }
 

@@ -1,12 +1,17 @@
 package dev.weir.server.resp;
 
 import static dev.weir.server.resp.SessionCommands.matchesSubcommand;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.ClusterFingerprint;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.RetryAdvice;
@@ -111,14 +116,20 @@ final class ClusterCommands {
         cluster_size:%3$s\r
         cluster_current_epoch:%4$s\r
         cluster_my_epoch:%4$s\r
-        weir_cluster_id:%5$016x\r
+        %5$s:%6$s\r
         """
         .formatted(
             view == null ? "fail" : "ok",
             view == null ? 0 : Slots.SLOT_COUNT,
             view == null ? 1 : view.getMembers().size(),
             view == null ? 0 : view.getEpoch(),
-            view == null ? 0 : view.getClusterId());
+            ClusterFingerprint.INFO_FIELD,
+            view == null ? "" : computeFingerprint(view.getClusterId()));
+  }
+
+  static String computeFingerprint(long clusterId) {
+    var key = new Key(ClusterFingerprint.KEY.getBytes(US_ASCII));
+    return new String(ContextToken.encode(clusterId, key, VersionVector.EMPTY), US_ASCII);
   }
 
   private boolean isIsolated() {

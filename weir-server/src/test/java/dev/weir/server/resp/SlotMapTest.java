@@ -114,4 +114,10 @@ final class SlotMapTest {
 
     assertThat(reply.toString(UTF_8)).containsPattern("myself,master .* connected\n");
   }
+
+  /** The Java client compares it with the context that a node of release 0.2.0 returns. */
+  @Test
+  void fingerprintIsThatOfRelease020() {
+    assertThat(ClusterCommands.computeFingerprint(42)).isEqualTo("AgD1a8WVYMGIag");
+  }
 }
