@@ -261,6 +261,7 @@ final class Dispatcher {
       if (failure.getDetail().startsWith(SupersededTerm.QUORUM_PREFIX)) {
         operation.recordQuorumRefusal(SupersededTerm.parseMessage(failure.getDetail()));
       }
+      retryForQuorumRefusal(operation, nowNanos);
       handleConflict(operation, failure);
       return;
     }
@@ -283,6 +284,19 @@ final class Dispatcher {
       startRetry(operation, next, nowNanos);
     } else {
       failOperation(operation, failure);
+    }
+  }
+
+  /** A coordinator with an old view finds no quorum, so its refusal covers no other attempt. */
+  private void retryForQuorumRefusal(Operation<?> operation, long nowNanos) {
+    if (operation.activeAttemptCount > 0 || operation.hasContext() || operation.isConflictFinal()) {
+      return;
+    }
+    Node next = selectNextNode(operation, nowNanos);
+    if (next != null
+        && next.health.getState() != NodeHealth.State.UNRESPONSIVE
+        && hedgePolicy.tryReserveAttempt(operation)) {
+      startRetry(operation, next, nowNanos);
     }
   }
 

@@ -39,7 +39,7 @@ final class Operation<T> implements OutboundRequest {
   /** Attempts that were encoded for a coordinator. */
   int sentAttemptCount;
 
-  /** The latest conflict that voided its own attempt. No attempt starts after it. */
+  /** The latest conflict that voided its own attempt. Only the first one starts another attempt. */
   @Nullable WeirException conflictError;
 
   boolean hasDirectAttempt;
@@ -94,7 +94,7 @@ final class Operation<T> implements OutboundRequest {
   }
 
   void recordCoordinatorSend(long nowNanos) {
-    hasConcurrentAttempts |= unansweredAttemptCount > 0 || conflictError != null;
+    hasConcurrentAttempts |= unansweredAttemptCount > 0 || quorumTerm == SupersededTerm.TEMPORARY;
     unansweredAttemptCount++;
     sentAttemptCount++;
     possiblyStoredCount++;

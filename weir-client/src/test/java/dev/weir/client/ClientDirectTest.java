@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -288,6 +289,24 @@ class ClientDirectTest extends ClientTestBase {
         client.put(key, VALUE, hasContext ? LATE_WRITER.withContext("seen") : LATE_WRITER),
         hasContext ? OutcomeUnknownException.class : ConflictException.class,
         hasContext ? ErrorCode.UNAVAILABLE : ErrorCode.SUPERSEDED);
+  }
+
+  @Test
+  void asksAnotherCoordinatorIfTheFirstRefusalHasNoQuorum() {
+    var hasRefused = new AtomicBoolean();
+    replicas.forEach(node -> node.directReply = ":0\r\n");
+    for (MockNode node : cluster.nodes) {
+      node.dropFilter =
+          arguments -> {
+            boolean hasQuorum = arguments[0][0] == 'K' && hasRefused.getAndSet(true);
+            node.fixedReply =
+                "-SUPERSEDED " + (hasQuorum ? SupersededTerm.QUORUM_PREFIX : "") + "replaced\r\n";
+            return false;
+          };
+    }
+
+    assertFailure(
+        client.put(key, VALUE, LATE_WRITER), ConflictException.class, ErrorCode.SUPERSEDED);
   }
 
   private long countCoordinatedLateWrites() {

@@ -126,8 +126,13 @@ final class MockNode {
   }
 
   void restart() {
-    cluster.waitForPass(); // NIO releases a closed listener's port only at its next poll.
-    listener = bootstrap.bind(address).syncUninterruptibly().channel();
+    // NIO releases a closed listener's port only at its next poll, which a busy loop can skip.
+    ClientTestBase.waitUntil(
+        () -> {
+          var binding = bootstrap.bind(address).awaitUninterruptibly();
+          listener = binding.channel();
+          return binding.isSuccess();
+        });
   }
 
   private final class Session extends ChannelInboundHandlerAdapter {
