@@ -1,5 +1,8 @@
 package dev.weir.protocol.credential;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -32,5 +35,22 @@ public final class PasswordFile {
   /** Returns the password that a client sends. */
   public static String readFirstPassword(Path file) {
     return readPasswords(file).get(0);
+  }
+
+  /**
+   * Refuses a new password without a line end in a file that had one. An interrupted write leaves
+   * that, and the start of a password is easy to guess.
+   */
+  public static void checkNotTruncated(Path file, ByteBuffer loadedBytes, ByteBuffer newBytes) {
+    String loadedText = UTF_8.decode(loadedBytes).toString();
+    String newText = UTF_8.decode(newBytes).toString();
+    String lastLine = newText.substring(newText.lastIndexOf('\n') + 1).strip();
+    if (loadedText.endsWith("\n")
+        && !lastLine.isEmpty()
+        && loadedText.lines().map(String::strip).noneMatch(lastLine::equals)) {
+      throw new IllegalArgumentException(
+          file
+              + " may be truncated: it no longer ends with a line feed; add one if it is complete");
+    }
   }
 }

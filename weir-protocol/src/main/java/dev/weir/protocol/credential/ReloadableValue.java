@@ -1,5 +1,6 @@
 package dev.weir.protocol.credential;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,14 @@ public final class ReloadableValue<T> implements Supplier<T> {
   /** The interval between calls of {@link #pollFiles}. */
   public static final long POLL_INTERVAL_MS = 500;
 
+  /** Refuses a change of one file by throwing. */
+  @FunctionalInterface
+  public interface ChangeCheck {
+    void checkChange(Path file, ByteBuffer loadedBytes, ByteBuffer newBytes);
+  }
+
   private final List<Path> files;
+  private final ChangeCheck changeCheck;
   private final Supplier<T> loader;
   private List<Object> loadedContents;
   private List<Object> polledContents;
@@ -29,7 +37,12 @@ public final class ReloadableValue<T> implements Supplier<T> {
 
   /** Loads the first value, and passes on an exception of {@code loader}. */
   public ReloadableValue(List<Path> files, Supplier<T> loader) {
+    this(files, loader, (file, loadedBytes, newBytes) -> {});
+  }
+
+  public ReloadableValue(List<Path> files, Supplier<T> loader, ChangeCheck changeCheck) {
     this.files = files;
+    this.changeCheck = changeCheck;
     this.loader = loader;
     loadedContents = readContents();
     polledContents = loadedContents;
@@ -57,6 +70,12 @@ public final class ReloadableValue<T> implements Supplier<T> {
     }
     try {
       T loaded = loader.get();
+      for (int index = 0; index < files.size(); index++) {
+        if (loadedContents.get(index) instanceof ByteBuffer loadedBytes
+            && contents.get(index) instanceof ByteBuffer newBytes) {
+          changeCheck.checkChange(files.get(index), loadedBytes.duplicate(), newBytes.duplicate());
+        }
+      }
       if (contents.equals(readContents())) {
         value = loaded;
         loadedContents = contents;

@@ -2,6 +2,7 @@ package dev.weir.server.config;
 
 import dev.weir.core.admin.CredentialStatus;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.credential.PasswordFile;
 import dev.weir.protocol.credential.ReloadableValue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
@@ -48,7 +49,8 @@ public final class CredentialStore {
                 Credentials loaded = Credentials.read(settings, environment);
                 validator.accept(loaded);
                 return loaded;
-              });
+              },
+              PasswordFile::checkNotTruncated);
       tlsContexts = loadTlsContexts(settings, advertisedHost);
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(String.valueOf(e.getMessage()), e);

@@ -76,6 +76,34 @@ class CredentialStoreTest {
 
     writeFile("auth.peer_secret_file", "old\nnew\n");
     reloadFiles(store);
+    writeFile("auth.peer_secret_file", "new");
+    reloadFiles(store);
+
+    assertThat(store.getPeerSecret().matches("new".getBytes(UTF_8))).isTrue();
+    assertThat(store.getPeerSecret().matches("old".getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
+  void acceptsNoTruncatedSecretAtItsStart() throws IOException {
+    writeFile("auth.peer_secret_file", "old\nne");
+
+    assertThat(createStore("127.0.0.1").getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
+  void acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed() throws IOException {
+    writeFile("auth.peer_secret_file", "old");
+    CredentialStore store = createStore("127.0.0.1");
+
+    writeFile("auth.peer_secret_file", "old\nne");
+    reloadFiles(store);
+
+    assertThat(store.getPeerSecret().matches("ne".getBytes(UTF_8))).isFalse();
+
+    writeFile("auth.peer_secret_file", "old\nnew\n");
+    reloadFiles(store);
     assertThat(store.getPeerSecret().matches("old".getBytes(UTF_8))).isTrue();
     assertThat(store.getPeerSecret().matches("new".getBytes(UTF_8))).isTrue();
   }
@@ -140,7 +168,6 @@ class CredentialStoreTest {
   }
 
   @Test
-  @ExpectedToFail("CL-17: a truncated secret file equals a valid one without a final line feed")
   void acceptsNoSecretThatStaysTruncated() throws IOException {
     writeFile("auth.peer_secret_file", "old\n");
     CredentialStore store = createStore("127.0.0.1");
