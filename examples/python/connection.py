@@ -14,6 +14,10 @@ class ClusterClient(redis.RedisCluster):
     take effect after a later delete. Version 4.3 has no option that turns those retries off.
     """
 
+    def __deepcopy__(self, _memo):
+        """Version 4.3 copies the client after a node fails, and cannot copy its locks."""
+        return self
+
     def execute_command(self, *arguments, **options):
         if arguments[0] != "KV.PUT" or "WRITER" in arguments[3::2]:
             return super().execute_command(*arguments, **options)

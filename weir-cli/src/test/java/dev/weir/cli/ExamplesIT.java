@@ -118,6 +118,7 @@ class ExamplesIT {
     Files.writeString(
         directory.resolve("examples/python/lose_reply.py"),
         """
+        import copy
         import sys
         import redis
         from connection import open_client
@@ -130,6 +131,7 @@ class ExamplesIT {
             raise redis.TimeoutError("the reply was lost")
 
         with open_client(sys.argv[1]) as client:
+            copy.deepcopy(client)  # As redis-py 4.3 does after a node has failed.
             redis.Redis.parse_response = lose_first_reply
             client.execute_command("KV.PUT", "sent-once", "value")
         """);
