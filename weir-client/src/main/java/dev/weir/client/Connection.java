@@ -83,6 +83,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long lastResultNanos;
   private int handshakeReplyCount = 3;
   private int inFlightBatchKeyCount;
+  private long lastReadNanos;
+  private long replyStartNanos;
+
+  /** The latest read completed no reply. */
+  private boolean isWithinReply;
+
   private boolean pingPending;
   private boolean closed;
 
@@ -282,6 +288,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     sendQueued(nowNanos);
     overdueDetector.runTick(nowNanos);
     checkStall(nowNanos);
+    if (isWithinReply) {
+      deferReadResends();
+    }
+  }
+
+  /** The delay outlasts a TCP retransmission. */
+  private void deferReadResends() {
+    if (lastReadNanos - replyStartNanos > NodeHealth.TICK_NANOS) {
+      dispatcher.slowReplies.extendUntil(lastReadNanos + RESULT_TIMEOUT_NANOS);
+    }
+    for (long index = inFlight.getOldestIndex(); index < inFlight.getNextIndex(); index++) {
+      OutboundRequest request = inFlight.get(index);
+      Operation<?> operation =
+          Dispatcher.findOperation(request, request instanceof DirectAttempt.Copy);
+      if (operation != null && !(operation.command instanceof WriteCommand)) {
+        operation.replyTransferEndNanos = lastReadNanos + RESULT_TIMEOUT_NANOS;
+      }
+    }
   }
 
   /** Closes a stalled connection, which bounds the memory that a frozen node retains. */
@@ -317,7 +341,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       long nowNanos = System.nanoTime();
       Reply reply;
+      lastReadNanos = nowNanos;
+      replyStartNanos = isWithinReply ? replyStartNanos : nowNanos;
+      isWithinReply = true;
       while (!closed && (reply = decoder.decode(input)) != null) {
+        isWithinReply = false;
         if (isReady() || reply instanceof Reply.Array) {
           handleReply(reply, nowNanos);
         } else {

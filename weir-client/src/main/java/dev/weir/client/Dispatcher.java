@@ -39,6 +39,7 @@ final class Dispatcher {
   final ClientConfig config;
   final Counters counters;
   private final Admission admission;
+  final SlowReplies slowReplies;
   final Runnable refreshRequester;
   final CongestionControl congestion;
   private final CongestionSampler congestionSampler;
@@ -62,11 +63,13 @@ final class Dispatcher {
       ClientConfig config,
       Counters counters,
       Admission admission,
+      SlowReplies slowReplies,
       Runnable refreshRequester) {
     this.eventLoop = eventLoop;
     this.config = config;
     this.counters = counters;
     this.admission = admission;
+    this.slowReplies = slowReplies;
     this.refreshRequester = refreshRequester;
     this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
     this.congestionSampler = new CongestionSampler(congestion);
@@ -420,7 +423,8 @@ final class Dispatcher {
       if (operation == null || operation.activeAttemptCount > 1 || !operation.command.isHedged()) {
         continue;
       }
-      if (!isDirect && mayBeInTransit(operation, nowNanos)) {
+      if (mayBeReceivingReply(operation, nowNanos)
+          || (!isDirect && mayBeInTransit(operation, nowNanos))) {
         firstDeferredIndex = Math.min(firstDeferredIndex, index);
         continue;
       }
@@ -438,6 +442,14 @@ final class Dispatcher {
     return Math.min(index, firstDeferredIndex);
   }
 
+  /** A second copy of the reply would share the link. A batch keeps time for one failover. */
+  private boolean mayBeReceivingReply(Operation<?> operation, long nowNanos) {
+    return nowNanos - operation.replyTransferEndNanos < 0
+        || (operation.command.getBatchKeyCount() > 0
+            && slowReplies.isArriving(nowNanos)
+            && !isExpired(operation, nowNanos + config.timeoutNanos() / 4));
+  }
+
   /** A node is silent while it receives a request, and a second copy would share the link. */
   private boolean mayBeInTransit(Operation<?> operation, long nowNanos) {
     return nowNanos - operation.lastSendNanos < getTransferNanos(operation);
@@ -450,8 +462,7 @@ final class Dispatcher {
         / Limits.MAX_VALUE_BYTES;
   }
 
-  private static @Nullable Operation<?> findOperation(
-      @Nullable OutboundRequest request, boolean isDirect) {
+  static @Nullable Operation<?> findOperation(@Nullable OutboundRequest request, boolean isDirect) {
     if (isDirect) {
       return request instanceof DirectAttempt.Copy copy ? copy.getOperation() : null;
     }
@@ -474,6 +485,9 @@ final class Dispatcher {
         continue;
       }
       firstPendingIndex = Math.min(firstPendingIndex, index);
+      if (mayBeReceivingReply(operation, nowNanos)) {
+        continue;
+      }
       if (request instanceof DirectAttempt.Copy copy) {
         if (node.health.getState() == NodeHealth.State.UNRESPONSIVE) {
           copy.abandonReply(nowNanos);

@@ -53,6 +53,9 @@ final class Operation<T> implements OutboundRequest {
   /** When the latest attempt was encoded for a coordinator. */
   long lastSendNanos;
 
+  /** Until then, a large reply that is arriving may be the result of this read. */
+  long replyTransferEndNanos;
+
   private int unansweredAttemptCount;
 
   /** Whether an attempt may get a later stamp than one that a coordinator has refused. */
@@ -70,6 +73,7 @@ final class Operation<T> implements OutboundRequest {
 
   Operation(Command<T> command, int slot, List<Endpoint> targets, long startNanos) {
     this.startNanos = startNanos;
+    replyTransferEndNanos = startNanos;
     this.command = command;
     this.slot = slot;
     weightBytes = command.getSizeBytes() + OVERHEAD_BYTES;

@@ -71,6 +71,7 @@ public final class WeirClient implements AutoCloseable {
             this::submitToTargets,
             this::installTopology);
     eventLoops = Transport.createEventLoops(dispatchers.length);
+    var slowReplies = new SlowReplies();
     for (int index = 0; index < dispatchers.length; index++) {
       dispatchers[index] =
           new Dispatcher(
@@ -78,6 +79,7 @@ public final class WeirClient implements AutoCloseable {
               config,
               counters,
               admission,
+              slowReplies,
               refresher::requestRefresh);
       dispatchers[index].startTimer();
     }

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClientFaultTest extends ClientTestBase {
   /** More than the retry budget holds, so only failover can complete them all. */
@@ -430,5 +431,65 @@ class ClientFaultTest extends ClientTestBase {
     client.loadFirstTopology();
 
     assertThat(client.getNodeAddresses()).hasSize(4);
+  }
+
+  /** Only the lower bound of the latency is asserted, which a slow machine cannot break. */
+  @Test
+  void resendsAReadOnlyAfterItsReplyHasStoppedArriving() {
+    connectClient();
+    var isFirstAttempt = new AtomicBoolean(true);
+    for (MockNode node : cluster.nodes) {
+      node.dropFilter =
+          arguments -> {
+            node.fixedReply = isFirstAttempt.getAndSet(false) ? "$1000000\r\nincomplete" : null;
+            return false;
+          };
+    }
+    long startNanos = System.nanoTime();
+
+    assertThat(client.get(key).join().source()).isEqualTo(ReadSource.QUORUM);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(450));
+  }
+
+  @Test
+  void resendsNoBatchWhileAReplyArrivesSlowlyOnAnotherConnection() {
+    connectClient(builder -> builder.directRequests(false));
+    firstNode.fixedReply = "$1000000\r\nincomplete";
+    var isFirstAttempt = new AtomicBoolean(true);
+    cluster
+        .nodes
+        .subList(1, 4)
+        .forEach(node -> node.dropFilter = arguments -> isFirstAttempt.getAndSet(false));
+    long startNanos = System.nanoTime();
+    for (int partCount = 1; partCount <= 3; partCount++) {
+      var unused = client.getLocal(firstNode.address, key);
+      waitForTicks(5);
+    }
+
+    client.multiGet(List.of(cluster.createKey(1, "k"))).get(0).join();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(450));
+  }
+
+  @Test
+  @ExpectedToFail("CL-29: the size of a reply is unknown until it starts, so two can share a link")
+  void readsALargeValueOnceIfItsReplyStartsLate() {
+    connectClient();
+    var gate = new CompletableFuture<Void>();
+    for (MockNode node : cluster.nodes) {
+      node.replyGate = gate;
+      node.fixedReply =
+          "*3\r\n+ctx\r\n*1\r\n*4\r\n$1000000\r\n"
+              + "v".repeat(1_000_000)
+              + "\r\n$-1\r\n$-1\r\n:5\r\n+QUORUM\r\n";
+    }
+    CompletableFuture<ReadResult> read = client.get(key);
+    waitForTicks(20);
+    gate.complete(null);
+    read.join();
+
+    assertThat(getAllCommands()).hasSize(1);
   }
 }

@@ -15,7 +15,7 @@ class RouterTest {
   private final ClientConfig config =
       new ClientConfig(List.of(), null, 0, 1, 0, 0, 0, true, null, null);
   private final Dispatcher dispatcher =
-      new Dispatcher(null, config, new Counters(), null, () -> {});
+      new Dispatcher(null, config, new Counters(), null, new SlowReplies(), () -> {});
   private final Router router = new Router(address -> new Node(address, dispatcher));
   private final Operation<?> operation =
       new Operation<>(QueryCommand.create(Replies::getText, "PING"), 0, List.of());

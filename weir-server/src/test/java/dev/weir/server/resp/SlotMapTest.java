@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlotMapTest {
@@ -113,6 +115,21 @@ final class SlotMapTest {
     askIsolatedNode("NODES").writeTo(reply, RespVersion.RESP2);
 
     assertThat(reply.toString(UTF_8)).containsPattern("myself,master .* connected\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SLOTS", "SHARDS"})
+  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
+  void isolatedNodeGivesStockClientsTheTableOfItsPeers(String subcommand) {
+    ByteBuf actual = Unpooled.buffer();
+    ByteBuf expected = Unpooled.buffer();
+    var peerMap = new SlotMap(SLOW_ID, view, Set.of(SLOW_ID));
+    (subcommand.equals("SLOTS") ? peerMap.getSlotsReply() : peerMap.createShardsReply(false))
+        .writeTo(expected, RespVersion.RESP2);
+
+    askIsolatedNode(subcommand).writeTo(actual, RespVersion.RESP2);
+
+    assertThat(actual.toString(UTF_8)).isEqualTo(expected.toString(UTF_8));
   }
 
   /** The Java client compares it with the context that a node of release 0.2.0 returns. */
