@@ -27,8 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlotMapTest {
@@ -117,10 +115,19 @@ final class SlotMapTest {
     assertThat(reply.toString(UTF_8)).containsPattern("myself,master .* connected\n");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"SLOTS", "SHARDS"})
+  @Test
   @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
-  void isolatedNodeGivesStockClientsTheTableOfItsPeers(String subcommand) {
+  void isolatedNodeListsItsPeersInSlots() {
+    assertIsolatedNodePrefersItsPeers("SLOTS");
+  }
+
+  @Test
+  @ExpectedToFail("CL-10: a node cannot tell whether it is cut off or its peers are down")
+  void isolatedNodeListsItsPeersInShards() {
+    assertIsolatedNodePrefersItsPeers("SHARDS");
+  }
+
+  private void assertIsolatedNodePrefersItsPeers(String subcommand) {
     ByteBuf actual = Unpooled.buffer();
     ByteBuf expected = Unpooled.buffer();
     var peerMap = new SlotMap(SLOW_ID, view, Set.of(SLOW_ID));
