@@ -155,6 +155,7 @@ def run_full_disk(cluster):
     cluster.mounts.enter_context(mount_volumes(cluster))
     cluster.form_cluster(3)
     filler = cluster.directory / "n2" / "file-of-another-program"
+    require_precondition(filler.parent.is_mount(), f"{filler.parent} is no mount point")
     with contextlib.suppress(OSError), open(filler, "wb") as output:
         for _ in range(VOLUME_MIB):
             output.write(bytes(1 << 20))
