@@ -99,7 +99,14 @@ public final class Node {
                 !repair.getPartitionSync().hasRecentInterruption()
                     && repair.getCatchUp().isCatchingUp());
     replica =
-        new Replica(context, topology, scheduler, handoff, repair.getCatchUp()::countsForQuorum);
+        new Replica(
+            context,
+            topology,
+            scheduler,
+            handoff,
+            repair.getCatchUp()::countsForQuorum,
+            repair::getCompleteTimeMs,
+            health::isUsable);
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);

@@ -35,7 +35,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     context = dispatcher.context;
     partitionIndex = placement.partitionIndex();
     startVote = service.votes.getVote(partitionIndex);
-    startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
+    startWatermarkMs = service.replica.getCompleteTimeMs(partitionIndex);
   }
 
   void start() {

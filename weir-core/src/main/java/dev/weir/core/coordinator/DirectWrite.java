@@ -124,7 +124,7 @@ final class DirectWrite extends Operation<Long> {
                   : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
       case SUPERSEDED -> {
         long vote =
-            result.hasHigherPosition(dot)
+            result.hasHigherPosition(dot) && !result.isOutlasted()
                 ? service.votes.getVote(placement.partitionIndex())
                 : Vote.NONE;
         var refusal = new DirectRefusal(vote, DeltaFactory.describeSuperseded(dot, result));

@@ -45,7 +45,7 @@ public final class RangeReplica {
   private CompletableFuture<Response> readPage(NodeId sender, Request request) {
     int partitionIndex = request.partitionIndex();
     guard.checkReadable(sender, partitionIndex, request.placementEpoch());
-    long startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
+    long startWatermarkMs = guard.replica().getCompleteTimeMs(partitionIndex);
     return context
         .store()
         .readRange(partitionIndex, request.range(), request.limit())

@@ -112,6 +112,10 @@ public final class Repair {
     return context.isPeerUsable().test(peer);
   }
 
+  public long getCompleteTimeMs(int partitionIndex) {
+    return context.partitions().getCompleteTimeMs(partitionIndex);
+  }
+
   public CatchUp getCatchUp() {
     return catchUp;
   }

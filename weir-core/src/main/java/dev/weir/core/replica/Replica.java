@@ -26,6 +26,8 @@ import dev.weir.core.version.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,11 @@ public final class Replica {
   private final Scheduler scheduler;
   private final Handoff handoff;
   private final IntPredicate isCaughtUp;
+  private final IntToLongFunction completeTimesMs;
+  private final RestartCheck restartCheck;
   private final ReadProgressReporter readProgress;
 
-  /** The heap of the writes that wait for a save of the clock. */
+  /** The heap of the writes that wait for a save of the clock or a {@link RestartCheck}. */
   private long waitingBytes;
 
   private long writeCount;
@@ -63,12 +67,16 @@ public final class Replica {
       Topology topology,
       Scheduler scheduler,
       Handoff handoff,
-      IntPredicate isCaughtUp) {
+      IntPredicate isCaughtUp,
+      IntToLongFunction completeTimesMs,
+      Predicate<NodeId> isUsable) {
     this.context = context;
     this.topology = topology;
     this.scheduler = scheduler;
     this.handoff = handoff;
     this.isCaughtUp = isCaughtUp;
+    this.completeTimesMs = completeTimesMs;
+    this.restartCheck = new RestartCheck(context, isUsable);
     this.readProgress = new ReadProgressReporter(context);
   }
 
@@ -103,12 +111,17 @@ public final class Replica {
     return hasAddressConflict() ? ReplicaProtocol.NO_EPOCH : getReplyEpoch(partitionIndex);
   }
 
+  /** Is at least the watermark of every replica, unless this copy has been reset. */
+  public long getCompleteTimeMs(int partitionIndex) {
+    return completeTimesMs.applyAsLong(partitionIndex);
+  }
+
   /**
-   * Returns a watermark to which this copy was complete throughout a read that began at {@code
-   * startWatermarkMs}. A loss of data meanwhile has lowered the store's.
+   * Returns a time to which this copy was complete throughout a read that began at the complete
+   * time {@code startWatermarkMs}. A loss of data meanwhile has lowered it.
    */
   public long getReadWatermarkMs(int partitionIndex, long startWatermarkMs) {
-    return Math.min(startWatermarkMs, context.store().getWatermarkMs(partitionIndex));
+    return Math.min(startWatermarkMs, getCompleteTimeMs(partitionIndex));
   }
 
   private void handleWrite(NodeId coordinator, Write write) {
@@ -154,21 +167,60 @@ public final class Replica {
     // Even an unacknowledged copy would pass its lagging stamp on to the write's other copies.
     CompletableFuture<?> clockSave = context.stamps().trackWrite(delta.versions().get(0));
     if (clockSave == null) {
-      storeWrite(placement, key, delta, isSpare, callback);
+      checkAndStoreWrite(placement, key, delta, isSpare, callback);
     } else if (waitingBytes >= MAX_WAITING_BYTES) {
       context.loop().execute(() -> callback.accept(ApplyResult.FAILED));
     } else {
-      long heapBytes =
-          key.getBytes().length
-              + delta.getValueBytes()
-              + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
+      long heapBytes = estimateHeapBytes(key, delta);
       waitingBytes += heapBytes;
       Futures.handleOutcome(
           context.loop(),
           clockSave.whenComplete((saved, failure) -> waitingBytes -= heapBytes),
-          saved -> storeWrite(placement, key, delta, isSpare, callback),
+          saved -> checkAndStoreWrite(placement, key, delta, isSpare, callback),
           failure -> callback.accept(ApplyResult.FAILED));
     }
+  }
+
+  private static long estimateHeapBytes(Key key, KeyState delta) {
+    return key.getBytes().length
+        + delta.getValueBytes()
+        + HEAP_BYTES_PER_ENTRY * delta.countMetadataEntries();
+  }
+
+  /** Checks take at most half of the heap for waiting writes, so that they fail no write. */
+  private void checkAndStoreWrite(
+      Placement placement,
+      Key key,
+      KeyState delta,
+      boolean isSpare,
+      Consumer<ApplyResult> callback) {
+    int partitionIndex = placement.partitionIndex();
+    Version version = delta.versions().get(0);
+    if (isSpare
+        || (isCaughtUp.test(partitionIndex) && placement.isReplica(context.selfId()))
+        || !placement.isOwner(context.selfId())
+        || !restartCheck.mayLackMarker(version, getCompleteTimeMs(partitionIndex))
+        || waitingBytes >= MAX_WAITING_BYTES / 2) {
+      storeWrite(placement, key, delta, isSpare, callback);
+      return;
+    }
+    long heapBytes = estimateHeapBytes(key, delta);
+    waitingBytes += heapBytes;
+    Futures.detachFuture(
+        context.loop(),
+        restartCheck
+            .findRefusal(placement, key, version)
+            .thenAccept(
+                refusal -> {
+                  waitingBytes -= heapBytes;
+                  if (refusal.isPresent()) {
+                    callback.accept(refusal.get());
+                  } else if (version.horizonMs() < context.stamps().getState().horizonFloorMs()) {
+                    callback.accept(ApplyResult.NOT_ADMITTED);
+                  } else {
+                    storeWrite(placement, key, delta, /* isSpare= */ false, callback);
+                  }
+                }));
   }
 
   private void storeWrite(
@@ -216,7 +268,8 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    var reply = new WriteReply(requestId, getQuorumEpoch(partitionIndex), result, null);
+    long epoch = result.isOutlasted() ? ReplicaProtocol.NO_EPOCH : getQuorumEpoch(partitionIndex);
+    var reply = new WriteReply(requestId, epoch, result, null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }
 
@@ -249,7 +302,7 @@ public final class Replica {
     // Both conditions must hold throughout the read, or its state could predate them.
     long startEpoch = getReplyEpoch(partitionIndex);
     boolean wasCaughtUp = isCaughtUp.test(partitionIndex);
-    long startWatermarkMs = context.store().getWatermarkMs(partitionIndex);
+    long startWatermarkMs = getCompleteTimeMs(partitionIndex);
     Consumer<@Nullable KeyState> finishRead =
         state -> {
           long epoch =

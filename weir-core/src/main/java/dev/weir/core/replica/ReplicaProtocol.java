@@ -281,6 +281,17 @@ public final class ReplicaProtocol {
       new RpcMethod<>(
           11, "metadata read", TrafficClass.FOREGROUND, Key.CODEC, KeyStateCodec.METADATA);
 
+  /**
+   * Asks whether a replica refuses a write until its watermark passes. Needs protocol version 5.
+   */
+  public static final RpcMethod<KeyEntry, SequenceReply> CHECK_RESTART =
+      new RpcMethod<>(
+          12,
+          "restart check",
+          TrafficClass.FOREGROUND,
+          KeyEntry.METADATA_CODEC,
+          Codec.of(SequenceReply::encode, SequenceReply::decode));
+
   private ReplicaProtocol() {}
 
   private static void encodeResult(ApplyResult result, ByteBuf output) {

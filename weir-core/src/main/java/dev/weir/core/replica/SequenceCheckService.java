@@ -45,6 +45,7 @@ final class SequenceCheckService {
   void start() {
     context.rpc().registerQuery(ReplicaProtocol.READ_METADATA, this::readMetadata);
     context.rpc().registerQuery(ReplicaProtocol.CHECK_CONTEXT, this::checkContext);
+    context.rpc().registerQuery(ReplicaProtocol.CHECK_RESTART, this::checkRestart);
     context
         .rpc()
         .registerQuery(
@@ -58,6 +59,29 @@ final class SequenceCheckService {
       throw new OperationException("node " + context.selfId() + " refuses the metadata read");
     }
     return readState(placement.partitionIndex(), key);
+  }
+
+  private CompletableFuture<SequenceReply> checkRestart(NodeId owner, KeyEntry write) {
+    int partitionIndex = requirePlacement(owner, write).partitionIndex();
+    Version version = write.state().versions().get(0);
+    return readState(partitionIndex, write.key())
+        .thenApply(
+            state ->
+                new SequenceReply(
+                    ReplicaProtocol.NO_EPOCH,
+                    // A marker that covers the write may be recent, and not yet durable.
+                    state.vector().covers(version)
+                        ? null
+                        : WriteRule.findRestartRefusal(
+                            state, version, context.store().getWatermarkMs(partitionIndex))));
+  }
+
+  private Placement requirePlacement(NodeId sender, KeyEntry write) {
+    Placement placement = replica.findPlacement(sender, write.key());
+    if (placement == null || write.state().versions().size() != 1) {
+      throw new OperationException("node " + context.selfId() + " refuses the sequence check");
+    }
+    return placement;
   }
 
   private CompletableFuture<KeyState> readState(int partitionIndex, Key key) {
@@ -106,10 +130,7 @@ final class SequenceCheckService {
   }
 
   private CompletableFuture<Lookup> lookUpKey(NodeId coordinator, KeyEntry write) {
-    Placement placement = replica.findPlacement(coordinator, write.key());
-    if (placement == null || write.state().versions().size() != 1) {
-      throw new OperationException("node " + context.selfId() + " refuses the sequence check");
-    }
+    Placement placement = requirePlacement(coordinator, write);
     int partitionIndex = placement.partitionIndex();
     long startEpoch = replica.getQuorumEpoch(partitionIndex);
     return readState(partitionIndex, write.key())

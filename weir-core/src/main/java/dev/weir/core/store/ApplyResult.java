@@ -9,9 +9,15 @@ import dev.weir.protocol.SupersededTerm;
  * @param currentEpoch for {@link Status#SUPERSEDED}, the epoch of the replacing write
  * @param currentSequence for {@link Status#SUPERSEDED}, the sequence of the replacing write
  * @param term for {@link Status#SUPERSEDED}, how long the key remembers the replacing write
+ * @param isOutlasted whether a copy on another node would leave a marker with a later bound. Such a
+ *     refusal counts for no quorum. It is not part of the peer format.
  */
 public record ApplyResult(
-    Status status, long currentEpoch, long currentSequence, SupersededTerm term) {
+    Status status,
+    long currentEpoch,
+    long currentSequence,
+    SupersededTerm term,
+    boolean isOutlasted) {
   public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE);
   public static final ApplyResult TOO_MANY_SIBLINGS = new ApplyResult(Status.TOO_MANY_SIBLINGS);
   public static final ApplyResult TOO_MUCH_METADATA = new ApplyResult(Status.TOO_MUCH_METADATA);
@@ -20,6 +26,10 @@ public record ApplyResult(
   public static final ApplyResult NOT_ADMITTED = new ApplyResult(Status.NOT_ADMITTED);
   public static final ApplyResult FAILED = new ApplyResult(Status.FAILED);
 
+  public ApplyResult(Status status, long currentEpoch, long currentSequence, SupersededTerm term) {
+    this(status, currentEpoch, currentSequence, term, /* isOutlasted= */ false);
+  }
+
   private ApplyResult(Status status) {
     this(status, 0, 0, SupersededTerm.PERMANENT);
   }
@@ -27,6 +37,10 @@ public record ApplyResult(
   public static ApplyResult ofSuperseded(
       long currentEpoch, long currentSequence, SupersededTerm term) {
     return new ApplyResult(Status.SUPERSEDED, currentEpoch, currentSequence, term);
+  }
+
+  ApplyResult toOutlasted() {
+    return new ApplyResult(status, currentEpoch, currentSequence, term, /* isOutlasted= */ true);
   }
 
   /** Returns whether the replacing write follows {@code dot}, rather than having read it. */

@@ -151,16 +151,15 @@ public final class WriteRule {
     Dot coveringDot =
         merged.findVersion(version.dot()) == null ? merged.vector().findCoveringDot(version) : null;
     if (coveringDot != null) {
-      return new Decision(createRefusal(current, version, coveringDot), current, null);
+      ApplyResult refusal = createRefusal(current, version, coveringDot);
+      boolean isOutlasted =
+          current.vector().findCoveringDot(version.dot(), write.getBoundMs(version)) == null;
+      return new Decision(isOutlasted ? refusal.toOutlasted() : refusal, current, null);
     }
-    Dot earlierDot =
-        origin == Origin.CLIENT ? findUnsettledDot(current, version, watermarkMs) : null;
-    if (earlierDot != null) {
-      var status = ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK;
-      return new Decision(
-          new ApplyResult(status, earlierDot.epoch(), earlierDot.sequence(), SupersededTerm.ENDING),
-          current,
-          null);
+    ApplyResult restartRefusal =
+        origin == Origin.CLIENT ? findRestartRefusal(current, version, watermarkMs) : null;
+    if (restartRefusal != null) {
+      return new Decision(restartRefusal, current, null);
     }
     if (new LimitRule(current, merged, version, limits, readTime).hasTooManySiblings()) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
@@ -180,7 +179,7 @@ public final class WriteRule {
    * A writer may restart its sequence only when the watermark has passed the old marker. Until then
    * another node may hold an earlier attempt, whose own marker would replace this write.
    */
-  private static @Nullable Dot findUnsettledDot(
+  public static @Nullable ApplyResult findRestartRefusal(
       KeyState current, Version version, long watermarkMs) {
     Dot dot = current.vector().findCoveringDot(version.dot(), watermarkMs);
     if (dot == null || current.findVersion(version.dot()) != null) {
@@ -190,7 +189,13 @@ public final class WriteRule {
         current.versions().stream()
             .map(Version::dot)
             .anyMatch(held -> held.actor().equals(dot.actor()) && held.comparePosition(dot) < 0);
-    return hasRestarted ? null : dot;
+    return hasRestarted
+        ? null
+        : new ApplyResult(
+            ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK,
+            dot.epoch(),
+            dot.sequence(),
+            SupersededTerm.ENDING);
   }
 
   @SuppressWarnings("ReferenceEquality") // merge returns its receiver when nothing changes.

@@ -248,6 +248,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     }
   }
 
+  public long getBoundMs(Version heldVersion) {
+    return StateCollector.getBoundMs(vector, heldVersion);
+  }
+
   boolean hasVersion(Dot dot) {
     return findVersion(dot) != null;
   }

@@ -11,6 +11,7 @@ import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
@@ -167,6 +168,13 @@ class FrameFuzzTest {
     }
     stopped.start();
     fixture.runSeconds(10);
+    var write = new KeyEntry(Key.of("key"), createWrite("writer", 1, fixture.getNowMs()));
+    cluster.callNode(
+        stopped,
+        node ->
+            node.getContext()
+                .rpc()
+                .call(coordinator.getId(), ReplicaProtocol.CHECK_RESTART, write, 1_000));
     stopped.cutPower();
     stopped.start();
     for (int sequence = 1; sequence <= 2_000; sequence++) {

@@ -201,6 +201,49 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
+  void erasedReplicaStoresNoRestartThatTheOthersRefuse() {
+    waitUntilHorizonPassesHighSequence(
+        RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    third.replaceDisk(new DiskImage());
+    third.start();
+    fixture.runSeconds(10);
+
+    assertThat(putSequence(third, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(fixture.getValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  void restartThatOneWatermarkAdmittedIsReadableWithoutThatReplica() {
+    long boundMs = waitUntilHorizonPassesHighSequence();
+    // Only the first replica learns the complete times of both others.
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (from, to, id) ->
+                id != RepairFixture.SUMMARIZE_MESSAGE_ID
+                    || from.equals(first.getId())
+                    || to.equals(first.getId()));
+    int partitionIndex = fixture.getPartitionIndex(KEY);
+    cluster.runUntil(() -> first.getStore().getWatermarkMs(partitionIndex) > boundMs, TIMEOUT);
+    dropMessages(RepairFixture.SUMMARIZE_MESSAGE_ID, RepairFixture.DESCRIBE_MESSAGE_ID);
+    putSequence(first, 1, 0).getResult();
+    first.crash();
+
+    assertThat(List.of(second, third))
+        .allMatch(it -> it.getStore().getWatermarkMs(partitionIndex) <= boundMs);
+    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
+  }
+
+  /** Returns the bound of sequence 100. */
+  private long waitUntilHorizonPassesHighSequence(Integer... droppedMessageIds) {
+    putSequence(first, 100, 1).getResult();
+    long boundMs = getState(first).getCollectionTimeMs();
+    dropMessages(droppedMessageIds);
+    fixture.waitUntil(() -> getStamps(first).getState().horizonMs() > boundMs, TIMEOUT);
+    return boundMs;
+  }
+
+  @Test
   @ExpectedToFail("VE-9: no watermark passes the old marker while a member is down")
   void hintedRestartIsReadableWhileAMemberIsDown() {
     restartSequenceOnFallbacks();

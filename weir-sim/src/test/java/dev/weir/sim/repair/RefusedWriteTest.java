@@ -3,6 +3,9 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.SupersededTerm;
@@ -58,9 +61,9 @@ class RefusedWriteTest extends SingleKeyScenario {
 
   @Test
   void refusalOfAQuorumSaysSoAndNamesItsTerm() {
-    putSequence(first, 100, 1).getResult();
+    putSequence(first, 100, 60).getResult();
 
-    assertThat(putSequence(first, 50, 0).getErrorMessage())
+    assertThat(putSequence(first, 50, 1).getErrorMessage())
         .startsWith("SUPERSEDED " + SupersededTerm.QUORUM_PREFIX)
         .endsWith(SupersededTerm.TEMPORARY.getMessageSuffix());
   }
@@ -93,16 +96,17 @@ class RefusedWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-8: the key remembers the sequence of every stored value without a TTL")
-  void supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites() {
-    cluster.isolateHost(third);
-    putSequence(first, 100, 1).getResult();
-    cluster.getNetwork().heal();
+  void copyThatOutlastsTheHigherSequenceIsNotReportedAsSuperseded() {
+    fixture.runSeconds(1);
+    fixture.disableExchange();
+    Version higher = createWrite("writer", 100, fixture.getNowMs()).versions().get(0);
+    Version expiring =
+        Version.ofValue(
+            higher.dot(), higher.writtenAtMs(), higher.writtenAtMs() + 1_000, new byte[1]);
+    fixture.storeState(KEY, KeyState.ofWrite(expiring, VersionVector.EMPTY), first, second);
 
-    putSequence(third, 50, 0);
-    fixture.runSeconds(30);
-
-    assertThat(putSequence(first, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertThat(putSequence(third, 50, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(fixture.getValues(third, KEY)).containsExactly("writer:50");
   }
 
   @Test
