@@ -55,7 +55,11 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     if (!Files.exists(directory.resolve(Shard.INCOMPLETE_NAME))) {
       return Shard.create(
           directory,
-          BackupManifest.create(cluster.getClusterId(), cluster.getPartitionCount(), slots));
+          BackupManifest.create(
+              cluster.getClusterId(),
+              cluster.getPartitionCount(),
+              slots,
+              cluster.getStampOffsetMs()));
     }
     Shard shard = Shard.read(directory, Shard.INCOMPLETE_NAME);
     if (!shard.manifest().clusterId().equals(cluster.getClusterId())) {

@@ -7,6 +7,7 @@ import dev.weir.cli.api.NodeAddress;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.core.backup.BackupPage;
 import dev.weir.core.backup.RestorePage;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -43,6 +44,7 @@ public final class PageClient {
   private final AdminClient seed;
   private final Duration timeout;
   private final String clusterId;
+  private final long stampOffsetMs;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
   private volatile List<List<NodeAddress>> replicas;
@@ -53,11 +55,16 @@ public final class PageClient {
     seed = client.withTimeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)));
     JsonNode layout = seed.get(LAYOUT_PATH);
     clusterId = layout.path("cluster_id").asText();
+    stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
     replicas = parseReplicas(layout);
   }
 
   String getClusterId() {
     return clusterId;
+  }
+
+  long getStampOffsetMs() {
+    return stampOffsetMs;
   }
 
   int getPartitionCount() {

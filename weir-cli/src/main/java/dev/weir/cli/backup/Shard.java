@@ -2,7 +2,9 @@ package dev.weir.cli.backup;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import dev.weir.cli.api.CommandException;
+import dev.weir.core.version.BackupSource;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -37,6 +39,7 @@ record Shard(Path directory, BackupManifest manifest) {
             "%s has format_version=%s; this release reads versions 1 to %d"
                 .formatted(file, json.get("format_version"), BackupManifest.FORMAT_VERSION));
       }
+      json.withObject("").putIfAbsent("stamp_offset_ms", LongNode.valueOf(BackupSource.NO_OFFSET));
       var shard = new Shard(directory, BackupManifest.JSON.treeToValue(json, BackupManifest.class));
       shard.getStartTime();
       return shard;

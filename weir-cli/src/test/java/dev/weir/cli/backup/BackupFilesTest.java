@@ -150,7 +150,8 @@ class BackupFilesTest {
                 clusterId,
                 PARTITION_COUNT,
                 slots,
-                "2020-01-01T00:00:00Z"));
+                "2020-01-01T00:00:00Z",
+                /* stampOffsetMs= */ -1));
     for (int partitionIndex : shard.listPartitions()) {
       Iterator<BackupPage> pages =
           List.of(createPage("a", false), createPage("b", false), createPage("c", true)).iterator();

@@ -7,10 +7,12 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
+import dev.weir.core.version.WriteTime;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +37,14 @@ public final class BackupCoordinator {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
+  }
+
+  /** Returns {@link BackupSource#stampOffsetMs} for a backup that starts now. */
+  public long getStampOffsetMs() {
+    WriteTime time = context.stamps().getWriteTime();
+    return context.stamps().canDetectExpiry()
+        ? time.stampMs() - time.wallMs()
+        : BackupSource.NO_OFFSET;
   }
 
   /**

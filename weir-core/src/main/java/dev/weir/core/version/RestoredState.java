@@ -2,8 +2,13 @@ package dev.weir.core.version;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Derives the delta that merges one state of a backup into a replica's current state.
@@ -62,12 +67,14 @@ public final class RestoredState {
     this.allImports = SourceEntries.decodeAllImports(current.vector());
     this.isSameCluster = source.clusterId() == clusterId;
     this.time = time;
-    this.sourceFloors = backup.vector().floors.merge(sourceEntries.decodeFloors(current.vector()));
+    this.sourceFloors =
+        backup.vector().floors.merge(sourceEntries.decodeFloors(current.vector(), backup));
     this.restampsHorizons = !isSameCluster && !source.equals(BackupSource.UNKNOWN);
     this.sourceFlooredBackup = backup.applyFloors(sourceFloors);
     Floors ownFloors = current.vector().floors;
     KeyState floored =
-        restampUnseenWriters(sourceFlooredBackup)
+        restampUnseenWriters(
+                isSameCluster ? sourceFlooredBackup : omitEndedMarkers(sourceFlooredBackup))
             .applyFloors(
                 sourceFloors.merge(
                     restampsHorizons ? new Floors(0, ownFloors.writerMs(), 0) : ownFloors));
@@ -154,6 +161,50 @@ public final class RestoredState {
         && !ownImport.contains(version.dot());
   }
 
+  /**
+   * Outages and restores prolong a finite marker. Omits those of ended values that would replace a
+   * sequence which has restarted, in either cluster.
+   */
+  private KeyState omitEndedMarkers(KeyState state) {
+    Map<Actor, Version> lowestVersions =
+        Stream.concat(
+                state.versions().stream(),
+                current.versions().stream().filter(this::isUnknownToBackup))
+            .collect(
+                Collectors.toMap(
+                    it -> it.dot().actor(),
+                    it -> it,
+                    BinaryOperator.minBy(Comparator.comparing(Version::dot))));
+    List<Coverage> coverages = new ArrayList<>();
+    for (Coverage coverage : state.vector().coverages) {
+      if (coverage instanceof WriterCoverage writer) {
+        List<Marker> markers = new ArrayList<>(writer.markers);
+        Version lowest = lowestVersions.get(writer.actor());
+        markers.removeIf(it -> lowest != null && hadEndedBefore(it, lowest));
+        if (!markers.isEmpty()) {
+          coverages.add(WriterCoverage.of(markers));
+        }
+      } else {
+        coverages.add(coverage);
+      }
+    }
+    var vector = new VersionVector(coverages, state.vector().floors);
+    return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
+  }
+
+  private boolean isUnknownToBackup(Version currentVersion) {
+    return !wholeBackup.vector().hasEntry(currentVersion)
+        && (currentVersion.writtenAtMs() > source.startedAtMs()
+            || (!isFromSource(currentVersion) && !ownImport.contains(currentVersion.dot())));
+  }
+
+  private boolean hadEndedBefore(Marker marker, Version lower) {
+    Version version = wholeBackup.findVersion(marker.dot());
+    return marker.dot().comparePosition(lower.dot()) > 0
+        && marker.boundMs() != Bounds.PERMANENT
+        && (version == null || !version.isLive(lower.writtenAtMs()));
+  }
+
   /** This cluster's floor cannot have seen a write of another cluster before its first restore. */
   private KeyState restampUnseenWriters(KeyState state) {
     List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
@@ -234,15 +285,19 @@ public final class RestoredState {
     long timeMs =
         source.equals(BackupSource.UNKNOWN)
             ? versions.stream().mapToLong(Version::writtenAtMs).max().orElse(0)
-            : Math.max(0, Math.min(source.startedAtMs(), time.wallMs()));
+            : getStartTimeMs();
     if (versions.stream().anyMatch(this::isFirstImport)) {
       timeMs = Math.max(timeMs, sourceImport.timeMs());
     }
-    return sourceEntries.encodeImport(
-        vector, versions.stream().map(this::restampVersion).toList(), timeMs);
+    return sourceEntries.encodeImport(vector, versions, this::computeGeneratedHorizonMs, timeMs);
   }
 
-  /** Raises the ranges above this cluster's floors, and adds the origins of their versions. */
+  /** The host that took the backup may have had a wrong clock. */
+  private long getStartTimeMs() {
+    return Math.max(0, Math.min(source.startedAtMs(), time.wallMs()));
+  }
+
+  /** Raises the ranges above this cluster's floors. */
   private VersionVector restampRanges(VersionVector vector, KeyState restored) {
     List<VersionVector> entries = new ArrayList<>(List.of(vector));
     for (Coverage coverage : vector.coverages) {
@@ -250,12 +305,9 @@ public final class RestoredState {
         entries.add(VersionVector.of(restampRange(ranges, 0)));
       }
     }
-    for (Version version : backup.versions()) {
-      Version copy = restored.findVersion(version.dot());
-      if (copy != null && vector.findCoverage(copy.dot().actor()) instanceof RangeCoverage ranges) {
-        Coverage entry = restampRange(ranges, copy.horizonMs());
-        entries.add(VersionVector.of(entry));
-        entries.add(sourceEntries.encodeOrigin(entry, version.horizonMs()));
+    for (Version version : restored.versions()) {
+      if (vector.findCoverage(version.dot().actor()) instanceof RangeCoverage ranges) {
+        entries.add(VersionVector.of(restampRange(ranges, version.horizonMs())));
       }
     }
     return VersionVector.mergeAll(entries);
@@ -270,8 +322,8 @@ public final class RestoredState {
   }
 
   /**
-   * A version that an earlier restore has stamped overstates the offset, so it is limited to where
-   * every bound still outlasts its value.
+   * A version overstates the offset after an outage or an earlier restore, so it is limited to the
+   * backup's own record, and to where every bound still outlasts its value.
    */
   private long computeSourceOffsetMs() {
     long offsetMs =
@@ -283,7 +335,7 @@ public final class RestoredState {
         offsetMs = Math.min(offsetMs, boundMs - version.expiresAtMs());
       }
     }
-    return offsetMs;
+    return Math.min(offsetMs, source.stampOffsetMs());
   }
 
   /** Is never negative, so that fast wall clocks end no value. */
@@ -341,8 +393,17 @@ public final class RestoredState {
                 : backup)
             .vector();
     return vector.findCoveringDot(dot, computeSourceTimeMs(currentVersion)) != null
+        || (isFromSource && wasReplacedSinceImport(dot))
         || (isFromSource && sourceFloors.covers(copyEntry(current, dot, dot, 0)))
         || (ownImport.contains(dot) && sourceFloors.covers(currentVersion));
+  }
+
+  /** Needs no estimate of the source's clock, which a backup of release 0.2.0 does not record. */
+  private boolean wasReplacedSinceImport(Dot dot) {
+    return sourceImport.contains(dot)
+        && source.startedAtMs() > sourceImport.timeMs()
+        && !wholeBackup.hasVersion(dot)
+        && wholeBackup.vector().hasEntry(Version.ofTombstone(dot, 0));
   }
 
   /** {@code currentVersion} has a generated dot, and may have had another horizon in the source. */
@@ -351,11 +412,8 @@ public final class RestoredState {
     if (isSameCluster) {
       return isFromSource(currentVersion) && sourceFloors.covers(copyEntry(current, dot, dot, 0));
     }
-    long floorMs = sourceFloors.generatedMs();
-    return ownImport.isBelow(dot, wholeBackup.vector().floors.generatedMs())
-        || (sourceImport.contains(dot)
-            && sourceEntries.findSourceHorizonMs(current.vector(), dot.actor()).orElse(floorMs)
-                < floorMs);
+    return ownImport.getHorizonMs(dot) < wholeBackup.vector().floors.generatedMs()
+        || sourceImport.getSourceHorizonMs(dot) < sourceFloors.generatedMs();
   }
 
   /**
@@ -374,10 +432,14 @@ public final class RestoredState {
         isSameCluster
             && Math.max(floors.generatedMs(), floors.writerMs()) <= time.horizonMs()
             && current.versions().stream().filter(floors::covers).allMatch(this::isFromSource);
+    long timeMs =
+        wholeBackup.versions().stream()
+            .mapToLong(Version::writtenAtMs)
+            .reduce(getStartTimeMs(), Math::max);
     return areValid || floors.isEmpty()
         ? vector
         : new VersionVector(vector.coverages, Floors.NONE)
-            .merge(sourceEntries.encodeFloors(floors));
+            .merge(sourceEntries.encodeFloors(floors, timeMs));
   }
 
   private Version restampVersion(Version version) {
@@ -396,13 +458,21 @@ public final class RestoredState {
         if (marker.dot().comparePosition(dot) > 0
             && marker.boundMs() != Bounds.PERMANENT
             && marker.timestampMs() < version.horizonMs()
-            && (marker.timestampMs() > time.stampMs()
-                || sourceEntries.hasOriginDot(current.vector(), marker.dot()))) {
+            && (sourceEntries.hasOriginDot(current.vector(), marker.dot())
+                || (sourceImport.timeMs() > 0
+                    && isFirstImport(version)
+                    && !current.hasVersion(marker.dot())))) {
           horizonMs = Math.max(horizonMs, marker.boundMs() + 1);
         }
       }
     }
-    return version.withStamp(time.stampMs(), horizonMs);
+    // A merge keeps the lower horizon of two copies.
+    Version held = current.findVersion(dot);
+    return version.withStamp(
+        time.stampMs(),
+        (held != null && held.writtenAtMs() == version.writtenAtMs())
+            ? held.horizonMs()
+            : horizonMs);
   }
 
   private long computeGeneratedHorizonMs(Version version) {
@@ -413,12 +483,10 @@ public final class RestoredState {
     if (!restampsHorizons) {
       return version.horizonMs();
     }
-    // Otherwise it is this cluster's own, or has been replaced, so that every floor must cover it.
-    return isFirstImport(version)
-        ? time.horizonMs()
-        : Math.min(
-            time.horizonMs(),
-            ownEntries.findSourceHorizonMs(wholeBackup.vector(), version.dot().actor()).orElse(0));
+    if (!isFirstImport(version) && !ownImport.contains(version.dot())) {
+      return 0; // It has been replaced, so every floor must cover it.
+    }
+    return Math.min(time.horizonMs(), ownImport.getSourceHorizonMs(version.dot()));
   }
 
   /** Repair finds a change only through a version above the watermark. */

@@ -3,8 +3,8 @@ package dev.weir.core.version;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -16,12 +16,9 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>An <em>origin dot</em> marks a writer's version as one of that cluster's.
- *   <li>An <em>origin range</em> has the latest horizon that a generated actor's restored versions
- *       had there. A floor drops it only together with those versions.
- *   <li>A <em>floor entry</em> has one of that cluster's floors. Its actor is of that floor's kind,
- *       so only a higher floor of that kind drops it.
+ *   <li>A <em>floor entry</em> has one of that cluster's floors, and its time. No floor drops it.
  *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
- *       held, with the horizons that the generated ones got here. No floor drops it.
+ *       held, with the horizons that the generated ones had there and got here. No floor drops it.
  * </ul>
  *
  * <p>None is the dot of any write. They therefore cover no further version, and are merged,
@@ -43,35 +40,20 @@ record SourceEntries(long clusterId) {
       return horizonsByDigest.containsKey(hashDot(dot));
     }
 
-    boolean isBelow(Dot dot, long floorMs) {
-      return horizonsByDigest.getOrDefault(hashDot(dot), floorMs) < floorMs;
+    /** Returns the horizon that the generated {@code dot} got, or {@link Long#MAX_VALUE}. */
+    long getHorizonMs(Dot dot) {
+      return horizonsByDigest.getOrDefault(hashDot(dot), Long.MAX_VALUE);
+    }
+
+    /** As {@link #getHorizonMs}, for its horizon in the backup. */
+    long getSourceHorizonMs(Dot dot) {
+      return horizonsByDigest.getOrDefault(~hashDot(dot), Long.MAX_VALUE);
     }
   }
 
   Dot deriveOriginDot(Dot dot) {
     long hash = Key.HASHER.hashLongLongToLong(clusterId, dot.digest());
     return new Dot(dot.actor(), dot.epoch(), dot.sequence(), hash);
-  }
-
-  /** Returns an origin range with the times of {@code entry}. */
-  VersionVector encodeOrigin(Coverage entry, long sourceHorizonMs) {
-    return VersionVector.of(
-        new RangeCoverage(
-            deriveOriginActor(entry.actor()),
-            encodeTime(sourceHorizonMs),
-            entry.getLatestTimeMs(),
-            entry.getBoundMs()));
-  }
-
-  OptionalLong findSourceHorizonMs(VersionVector vector, Actor actor) {
-    return vector.findCoverage(deriveOriginActor(actor)) instanceof RangeCoverage origin
-        ? OptionalLong.of(decodeTimeMs(origin))
-        : OptionalLong.empty();
-  }
-
-  private Actor deriveOriginActor(Actor actor) {
-    long hash = Key.HASHER.hashLongLongToLong(clusterId, actor.getHash());
-    return new Actor(false, ByteBuffer.allocate(Long.BYTES + 1).putLong(hash).array());
   }
 
   static long countOriginRanges(RangeCoverage ranges) {
@@ -83,13 +65,22 @@ record SourceEntries(long clusterId) {
   }
 
   /** Returns an import entry that lasts as long as any entry of {@code vector}. */
-  VersionVector encodeImport(VersionVector vector, List<Version> versions, long timeMs) {
+  VersionVector encodeImport(
+      VersionVector vector,
+      List<Version> versions,
+      ToLongFunction<Version> newHorizonMs,
+      long timeMs) {
     long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
     Map<Long, Long> horizonsByDigest =
         new TreeMap<>(versions.isEmpty() ? Map.of(0L, 0L) : Map.of());
     for (Version version : versions) {
-      horizonsByDigest.put(
-          hashDot(version.dot()), version.dot().actor().isWriter() ? 0 : version.horizonMs());
+      long digest = hashDot(version.dot());
+      if (version.dot().actor().isWriter()) {
+        horizonsByDigest.put(digest, 0L);
+      } else {
+        horizonsByDigest.put(digest, newHorizonMs.applyAsLong(version));
+        horizonsByDigest.put(~digest, version.horizonMs());
+      }
     }
     return VersionVector.of(
         WriterCoverage.of(
@@ -137,47 +128,47 @@ record SourceEntries(long clusterId) {
     return new Actor(true, ByteBuffer.allocate(Long.BYTES + 1).putLong(clusterId).array());
   }
 
-  VersionVector encodeFloors(Floors floors) {
-    return new VersionVector(
-        Stream.of(
-                createFloorEntry(/* isWriter= */ false, floors.generatedMs(), floors.boundMs()),
-                createFloorEntry(/* isWriter= */ true, floors.writerMs(), floors.boundMs()))
-            .filter(entry -> entry.getLatestTimeMs() > 0)
-            .toList(),
-        Floors.NONE);
+  /** {@code floors} existed at the wall time {@code timeMs}. */
+  VersionVector encodeFloors(Floors floors, long timeMs) {
+    return encodeFloor(/* isWriter= */ false, floors.generatedMs(), timeMs, floors.boundMs())
+        .merge(encodeFloor(/* isWriter= */ true, floors.writerMs(), timeMs, floors.boundMs()));
   }
 
-  /** The result has no bound. */
-  Floors decodeFloors(VersionVector vector) {
-    return new Floors(
-        getFloorMs(vector, /* isWriter= */ false), getFloorMs(vector, /* isWriter= */ true), 0);
-  }
-
-  private Coverage createFloorEntry(boolean isWriter, long floorMs, long boundMs) {
-    Actor actor = deriveFloorActor(isWriter);
-    return isWriter
-        ? WriterCoverage.of(new Marker(new Dot(actor, floorMs, 0), floorMs, boundMs))
-        : new RangeCoverage(actor, encodeTime(floorMs), floorMs, boundMs);
-  }
-
-  private long getFloorMs(VersionVector vector, boolean isWriter) {
-    Coverage entry = vector.findCoverage(deriveFloorActor(isWriter));
-    if (entry instanceof RangeCoverage range) {
-      return decodeTimeMs(range);
+  /**
+   * Returns the recorded floors, without a bound. One that covers a later write of {@code backup}
+   * is left out: that cluster has returned to older disks, and to their stamp clock.
+   */
+  Floors decodeFloors(VersionVector vector, KeyState backup) {
+    Floors result = Floors.NONE;
+    for (boolean isWriter : List.of(false, true)) {
+      if (vector.findCoverage(deriveFloorActor(isWriter)) instanceof WriterCoverage entry) {
+        Marker marker = entry.markers.get(entry.markers.size() - 1);
+        long floorMs = marker.dot().sequence();
+        long timeMs = marker.timestampMs() - ABOVE_ALL_FLOORS_MS;
+        Floors floors = isWriter ? new Floors(0, floorMs, 0) : new Floors(floorMs, 0, 0);
+        if (backup.versions().stream()
+            .noneMatch(it -> it.writtenAtMs() > timeMs && floors.covers(it))) {
+          result = result.merge(floors);
+        }
+      }
     }
-    return entry == null ? 0 : entry.getLatestTimeMs();
+    return result;
   }
 
-  /** The union of two such ranges has the later time. */
-  private static long[] encodeTime(long timeMs) {
-    return new long[] {MIN_ORIGIN_COUNTER, MIN_ORIGIN_COUNTER | timeMs};
-  }
-
-  private static long decodeTimeMs(RangeCoverage range) {
-    return range.getLastCounter() & ~MIN_ORIGIN_COUNTER;
+  private VersionVector encodeFloor(boolean isWriter, long floorMs, long timeMs, long boundMs) {
+    var dot = new Dot(deriveFloorActor(isWriter), floorMs, 0);
+    return floorMs == 0
+        ? VersionVector.EMPTY
+        : VersionVector.of(
+            WriterCoverage.of(new Marker(dot, ABOVE_ALL_FLOORS_MS + timeMs, boundMs)));
   }
 
   private Actor deriveFloorActor(boolean isWriter) {
-    return new Actor(isWriter, ByteBuffer.allocate(Long.BYTES).putLong(clusterId).array());
+    return new Actor(
+        true,
+        ByteBuffer.allocate(Long.BYTES + 2)
+            .putLong(clusterId)
+            .put((byte) (isWriter ? 1 : 0))
+            .array());
   }
 }

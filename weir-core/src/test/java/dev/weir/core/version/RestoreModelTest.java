@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs one key through random histories with backups. Whatever the order and number of restores, a
@@ -73,16 +74,50 @@ class RestoreModelTest {
 
   @Test
   void twoClustersRestoreTheBackupsOfBoth() {
+    runSeeds(RestoreModelTest::exchangeBackups);
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: a failback from a stamp clock that is behind prolongs a marker")
+  void failbackKeepsRestartedSequenceReplaced() {
+    exchangeBackups(new Model(2_698));
+  }
+
+  private static void exchangeBackups(Model model) {
+    model.source.limits = KeyLimits.DEFAULT;
+    model.hasOneCoordinator = true;
+    var clusters = List.of(model.source, model.new Cluster(2, model.selectOffsetMs()));
+    for (int step = 0; step < 2 * STEP_COUNT; step++) {
+      Model.Cluster cluster = clusters.get(model.random.nextInt(2));
+      long outageMs = model.random.nextInt(20) == 0 ? model.random.nextInt(400_000) : 0;
+      model.wallMs += outageMs;
+      cluster.offsetMs -= outageMs;
+      model.advanceCluster(cluster);
+      if (model.random.nextInt(3) == 0) {
+        Backup recent = model.backups.get(Math.max(0, step - model.random.nextInt(4)));
+        clusters.get(model.random.nextInt(2)).restoreBackups(recent, model.selectBackup());
+      }
+    }
+  }
+
+  @Test
+  void clusterAndItsStandbyContinueAfterAllItsDisksAreRolledBack() {
     runSeeds(
         model -> {
-          model.source.limits = KeyLimits.DEFAULT;
-          var clusters = List.of(model.source, model.new Cluster(2, model.source.offsetMs));
+          Model.Cluster original = model.source;
+          Model.Cluster standby = model.new Cluster(2, 0);
+          original.limits = KeyLimits.DEFAULT;
+          model.hasOneCoordinator = true;
+          long startMs = model.wallMs;
           for (int step = 0; step < 2 * STEP_COUNT; step++) {
-            model.advanceCluster(clusters.get(model.random.nextInt(2)));
-            if (model.random.nextInt(3) == 0) {
-              Backup recent = model.backups.get(Math.max(0, step - model.random.nextInt(4)));
-              clusters.get(model.random.nextInt(2)).restoreBackups(recent, model.selectBackup());
+            model.advanceSource();
+            if (step == STEP_COUNT) {
+              model.source =
+                  model.new Cluster(original.id, original.offsetMs + startMs - model.wallMs);
             }
+            Backup latest = model.backups.get(step);
+            model.source.restoreBackups(latest, latest);
+            standby.restoreBackups(latest, latest);
           }
         });
   }
@@ -130,6 +165,7 @@ class RestoreModelTest {
     final List<Backup> backups = new ArrayList<>();
     long wallMs = 1_800_000_000_000L;
     long writeCount;
+    boolean hasOneCoordinator;
 
     Model(long seed) {
       random = new Random(seed);
@@ -153,7 +189,11 @@ class RestoreModelTest {
       cluster.writeRandomly(!cluster.isFormat1);
       backups.add(
           new Backup(
-              new BackupSource(cluster.id, wallMs, cluster.isFormat1),
+              new BackupSource(
+                  cluster.id,
+                  wallMs,
+                  cluster.isFormat1,
+                  cluster.limits.equals(LIMITS) ? BackupSource.NO_OFFSET : cluster.offsetMs),
               cluster.state,
               Set.copyOf(cluster.replacedDots)));
     }
@@ -179,7 +219,7 @@ class RestoreModelTest {
 
     final class Cluster {
       final long id;
-      final long offsetMs;
+      long offsetMs;
       final Map<Dot, Version> receivedVersions = new HashMap<>();
       final Set<Dot> replacedDots = new HashSet<>();
       KeyState state = KeyState.EMPTY;
@@ -187,7 +227,7 @@ class RestoreModelTest {
       boolean hasHadWriterFloor;
       boolean isFormat1;
 
-      /** With {@link #LIMITS}, it makes the writer floors of release 0.2.0. */
+      /** With {@link #LIMITS}, it has the writer floors, deletes and backups of release 0.2.0. */
       KeyLimits limits = KeyLimits.DEFAULT;
 
       /** An earlier backup has the marker that the floor drops; see RestoredStateTest. */
@@ -237,7 +277,11 @@ class RestoreModelTest {
                     state, makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs), limits);
         KeyState write =
             KeyState.ofWrite(
-                version, Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS), context);
+                version,
+                limits.equals(LIMITS)
+                    ? Bounds.computeBoundMs(version, time.stampMs(), GRACE_MS)
+                    : Bounds.computeNewWriteBoundMs(version, GRACE_MS),
+                context);
         if (write.versions().isEmpty()) {
           return;
         }
@@ -260,7 +304,7 @@ class RestoreModelTest {
         KeyState sharedReplica = mergeBackup(firstReplica, second);
         // RestoredStateTest has the known failure on a stamp clock that is behind the source's.
         state =
-            offsetMs < source.offsetMs
+            hasOneCoordinator || offsetMs < source.offsetMs
                 ? sharedReplica
                 : mergeBackup(state, second).merge(firstReplica).merge(sharedReplica);
         for (Backup backup : List.of(first, second)) {

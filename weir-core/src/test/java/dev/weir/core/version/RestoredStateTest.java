@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -292,6 +293,73 @@ class RestoredStateTest {
             listLiveDots(
                 restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void deleteAfterOutageOfSourceReplacesValueOfEarlierBackup(
+      boolean isNewestFirst, boolean hasOffset) {
+    long offsetMs = -2 * HOUR_MS;
+    Version deleted =
+        createValue(WRITER, 1, NOW_MS - 2, NOW_MS + HOUR_MS)
+            .withStamp(NOW_MS + offsetMs, NOW_MS + offsetMs);
+    KeyState earlier =
+        createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER)).merge(createWrite(deleted));
+    KeyState state = KeyState.EMPTY;
+    for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
+      source =
+          new BackupSource(
+              1,
+              isLater ? NOW_MS : NOW_MS - 1,
+              false,
+              hasOffset ? offsetMs : BackupSource.NO_OFFSET);
+      state = restoreState(state, earlier.retainVersions(it -> !isLater || !it.equals(deleted)));
+    }
+
+    assertThat(listLiveDots(state)).containsExactly(new Dot(FIRST_NODE, 0, 0));
+  }
+
+  @Test
+  @ExpectedToFail("BK-20: a backup of 0.2.0 does not record its stamp clock")
+  void deleteInBackupWithoutOffsetReplacesValueThatIsRestoredLater() {
+    deleteAfterOutageOfSourceReplacesValueOfEarlierBackup(
+        /* isNewestFirst= */ true, /* hasOffset= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("BK-9: a key whose values only expire leaves nothing")
+  void forgottenValueWithTtlReplacesLowerSequenceOfBackup() {
+    KeyState expired =
+        createWrite(createValue(WRITER, 2, START_MS + 1, START_MS + 2)).collect(time.horizonMs());
+
+    assertThat(
+            listLiveDots(
+                restoreState(expired, createWrite(createValue(WRITER, 1, START_MS, NEVER)))))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: a restore by 0.2.0 left no import entry")
+  void valueThatWasRestoredWithoutImportEntryStaysBelowFloor() {
+    Version value = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState replaced = createWrite(value).merge(createWriteWithFloors());
+
+    assertThat(listLiveDots(restoreState(replaced, createWrite(value))))
+        .doesNotContain(value.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: a floor that drops the old marker would cover the older sibling")
+  void restartBetweenBackupsOfFormat1StaysBesideOlderSibling() {
+    KeyState sibling =
+        createWrite(createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER));
+    KeyState earlier = sibling.merge(createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+
+    assertThat(
+            restoreFormat1Backups(
+                earlier, sibling.merge(createWrite(restarted)), /* isNewestFirst= */ false))
+        .contains(restarted.dot());
   }
 
   private List<Dot> restoreFormat1Backups(KeyState earlier, KeyState later, boolean isNewestFirst) {

@@ -31,7 +31,8 @@ final class BackupRoutes {
    * @param clusterId hexadecimal, since it can exceed 2^53
    * @param replicas the node names of each partition
    */
-  record Layout(String clusterId, List<NodeAddress> nodes, List<List<String>> replicas) {}
+  record Layout(
+      String clusterId, long stampOffsetMs, List<NodeAddress> nodes, List<List<String>> replicas) {}
 
   record NodeAddress(String name, String host, int clientPort) {}
 
@@ -140,10 +141,11 @@ final class BackupRoutes {
     return HexFormat.of().toHexDigits(view.getClusterId());
   }
 
-  private static Layout describeLayout(ClusterView view) {
+  private Layout describeLayout(ClusterView view) {
     List<NodeDescriptor> nodes = view.getMembers().stream().map(Member::descriptor).toList();
     return new Layout(
         formatClusterId(view),
+        coordinator.getStampOffsetMs(),
         nodes.stream()
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),

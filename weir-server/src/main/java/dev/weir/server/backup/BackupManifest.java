@@ -16,9 +16,15 @@ import java.util.Locale;
  * Describes one directory of a backup, and names its files.
  *
  * @param startedAt an ISO-8601 instant
+ * @param stampOffsetMs see {@link BackupSource}
  */
 public record BackupManifest(
-    int formatVersion, String clusterId, int partitionCount, SlotRange slots, String startedAt) {
+    int formatVersion,
+    String clusterId,
+    int partitionCount,
+    SlotRange slots,
+    String startedAt,
+    long stampOffsetMs) {
   /** Version 1 has states of either format, and each key in one entry. */
   public static final int FORMAT_VERSION = 2;
 
@@ -37,9 +43,11 @@ public record BackupManifest(
   }
 
   /** Describes a backup that starts now. */
-  public static BackupManifest create(String clusterId, int partitionCount, SlotRange slots) {
+  public static BackupManifest create(
+      String clusterId, int partitionCount, SlotRange slots, long stampOffsetMs) {
     String startedAt = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
-    return new BackupManifest(FORMAT_VERSION, clusterId, partitionCount, slots, startedAt);
+    return new BackupManifest(
+        FORMAT_VERSION, clusterId, partitionCount, slots, startedAt, stampOffsetMs);
   }
 
   public static Path getDirectory(Path backupDirectory, SlotRange slots) {
@@ -53,19 +61,21 @@ public record BackupManifest(
   public String formatFileHeader(int partitionIndex) {
     return String.format(
         Locale.ROOT,
-        "weir backup %d cluster=%s partition=%d/%d started=%s\n",
+        "weir backup %d cluster=%s partition=%d/%d started=%s%s\n",
         formatVersion,
         clusterId,
         partitionIndex,
         partitionCount,
-        startedAt);
+        startedAt,
+        stampOffsetMs == BackupSource.NO_OFFSET ? "" : " stamp_offset_ms=" + stampOffsetMs);
   }
 
   public BackupSource toSource(boolean isFormat1) {
     return new BackupSource(
         HexFormat.fromHexDigitsToLong(clusterId),
         Instant.parse(startedAt).toEpochMilli(),
-        isFormat1);
+        isFormat1,
+        stampOffsetMs);
   }
 
   public byte[] toBytes() throws IOException {

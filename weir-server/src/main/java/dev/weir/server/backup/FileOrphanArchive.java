@@ -5,6 +5,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.OrphanArchive;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.version.BackupSource;
 import dev.weir.server.logging.DeduplicatingLog;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -44,7 +45,8 @@ public final class FileOrphanArchive implements OrphanArchive {
         BackupManifest.create(
             HexFormat.of().toHexDigits(clusterId),
             partitionCount,
-            SlotRange.ofPartition(partitionIndex, partitionCount));
+            SlotRange.ofPartition(partitionIndex, partitionCount),
+            BackupSource.NO_OFFSET);
     return CompletableFuture.runAsync(() -> writeBackup(manifest, partitionIndex, pages), ioThread)
         .whenCompleteAsync(
             (durable, failure) -> {
