@@ -54,8 +54,12 @@ final class DowntimeTracker {
     if (!mayHaveStopped) {
       return recorded;
     }
-    return recorded.merge(
-        isOutageMeasured() ? outage : new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
+    return isOutageMeasured() ? recorded.merge(outage) : assumeOutage(stampMs);
+  }
+
+  /** Returns a downtime that makes up the whole difference from wall time. */
+  Downtime assumeOutage(long stampMs) {
+    return recorded.merge(new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
   }
 
   /** {@code stampMs} has just been compared with a peer's. */

@@ -6,8 +6,9 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.WriteRange;
 
 /**
- * Keeps a pause of both host clocks from counting as the age of a write. Only a jump of a confirmed
- * stamp clock shows such a pause, and it does not show which recent writes followed the pause.
+ * Keeps a pause of both host clocks from counting as the age of a write. Only an unexplained jump
+ * of the stamp clock shows such a pause, and it does not show which recent writes followed the
+ * pause.
  *
  * <p>Invariant: a write with a lagging stamp was stored by two nodes, which both report a jump. One
  * report delays freeing until every member has heard of it. Two reports with common stamps make the
@@ -54,7 +55,9 @@ final class HiddenPauseTracker {
     currentRoundWrites = WriteRange.EMPTY;
   }
 
-  /** For a jump of an unconfirmed clock, whose lagging writes {@link LagTracker} has. */
+  /**
+   * For a jump after a start or a detected suspension, whose lagging writes {@link LagTracker} has.
+   */
   void dropRecentWrites() {
     previousRoundWrites = WriteRange.EMPTY;
     currentRoundWrites = WriteRange.EMPTY;
@@ -72,10 +75,14 @@ final class HiddenPauseTracker {
     return createLag(WriteRange.ofBound(reportBoundMs));
   }
 
+  boolean hasReport() {
+    return totalJumpMs != 0;
+  }
+
   Report getReport() {
-    return totalJumpMs == 0
-        ? Report.NONE
-        : new Report(reporterId, reportedWrites.minStampMs(), reportedWrites.maxStampMs());
+    return hasReport()
+        ? new Report(reporterId, reportedWrites.minStampMs(), reportedWrites.maxStampMs())
+        : Report.NONE;
   }
 
   /** Returns the lag of the writes that this node and the reporter may both have stored. */

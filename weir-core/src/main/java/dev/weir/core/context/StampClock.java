@@ -82,11 +82,15 @@ public final class StampClock {
   private long horizonMs;
   private long horizonFloorMs;
   private boolean hasHeardFromPeer;
+  private boolean hasSteppedForward;
 
   /** Whether a step of the wall clock has ended a confirmation since the last jump. */
   private boolean wasConfirmed;
 
   private int suspensionCount;
+
+  /** The timeline with which the clock last agreed. Only a suspension puts it behind that one. */
+  private long joinedTimelineId = -1;
 
   /** A lower stamp was issued before the last suspension, and after contact with a peer. */
   private long checkedUntilMs;
@@ -142,6 +146,7 @@ public final class StampClock {
   }
 
   private void handleSuspension() {
+    hasSteppedForward = true;
     wasConfirmed |= lags.isConfirmed();
     lags.startTimeline(createTimelineId());
     checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
@@ -207,12 +212,27 @@ public final class StampClock {
 
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
+    return createReadTime(wallClock.getExpiryCutoffMillis(), /* assumesOutage= */ false);
+  }
+
+  /**
+   * For a read that may miss a value. Until a peer confirms the clocks, this host's wall clock
+   * measures its reboot or suspension.
+   */
+  public ReadTime getStaleReadTime() {
+    return createReadTime(
+        wallClock.getMillis(),
+        !hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped()));
+  }
+
+  private ReadTime createReadTime(long wallMs, boolean assumesOutage) {
     long stampMs = getMillis();
+    Downtime downtime = countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE;
     return new ReadTime(
-        wallClock.getExpiryCutoffMillis(),
+        wallMs,
         stampMs,
         lags.getLag(),
-        countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE,
+        assumesOutage ? downtimes.assumeOutage(stampMs) : downtime,
         countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
         detectBackwardStep());
   }
@@ -286,8 +306,8 @@ public final class StampClock {
         || version.timestampMs() - getMillis() > LagTracker.TOLERANCE_MS) {
       return null;
     }
+    hiddenPauses.recordWrite(version, boundMs);
     if (!lags.tracksWrites()) {
-      hiddenPauses.recordWrite(version, boundMs);
       return null;
     }
     boolean isDurable = lags.recordWrite(version, boundMs);
@@ -353,6 +373,7 @@ public final class StampClock {
     downtimes.measureOutage(getMillis());
     if (getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS) {
       lags.joinTimeline(state.timeline());
+      joinedTimelineId = lags.getTimeline().id();
       downtimes.adoptMeasurement(state.extension().assumedOutage());
     }
     sampledNodes.add(peer);
@@ -445,9 +466,13 @@ public final class StampClock {
     if (jumpMs > 0) {
       long maxUsedMs = Math.max(timeMs - leadMs + FLOOR_LAG_MS, store.getEndStampMs());
       StampLag previousLag = lags.getLag();
+      boolean isUnexplained =
+          lags.isConfirmed()
+              || peerTimelineId == lags.getTimeline().id()
+              || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
       lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, createTimelineId());
       downtimes.discardMeasurement();
-      if (lags.isConfirmed()) {
+      if (isUnexplained) {
         lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));
       } else {
         hiddenPauses.dropRecentWrites();
@@ -456,7 +481,7 @@ public final class StampClock {
     }
     if (suspensionJumps.recordLead(leadMs, baseNanos) > 0) {
       wallClock.suspectSuspension();
-      if (wasConfirmed || lags.isConfirmed()) {
+      if (wasConfirmed || lags.isConfirmed() || peerTimelineId == joinedTimelineId) {
         wasConfirmed = false;
         suspensionCount++;
         suspensionListeners.forEach(Runnable::run);

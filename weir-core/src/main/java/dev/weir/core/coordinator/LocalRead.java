@@ -77,7 +77,7 @@ final class LocalRead {
     }
     ReadResult result;
     try {
-      ReadTime time = context.stamps().getReadTime();
+      ReadTime time = context.stamps().getStaleReadTime();
       result =
           ReadResult.of(
               new ContextIssuer(context, clusterId),

@@ -3,6 +3,7 @@ package dev.weir.core.coordinator;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.weir.core.context.StampClock;
 import dev.weir.core.health.Peer;
 import dev.weir.core.health.RequestWindow;
 import dev.weir.core.net.NodeId;
@@ -407,7 +408,8 @@ final class ReadOperation extends Operation<ReadResult> {
   }
 
   private void succeedWith(KeyState state, long watermarkMs, ReadSource source) {
-    ReadTime time = dispatcher.context.stamps().getReadTime();
+    StampClock stamps = dispatcher.context.stamps();
+    ReadTime time = source == ReadSource.STALE ? stamps.getStaleReadTime() : stamps.getReadTime();
     try {
       ReadResult result =
           ReadResult.of(

@@ -23,7 +23,6 @@ import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,17 +51,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private KeyState delta;
   private final boolean sendsSpareCopy;
 
-  /** The stamp clock was confirmed at the start, so only a suspension explains a jump. */
-  private final boolean wasClockConfirmed;
-
   /** False while {@link SequenceChecker} holds the write. */
   private boolean isStarted;
 
   /** When {@link SequenceChecker} released the write. Hedge delays count from here. */
   private long sentNanos;
 
-  /** When {@link #delta} got its stamp. */
-  private long stampNanos = startNanos;
+  /** The stamp clock's count when {@link #delta} got its stamp. */
+  private int suspensionCount = dispatcher.context.stamps().getSuspensionCount();
 
   /** The write waits for the first clock samples, for at most half of its timeout. */
   private boolean isAwaitingWallClock;
@@ -133,7 +129,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.untrustedToken = token.isTrusted() ? null : token;
     this.delta =
         deltaFactory.createDelta(request, replaced, dispatcher.context.stamps().getWriteTime());
-    this.wasClockConfirmed = dispatcher.context.stamps().isConfirmed();
+
     this.sizeBytes = getWriteBytes(delta);
     this.sendsSpareCopy = sendsSpareCopy;
     admission.acquire(sizeBytes);
@@ -182,7 +178,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
     // The horizon decides what replaces the write, so its copies keep the same one if they can.
     long horizonMs = delta.versions().get(0).horizonMs();
     boolean renewsDot =
-        Objects.requireNonNull(request).writer() == null && hasClockJumped(time, nowNanos);
+        Objects.requireNonNull(request).writer() == null
+            && suspensionCount != dispatcher.context.stamps().getSuspensionCount();
     if (possibleCopyCount > 0
         && !renewsDot
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
@@ -201,7 +198,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     isClockCompared = false;
     supersedingOwnerMask = 0;
     supersedingNodeCount = 0;
-    stampNanos = nowNanos;
+    suspensionCount = dispatcher.context.stamps().getSuspensionCount();
     laggingOwnerMask = 0;
     resentOwnerMask = 0;
     isSpareCopyDue = false;
@@ -214,15 +211,6 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     sendToOwners(nowNanos);
-  }
-
-  /** Returns whether this process may have resumed from a memory snapshot before the last stamp. */
-  private boolean hasClockJumped(WriteTime time, long nowNanos) {
-    long jumpMs =
-        time.stampMs()
-            - delta.versions().get(0).timestampMs()
-            - TimeUnit.NANOSECONDS.toMillis(nowNanos - stampNanos);
-    return wasClockConfirmed && jumpMs > Version.MAX_CLOCK_SKEW_MS;
   }
 
   /** Sends the write to the usable replicas, with a fallback in place of each other one. */

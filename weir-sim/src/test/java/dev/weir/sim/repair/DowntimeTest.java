@@ -222,6 +222,33 @@ class DowntimeTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("VE-20: a long outage under slow clocks equals a short one under correct clocks")
+  void rebootOfAllHostsUnderSlowClocksCountsTheOutage() {
+    writeValueAndCutPower(true);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    setClockSkews(-TTL_SECONDS * 1_000L);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("VE-20: no disk has a record of the time after the last save")
+  void powerLossAfterStalledSavesRevivesNoExpiredValueWithoutCountingDowntime() {
+    startCluster(false, 600_000);
+    writeValue();
+    cluster.getHosts().forEach(host -> host.getDisk().setStalledBlobPrefix("stamp-clock"));
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().forEach(host -> host.getDisk().setStalledBlobPrefix(null));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).isEmpty();
+  }
+
   private void writeValueAndCutPower(boolean countsDowntime) {
     startCluster(countsDowntime, 5_000);
     writeValue();

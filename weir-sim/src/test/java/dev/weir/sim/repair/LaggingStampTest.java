@@ -303,6 +303,47 @@ class LaggingStampTest extends SingleKeyScenario {
     checkValueAfterHiddenPause(/* isPartnerRestarted= */ false);
   }
 
+  @Test
+  void valueOfTwoNodesWithHiddenPausesLastsForItsTtlWhileNoClockIsConfirmed() {
+    rebootAllHostsExceptOneFallback();
+    pauseBothClocks(pair);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    pair.forEach(host -> getStamps(host).adoptState(getStamps(third).getState()));
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-12: the pair's writes and the others' have the same stamps and wall times")
+  void lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes() {
+    pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
+    fixture.runSeconds(2);
+    writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 10).getResult();
+    restartInIsolation(pair, 0);
+    long lagMs = getStamps(third).getMillis() - getStamps(first).getMillis();
+    pair.forEach(host -> host.setClockSkewMs(-lagMs));
+    fixture.runSeconds(0.5);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("VE-12: a second stop equals a longer first one under slow wall clocks")
+  void secondStopOfThePairProlongsNoValue() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    restartInIsolation(pair, 0);
+    healFaults();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
   private void checkValueAfterHiddenPause(boolean isPartnerRestarted) {
     List<SimulatedHost> paused = isPartnerRestarted ? List.of(first) : pair;
     paused.forEach(host -> host.getLoop().suspend());

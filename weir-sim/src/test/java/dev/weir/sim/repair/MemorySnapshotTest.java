@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
 import dev.weir.core.store.KeyRange;
@@ -14,6 +15,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The first replica resumes with the memory, disk and clocks of an earlier time. A suspension keeps
@@ -35,12 +38,41 @@ class MemorySnapshotTest extends SingleKeyScenario {
     fixture.runSeconds(15);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resumedCoordinatorReusesNoDot(boolean isClockConfirmed) {
+    if (!isClockConfirmed) {
+      rebootAllHostsExceptOneFallback();
+    }
+    checkWriteAfterSnapshot(SNAPSHOT_AGE_SECONDS);
+  }
+
   @Test
-  void resumedCoordinatorReusesNoDot() {
+  @ExpectedToFail("VE-16: a stamp that lags by under 2.5 s equals that of a delayed write")
+  void coordinatorThatResumesFromARecentSnapshotReusesNoDot() {
+    checkWriteAfterSnapshot(1);
+  }
+
+  @Test
+  @ExpectedToFail("VE-16: the Java client of 0.2.0 does not compare the stamp clocks for a read")
+  void resumedReplicaGivesNoVoteForADirectRead() {
+    resumeWithReadMessagesOnly();
+    var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
+    List<SimulatedHost> recipients = List.of(first, third);
+    client.pollClocks(recipients);
+    fixture.runSeconds(0.01);
+    var read = new Response<ReadResult>();
+
+    client.read(recipients, Key.of(KEY), read);
+
+    assertThat(cluster.waitForResponse(read).isSuccess()).isFalse();
+  }
+
+  private void checkWriteAfterSnapshot(int ageSeconds) {
     // A member that is down stops the horizon. A new horizon would renew the dot too.
     fallbacks.get(0).crash();
     fixture.runSeconds(10);
-    resumeFromSnapshot(List.of(second, third));
+    resumeFromSnapshot(List.of(second, third), ageSeconds);
     cluster.getNetwork().heal();
 
     writeKey(first, null, 0, "after", null, 0).getResult();
@@ -108,7 +140,7 @@ class MemorySnapshotTest extends SingleKeyScenario {
   /** Only the second replica, which is down, has the acknowledged value. */
   private void resumeWithReadMessagesOnly() {
 
-    resumeFromSnapshot(List.of(second));
+    resumeFromSnapshot(List.of(second), SNAPSHOT_AGE_SECONDS);
     second.crash();
     cluster.getNetwork().heal();
     cluster
@@ -118,14 +150,14 @@ class MemorySnapshotTest extends SingleKeyScenario {
                 READ_MESSAGE_IDS.contains(id) || !List.of(from, to).contains(first.getId()));
   }
 
-  private void resumeFromSnapshot(List<SimulatedHost> holders) {
+  private void resumeFromSnapshot(List<SimulatedHost> holders, int ageSeconds) {
     writeKey(first, null, 0, "before", null, 0).getResult();
     fixture.runSeconds(0.1);
     Version before = getState(first).versions().get(0);
     cluster.getNetwork().setFrameFilter((from, to, id) -> !to.equals(first.getId()));
     fixture.runSeconds(0.01);
     first.getLoop().suspend();
-    fixture.runSeconds(SNAPSHOT_AGE_SECONDS);
+    fixture.runSeconds(ageSeconds);
 
     Version forgotten =
         Version.ofValue(
@@ -141,7 +173,7 @@ class MemorySnapshotTest extends SingleKeyScenario {
     }
 
     fixture.runSeconds(0.01);
-    first.setClockSkewMs(-SNAPSHOT_AGE_SECONDS * 1_000L);
+    first.setClockSkewMs(-ageSeconds * 1_000L);
     first.getLoop().resume();
   }
 }

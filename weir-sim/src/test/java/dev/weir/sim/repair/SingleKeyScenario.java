@@ -97,6 +97,15 @@ abstract class SingleKeyScenario {
     cluster.getNetwork().setFrameFilter((from, to, id) -> !List.of(messageIds).contains(id));
   }
 
+  /** No stamp clock is confirmed until that member returns. */
+  void rebootAllHostsExceptOneFallback() {
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().stream()
+        .filter(host -> host != fallbacks.get(0))
+        .forEach(SimulatedHost::start);
+    fixture.runSeconds(30);
+  }
+
   void separateFallbacks() {
     separateHosts(fallbacks);
   }

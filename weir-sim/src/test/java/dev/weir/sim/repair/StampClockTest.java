@@ -10,6 +10,7 @@ import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.BackwardStep;
 import dev.weir.core.version.Downtime;
 import dev.weir.core.version.Key;
+import dev.weir.core.version.Version;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wall-clock errors, suspensions and outages neither lose nor block a write. */
 class StampClockTest extends SingleKeyScenario {
@@ -191,6 +193,44 @@ class StampClockTest extends SingleKeyScenario {
     assertThat(writeKey(first, writer, 0, "report", null, 60).getResult())
         .isEqualTo(WriteOutcome.OK);
     assertReplicasHold("report");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue(boolean isSuspended) {
+    putSequence(first, 1, 20).getResult();
+    writeKey(first, "other", 1, "other:1", null, 600).getResult();
+    fixture.runSeconds(0.1);
+    if (isSuspended) {
+      first.getLoop().suspend();
+    } else {
+      first.cutPower();
+    }
+    cluster.isolateHost(first);
+    fixture.runSeconds(30);
+    first.start();
+    first.getLoop().resume();
+    fixture.runSeconds(2);
+
+    ReadResult read = cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult();
+
+    assertThat(read.siblings()).extracting(Version::getTtlMs).containsExactly(600_000L);
+  }
+
+  @Test
+  @ExpectedToFail("VE-29: no clock that the node can read has measured its stop")
+  void staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue() {
+    putSequence(first, 1, 20).getResult();
+    fixture.runSeconds(0.1);
+    first.getLoop().suspend();
+    cluster.isolateHost(first);
+    fixture.runSeconds(30);
+    first.setClockSkewMs(-30_000);
+    first.getLoop().resume();
+    fixture.runSeconds(2);
+
+    assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, true)).getResult().siblings())
+        .isEmpty();
   }
 
   @Test
