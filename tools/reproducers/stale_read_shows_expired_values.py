@@ -33,7 +33,9 @@ def run_scenario():
         replies = cluster.execute_pipeline(2, [("KV.GET", key, "STALE") for key in KEYS])
         visible_count = sum(not isinstance(reply, str) and bool(reply[1]) for reply in replies)
         log_message(f"the last reply is {replies[-1]}")
-        return [f"{visible_count} of {len(KEYS)} values are shown {overdue_s:.0f} s after their TTL"] * bool(visible_count)
+        return [f"{visible_count} of {len(KEYS)} values are shown {overdue_s:.0f} s after their TTL"] * bool(
+            visible_count
+        )
 
 
 if __name__ == "__main__":
