@@ -73,8 +73,7 @@ public final class RestoredState {
     this.sourceFlooredBackup = backup.applyFloors(sourceFloors);
     Floors ownFloors = current.vector().floors;
     KeyState floored =
-        restampUnseenWriters(
-                isSameCluster ? sourceFlooredBackup : omitEndedMarkers(sourceFlooredBackup))
+        restampUnseenWriters(omitEndedMarkers(sourceFlooredBackup))
             .applyFloors(
                 sourceFloors.merge(
                     restampsHorizons ? new Floors(0, ownFloors.writerMs(), 0) : ownFloors));
@@ -353,12 +352,6 @@ public final class RestoredState {
     for (Version version : backup.versions()) {
       passedMs = Math.max(passedMs, Math.min(version.horizonMs(), version.timestampMs()));
     }
-    for (Version version : current.versions()) {
-      if (backup.findVersion(version.dot()) == null
-          && backup.vector().findCoveringDot(version.dot(), 0) != null) {
-        passedMs = Math.max(passedMs, computeSourceTimeMs(version));
-      }
-    }
     return passedMs;
   }
 
@@ -368,12 +361,6 @@ public final class RestoredState {
             .filter(version -> !isReplacedInSource(version))
             .map(Version::dot)
             .anyMatch(held -> held.actor().equals(dot.actor()) && held.comparePosition(dot) < 0);
-  }
-
-  /** Returns when {@code currentVersion} was written, on the source's clock. */
-  private long computeSourceTimeMs(Version currentVersion) {
-    return Math.max(
-        currentVersion.horizonMs() - shiftMs, currentVersion.writtenAtMs() + sourceOffsetMs);
   }
 
   /** Applies the floors and the passed markers, which do not enter, to what they had replaced. */
@@ -388,11 +375,14 @@ public final class RestoredState {
     }
     boolean isFromSource = isFromSource(currentVersion);
     VersionVector vector =
-        (isFromSource && !isSameCluster && wholeBackup.findVersion(dot) == null
+        (isFromSource
+                    && !isSameCluster
+                    && !wholeBackup.hasVersion(dot)
+                    && !isUnknownToBackup(currentVersion)
                 ? sourceFlooredBackup
                 : backup)
             .vector();
-    return vector.findCoveringDot(dot, computeSourceTimeMs(currentVersion)) != null
+    return vector.findCoveringDot(dot, currentVersion.horizonMs() - shiftMs) != null
         || (isFromSource && wasReplacedSinceImport(dot))
         || (isFromSource && sourceFloors.covers(copyEntry(current, dot, dot, 0)))
         || (ownImport.contains(dot) && sourceFloors.covers(currentVersion));
