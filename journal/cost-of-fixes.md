@@ -18,6 +18,6 @@
 | Errors in the whole run, which also kills a node | 0, 0, 1 | **354, 24, 699** |
 
 The independent time-limit reviewer (a model) traced the errors to late reports. The client had sent such a write twice, and a higher sequence of its writer overtook it.
-One attempt got `SUPERSEDED` and the other no answer, so the client reports an unknown outcome, where 0.2.0 reported `SUPERSEDED` ([CL-7](bugs/CL-7.md)). No writer's newest report failed in those runs.
+One attempt got `SUPERSEDED` and the other no answer, so the client reports an unknown outcome, where 0.2.0 reported `SUPERSEDED` ([CL-7](bugs/CL-7.md)). No writer's newest report failed in those runs. [CL-26](bugs/CL-26.md) has the exact causes and the fix.
 
 The third run's tail was not diagnosed.

@@ -13,4 +13,4 @@ reports an unknown outcome. `SIBLINGS` for a write with a context had the same m
 **Tests.** `ClientDirectTest.reportsUnknownOutcomeIfAnEarlierAttemptMayHaveStoredTheContext` failed without the fix. `java_superseded_write_removes_value.py` passes,
 but [VE-1](VE-1.md) alone would stop its first attempt.
 
-**Cost.** A late write with a lost or silent attempt ends as `OutcomeUnknownException`, at worst after the client's timeout. Older clients keep the bug if the higher sequence arrives between two attempts.
+**Cost.** A late write with a context and a lost or silent attempt ends as `OutcomeUnknownException` ([CL-26](CL-26.md) has the others), at worst after the client's timeout. Older clients keep the bug if the higher sequence arrives between two attempts.

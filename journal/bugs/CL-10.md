@@ -11,10 +11,15 @@ Status: partly fixed
 **Fix.** A node without a usable peer lists itself last in `CLUSTER SLOTTABLE`. If its peers are really down, the Java client sees that by itself. A write that gets `UNAVAILABLE` starts a refresh.
 A removed node refuses the Java client's writes with `OVERLOADED ...; use another`, as one that shuts down does. The client cools that node down and sends the write elsewhere, since the node has not started it.
 
-`CLUSTER SLOTS`, `NODES` and `SHARDS` of an isolated node still name it the primary of its ranges. The node cannot tell this case from being the last of three, in which stock cluster clients need it for `STALE` reads,
-and they do not try other replicas. Refusing the table has the same cost. Neither was built.
+`CLUSTER SLOTS`, `NODES` and `SHARDS` of an isolated node still name it the primary of its ranges. Listing its peers there too was built and run. With two of three nodes killed, redis-py's cluster client then failed a `STALE` read
+with `Connection refused`, which the unchanged node answers. That change was dropped.
 
-**Tests.** `SlotMapTest.isolatedNodeSendsTheJavaClientToItsPeers`, `ClientFaultTest.movesWritesWithNoWriterThatALeavingNodeRefuses` and the new part of `LifecycleTest` failed before the fix. `isolatedNodeSendsStockClientsToItsPeers` is an expected failure.
+**Tests.** `SlotMapTest.isolatedNodeSendsTheJavaClientToItsPeers`, `ClientFaultTest.movesWritesWithNoWriterThatALeavingNodeRefuses` and the new part of `LifecycleTest` failed before the fix. `isolatedNodeSendsStockClientsToItsPeers`, `isolatedNodeListsItsPeersInSlots` and `isolatedNodeListsItsPeersInShards` are expected failures.
 `isolated_node_attracts_writes.py` fails 0 of 20,000 operations, and `node_removal_fails_java_writes.py` 0 of 6,600.
 
 **Cost.** If all peers of a node are frozen, the first writes without a writer of an idle client can go to them and time out.
+
+## Why no fix is possible
+
+In one history a node is cut off from its peers, and in the other their hosts lose power. The node receives the same in both: nothing from a peer, and one client's request for the table.
+A stock client uses only the primary of a range. Its writes succeed in the first history only if that is a peer. Its `STALE` reads and prompt errors work in the second only if that is this node.

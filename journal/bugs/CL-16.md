@@ -1,6 +1,6 @@
 # CL-16: Small protocol errors
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The independent clients tester (a model). The guards tester found some too.
 
@@ -14,7 +14,8 @@ The RESP port ran an HTTP request line, and an inline command of 8,000 bytes bef
 At first, a node stopped dialling a name of which one address was its own, as the independent reviewer of the client fixes (a model) found. It now stops only if all are.
 `PeerNetworkTest.keepsDiallingASeedThatIncludesItsOwnAddress` failed before that, and `seed_name_with_own_address_is_dialled_once.py` passes.
 
-Still open: a half-closed HTTP pipeline with over 64 KiB of queued requests is closed without its replies. The transport then reads the whole socket buffer, and the limit of CL-5 applies.
+A half-closed HTTP pipeline with over 64 KiB of queued requests was still closed without its replies. Netty's epoll transport then reads the whole socket buffer unasked, and the limit of CL-5 applied.
+The HTTP port now uses NIO, which does not, so a connection holds one read and needs no such limit. `HttpApiTest.answersALargePipelineAfterHalfClose` failed before that.
 
 **Tests.** The new cases of `HttpApiTest` and `RespCommandsTest` failed before the fix. `PeerNetworkTest.dialsEveryAddressOfASeed` and `TopologyRefresherTest.asksEveryAddressOfASeed` fail if only the first address is used.
 

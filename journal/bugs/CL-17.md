@@ -1,16 +1,34 @@
 # CL-17: Four small items of clients and guards
 
-Status: open (not reached)
+Status: partly fixed
 
-**Found by.** The independent review of the journal (a model).
+**Found by** the independent review of the journal (a model).
 
-**How it showed.** About 1 in 3 million Java writes got an early `UNAVAILABLE`. A secret file that stays cut off within a line is accepted. A flood on a key with 128 metadata entries, or of `KV.MGET` or `CLUSTER SLOTS`, raised the median of other writes to 51 to 187 ms. The TLS close had been checked against the source of another Netty version.
+**An early `UNAVAILABLE`** for about 1 in 3 million Java writes. The samples were writes to shared keys that one attempt or replica refused while another could store them.
+[CL-26](CL-26.md) gives those that have a definite outcome that outcome. The rate at 120 nodes could not be counted again.
 
-**Cause.** The sampled early errors were writes to shared keys that one attempt or replica refused while another could store them. That outcome is unknown, so the answer is true; their rate was not counted again.
-A truncated secret file has the bytes of a valid one without a final line feed, which `printf` and secret managers write. The metadata budget charges only the entries beyond 128.
+**A truncated secret file** was accepted as a shorter secret. A reload now refuses a new value without a line feed in a file that had ended with one.
+`CredentialStoreTest.acceptsNoSecretThatStaysTruncated` was an expected failure, and passes. An operator who changes from `echo` to `printf` gets `RELOAD_FAILED`, with the remedy.
 
-**Fix.** None. The TLS item needs none: `ImmediateCloseHandlerTest` runs the `SslHandler` that ships, and passes with Netty 4.2.22.
+**One client's flood delays others.** The metadata budget charged only the entries beyond 128, and now charges those beyond 32. `MetadataBudgetTest.chargesWritesToAKeyWith128Entries` was an expected failure, and passes.
+The cost is that keys with over 16 writers share a rate limit: about 4,000 writes/s per node with 64 writers.
 
-**Tests.** `CredentialStoreTest.acceptsNoSecretThatStaysTruncated` and `MetadataBudgetTest.chargesWritesToAKeyWith128Entries` are expected failures.
+| `costly_flood_delays_other_writes.py`, load average 25 to 70 | Median, ms | p99, ms | Errors |
+|---|---|---|---|
+| `none` | 1 | 5 | 0 |
+| `plain`, a flood of ordinary writes | 19, 24 | 50, 79 | 0 |
+| `wide-key` before | 119, 0 | 316, 364 | 0, 351 of 448 |
+| `wide-key`, charged beyond 32 | 20, 20, 46 | 111, 106, 356 | 0 |
+| `wide-key`, charged beyond 16, on a quieter host | 14 | 36 | 0 |
+| `mget`, 100 connections | 30, 40 | 110, 424 | 0 |
+| `slots`, 200 connections | 15, 14 | 47, 34 | 0 |
 
-**Cost.** None.
+The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures. No fix was tried for `mget`.
+The delay by `CLUSTER SLOTS` did not repeat.
+
+**The TLS close** needs no fix: `ImmediateCloseHandlerTest` runs the `SslHandler` that ships.
+
+## Why no fix is possible
+
+This holds for the rest of the secret's item. One operator writes the secret `ne` with `printf`, and another's write of `new` stops after two bytes. At a node's start, or after a file without a final line feed, the node sees the same bytes.
+The first must work, as on 0.2.0. `acceptsNoTruncatedSecretAtItsStart` and `acceptsNoTruncatedSecretInAFileThatHadNoFinalLineFeed` are expected failures.

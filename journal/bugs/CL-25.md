@@ -1,13 +1,17 @@
-# CL-25: A very large `multiGet` gets the same client's writes refused
+# CL-25: A very large `multiGet` got the same client's writes refused
 
-Status: open
+Status: fixed
 
-**Found by.** the independent clients reviewer (a model).
+**Found by** the independent clients reviewer (a model).
 
-**How it showed.** Two of five nodes are down, and a client writes 2,000 records/s while it reads 100,000 keys per `multiGet`. In six rounds, 324 writes and 54,826 reads were refused for overload. With 0.2.0 they were 9 and 56,525. Each is one run on a busy host, so the retries of [CL-12](CL-12.md) may have made it worse.
+**How it showed.** Two of five nodes are down, and a client writes 2,000 records/s while it reads 100,000 keys per `multiGet`. In six rounds, 382 writes and 44,317 reads were refused. With all nodes up, 73 and 2,200 were.
 
-**Cause.** By reading: the client sends all batches at once, and they fill the connection's limit of requests in flight, which the writes share.
+**Cause.** The client sent all batches at once. They filled the node's limit of 16,384 keys per connection, which the writes shared.
 
-**Fix.** Tried: retries go in batches, and a read without a quorum fails at once ([ME-20](ME-20.md)). The script still fails, also with 50,000 keys. A limit on the keys that a client has in flight was not built.
+**Fix.** Reads take no room that a write needs. A node counts only writes against a write, which also helps the released clients. The client has at most 8,192 batch keys in flight per connection,
+and further batches wait in their own queue. Batching the retries alone had not been enough.
 
-**Tests.** `multi_get_retries_overload_client.py` is expected to fail.
+**Tests.** `ClientOverloadTest.limitsTheBatchKeysInFlightAndLetsWritesPass` and `StalledPipelineTest.waitingReadsGetNoWriteOfTheirConnectionRefused` failed without the fix.
+`multi_get_retries_overload_client.py` passes, with no refusal in either measured phase.
+
+**Cost.** A connection reads at most 8,192 batch keys per round trip. A batch that has waited half of the timeout is refused unsent, like any operation. That happened in the script's warm-up, when a round took over 1 s.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Tests.** `ClientDirectTest.supersededHedgeWaitsForTheAttemptThatWasApplied` failed without the fix. `hedge_reports_applied_write_as_superseded.py` passes.
 
-**Cost.** A refused hedge no longer shortens the wait for a slow node. A late write with one unanswered attempt gets an unknown outcome instead of `SUPERSEDED`: [24 to 699 times](../cost-of-fixes.md) in a demo run. Older clients keep the bug.
+**Cost.** A refused hedge no longer shortens the wait for a slow node. The fix caused [CL-26](CL-26.md). Older clients keep the bug.

@@ -1,13 +1,38 @@
 # TI-5: Replies can take over 2 s
 
-Status: open (not reached)
+Status: partly fixed
 
-**Found by.** The independent liveness tester (a model), and earlier fault tests.
+**Found by** the independent liveness tester (a model), and earlier fault tests.
 
-**How it showed.** Replies took 2.7 s after all nodes restarted on few cores, and 4.3 s in a flood of pipelines with two stalled disks. The script took 11.6 s on a host with a load average near 70, and its control 1.57 s. These times include the queue of the flood tool.
+## One pipeline
 
-**Cause.** Not established. Input waits in socket buffers, where no deadline runs, and a cold event loop has passes of over 1 s.
+**How it showed.** With two of three disks stalled, each write of an HTTP pipeline took 1.5 s in turn, and so did RESP writes between `HELLO`s. 50,000 RESP writes took 3.6 s, and 6.0 s with `PING`s between them.
 
-**Fix.** None was tried.
+**Cause.** A request's deadline started when it was parsed, also if it had waited in a buffer or the socket behind a failing one.
 
-**Tests.** `pipeline_flood_delays_errors.py` is the expected failure.
+**Fix.** That wait counts. While no command of a RESP connection succeeds, input that arrived without a gap shares the deadline of the stalled command. A pipelined HTTP request is charged the time of the
+failures before it, less 100 ms for keys that have a quorum. Both end half a timeout after the failure, so a client that never stops sending gets a new attempt.
+
+**Tests.** Both cases of `PipelineFailureTest` failed without the fix. The seven pipelines of `ordered_pipeline_delays_errors.py` took 1.51 to 1.90 s; six had failed.
+
+**Cost.** A request behind a whole timeout of failures gets `OVERLOADED`, even if its own key has a quorum. A pipeline that succeeds is still slowed without a limit, since it is promised not to be refused.
+
+## Floods of pipelines
+
+`pipeline_flood_delays_errors.py` keeps 1 GB of writes outstanding on 8 cores, and is an expected failure. The host had load averages of 20 to 100.
+
+| Server | Refusals per second | Slowest reply, s |
+|---|---|---|
+| A node | 260,000 to 580,000 | 4.33, 6.05, 2.51, 3.85 |
+| A node that sheds after 100 ms while its input is full | 430,000 to 640,000 | 2.89, 3.02 |
+| A C program that discards the input uncopied and answers at once | 840,000 to 1,310,000 | 3.17, 1.30, 2.64 |
+
+Earlier shedding gained nothing measurable, and was dropped. Even a server that does no work missed 2 s there, so the flood tool and the host bound this case.
+
+## A paused node
+
+A stock client of a paused node waits for its own timeout. No fix is possible in the node, which does not run. The Java client enforces the limit itself.
+
+## A restart of all nodes
+
+Replies took 2.7 s after all nodes restarted on few cores. A cold event loop has passes of over 1 s. No fix was tried.

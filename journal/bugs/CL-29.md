@@ -1,0 +1,19 @@
+# CL-29: A large read times out on a slow link
+
+Status: partly fixed
+
+**Found by** the independent clients tester (a model). It is the read side of [CL-13](CL-13.md), and 0.2.0 has it too.
+
+**How it showed.** On a downlink of 7 Mbit/s, 12 of 16 Java reads of 1 MiB timed out. redis-cli read each in 1.26 s.
+
+**Cause.** The client hedged and failed over while the reply was arriving, and the copies shared the link.
+
+**Fix.** No read is sent again while a reply is incomplete on its connection. After that, 1 of 24 `get`s and 0 of 8 range reads timed out.
+That alone made `multiGet` worse, with failed keys in 6 of 8 rounds against the tester's 1 of 8. A batch now also waits while any connection of the client receives a slow reply, which gave 3 of 16.
+
+Still open: a hedge that starts before the first byte of a large reply shares the link with it. A batch is sent again in the last quarter of its timeout, since its node may be frozen. Both are the likely causes of the remaining timeouts, which were not traced.
+
+**Tests.** In `ClientFaultTest`, `resendsAReadOnlyAfterItsReplyHasStoppedArriving` and `resendsNoBatchWhileAReplyArrivesSlowlyOnAnotherConnection` failed without the fix.
+`readsALargeValueOnceIfItsReplyStartsLate` and `large_get_fails_on_slow_link.py --multi-get` are expected failures.
+
+**Cost.** Reads leave a node that freezes within a reply after 500 ms instead of 45 ms. On a slow link, a batch can wait three quarters of the timeout for a frozen node.
