@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MetadataBudgetTest extends StoreTestBase {
   private static final int WRITER_COUNT = Limits.MAX_METADATA_ENTRY_COUNT / 2;
@@ -80,7 +79,6 @@ class MetadataBudgetTest extends StoreTestBase {
   }
 
   @Test
-  @ExpectedToFail("CL-17: a flood on a key with 128 metadata entries is not metered")
   void chargesWritesToAKeyWith128Entries() throws IOException {
     awaitResults(startBurst(128 / 2, index -> createDelete(index, 0)));
 
