@@ -6,10 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.OperationException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecipientTest {
   private static final NodeId NODE = new NodeId("n1");
   private static final String ERROR = "connection closed";
+
+  @Test
+  @ExpectedToFail("ME-15: one failure soon after an outage continues the outage's series")
+  void oneFailureAfterALongOutageHasNotLastedThreeSeconds() {
+    var recipient = new Recipient();
+    for (int second = 0; second < 60; second++) {
+      recipient.finishProbe(new OperationException(ERROR), SECONDS.toNanos(second));
+    }
+    recipient.finishProbe(null, SECONDS.toNanos(60));
+    recipient.recordSuccess();
+
+    recipient.recordFailure(SECONDS.toNanos(70), new OperationException(ERROR));
+
+    assertThat(recipient.findFailure(NODE, SECONDS.toNanos(70)).filter(it -> it.ageMs() >= 3_000))
+        .isEmpty();
+  }
 
   @Test
   void reportsFailuresThatContinueAfterAnOutage() {

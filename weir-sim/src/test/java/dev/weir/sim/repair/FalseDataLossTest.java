@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -70,6 +71,43 @@ class FalseDataLossTest {
     restored.replaceDisk(backup);
     restored.start();
     cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().heal();
+    cluster.waitUntilConverged();
+
+    assertNoLossIsReported();
+  }
+
+  @Test
+  void diskFromTheMiddleOfACompletedForcedRemovalIsTheOnlyLoss() {
+    SimulatedHost restored = cluster.getHost(0);
+    NodeId removed = cluster.getHost(1).getId();
+    NodeId replacement = cluster.addHost().getId();
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getHost(removed).crash();
+    cluster
+        .getNetwork()
+        .setFrameFilter((sender, receiver, id) -> id != RepairFixture.DESCRIBE_MESSAGE_ID);
+    cluster.callNode(
+        restored, node -> node.getOperations().replaceNode(removed, replacement, true, false));
+    cluster.runFor(Duration.ofSeconds(2));
+    DiskImage backup = restored.getDisk().getImage().copy();
+    assertThat(restored.getView().getPlacement(0).replicas())
+        .anyMatch(restored.getView()::isBanned);
+    cluster.getNetwork().heal();
+    cluster.writeValue(restored, "key", "value");
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.waitUntilConverged();
+
+    // The first announcement is the outdated one of the removed node.
+    cluster
+        .getNetwork()
+        .setFrameFilter(
+            (sender, receiver, id) ->
+                id % Rpc.RESPONSE_ID_OFFSET == POSITION_MESSAGE_ID
+                    || (id == RING_ANNOUNCEMENT_MESSAGE_ID && sender.equals(removed)));
+    restored.replaceDisk(backup);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(2));
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
 

@@ -104,7 +104,7 @@ public final class CatchUp {
     this.loop = context.loop();
     this.sync = sync;
     this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
-    this.registry = new PositionRegistry(context.node());
+    this.registry = new PositionRegistry(context.node(), context.topology());
     this.lossDetector = new DataLossDetector(context.node(), diskCheck);
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
@@ -320,7 +320,8 @@ public final class CatchUp {
       if (!replica.equals(context.node().selfId())
           && !sources.contains(replica)
           && !isRestored(partitionIndex)
-          && !(context.topology().isReplayingViews() && attempt.syncStartTimesNanos.isEmpty())) {
+          && !((context.topology().isReplayingViews() || diskCheck.isViewOutdated())
+              && attempt.syncStartTimesNanos.isEmpty())) {
         lossDetector.recordLostReplica(partitionIndex, replica);
       }
     }

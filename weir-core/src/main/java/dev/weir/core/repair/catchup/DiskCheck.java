@@ -55,6 +55,7 @@ final class DiskCheck {
   private final Map<NodeId, Long> leaseStartTimesNanos = new HashMap<>();
   private final Set<NodeId> pendingPeers = new HashSet<>();
   private RecoveredPositions positions;
+  private long maxFirstReplyViewEpoch;
   private boolean isRolledBack;
   private boolean isChecked;
 
@@ -158,6 +159,11 @@ final class DiskCheck {
     return reply == null ? 0 : reply.time().incarnation();
   }
 
+  /** Returns whether a peer had a newer view already when it first answered this process. */
+  boolean isViewOutdated() {
+    return Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;
+  }
+
   RecoveredPositions getPositions() {
     return positions;
   }
@@ -205,6 +211,9 @@ final class DiskCheck {
       suspensionListener.accept(peer);
     }
     Reply previous = replies.put(peer, reply);
+    if (previous == null) {
+      maxFirstReplyViewEpoch = Math.max(maxFirstReplyViewEpoch, reply.viewEpoch());
+    }
     firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
     leaseStartTimesNanos.put(peer, sentNanos);
     // Any reply can have new ones, since the peer may have returned with another directory.

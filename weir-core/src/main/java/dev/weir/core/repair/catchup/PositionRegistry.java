@@ -7,6 +7,8 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.repair.sync.BlobWriter;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
 import dev.weir.core.store.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +30,15 @@ final class PositionRegistry {
    * @param position the last one reported by another process, or null if none did
    * @param earlierPositions those of the processes before that one; none from protocol version 4
    * @param lineagePosition the highest one that this process has received from the lineage
+   * @param viewEpoch 0 without a view, and from protocol version 4
    */
   record Reply(
       @Nullable LogPosition position,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<LogPosition> earlierPositions,
       LineageClaims.Claim claim,
       LogPosition lineagePosition,
-      SuspensionDetector.PeerTime time) {}
+      SuspensionDetector.PeerTime time,
+      long viewEpoch) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
@@ -66,13 +70,15 @@ final class PositionRegistry {
   private static final long SAVE_INTERVAL_MS = 5_000;
 
   private final NodeContext context;
+  private final Topology topology;
   private final Map<String, History> histories = new TreeMap<>();
   private final BlobWriter<Saved> blob;
   private final LineageClaims claims;
   private final Map<NodeId, Report> highestReports = new TreeMap<>();
   private boolean hasUnsavedOffsets;
 
-  PositionRegistry(NodeContext context) {
+  PositionRegistry(NodeContext context, Topology topology) {
+    this.topology = topology;
     this.context = context;
     this.claims = new LineageClaims(context.blobs());
     this.blob =
@@ -108,12 +114,18 @@ final class PositionRegistry {
     var time =
         new SuspensionDetector.PeerTime(
             context.store().getDurablePosition().incarnation(), context.loop().getNanos());
+    ClusterView view = topology.getView();
     return claims
         .recordClaim(sender, report.lineageId(), report.durablePosition().incarnation())
         .thenApply(
             claim ->
                 new Reply(
-                    history.previous(), history.earlier(), claim, highest.durablePosition(), time));
+                    history.previous(),
+                    history.earlier(),
+                    claim,
+                    highest.durablePosition(),
+                    time,
+                    view == null ? 0 : view.getEpoch()));
   }
 
   private static Report selectHigherReport(Report old, Report report) {
