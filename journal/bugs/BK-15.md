@@ -1,6 +1,6 @@
 # BK-15: One hand-built restore page exhausts the heap
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** the independent clients tester (a model).
 
@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** Only the encoded size was limited, and a decoded entry is many times larger.
 
-**Fix.** A page with more entries than any backup page has, 4,096, is refused before it is decoded. The metadata of one entry still has no limit, because a merged key has none.
+**Fix.** A page may have 4,096 keys and 262,144 versions, markers and ranges. The decoder reports each count before it decodes the items. A backup, `--dry-run` and a node share the check.
 
-**Tests.** `BackupPageTest.restoreRefusesMoreEntriesThanAnyBackupPageHas` and `large_restore_page_exhausts_heap.py` failed without the fix. `RestoredStateTest.restoreRefusesEntryWithAMillionRanges` is expected to fail.
+**Tests.** `BackupPageTest.restoreRefusesMoreEntriesThanAnyBackupPageHas`, `RestoredStateTest.restoreRefusesEntryWithAMillionRanges` and `large_restore_page_exhausts_heap.py` failed without the fix.
 
-**Cost.** None.
+**Cost.** A backup fails at a key with more entries. That is 16 times the limit on markers.

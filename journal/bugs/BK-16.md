@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That of [BK-5](BK-5.md): a change without a new version gets a tombstone.
 
-**Tests.** `restored_delete_never_reaches_third_replica.py` fails on 0.2.0, and passes.
+**Tests.** `restored_delete_never_reaches_third_replica.py` fails on 0.2.0, and passes. `BackupTest.replicaThatWasDownGetsRestoredDeleteOfASibling` fails without the tombstone.
 
 **Cost.** None.

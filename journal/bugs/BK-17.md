@@ -8,8 +8,11 @@ Status: fixed
 
 **Cause.** An origin dot counted as a range, so one coordinator sufficed for a floor. A floor covers the other cluster's concurrent writes ([BK-13](BK-13.md)).
 
-**Fix.** Origin dots do not count towards a floor. An actor has at most one per cluster. A key that three nodes wrote still gets a floor, which is BK-13.
+**Fix.** A value without a writer has no origin dot any more: the import entry names its source, and causes no floor.
 
 **Tests.** `RestoredStateTest.originDotsCauseNoFloorInAContext` failed without the fix. Its first form passed without it, because it used one source cluster. The three scripts are in `cases/BK.txt`.
 
-**Cost.** A context can have one more range per actor and cluster.
+**Cost.** See BK-13.
+
+**Three nodes.** A fixer suspected by reading that the failback still kept deleted values if the standby had a real floor. `second_restore_makes_failback_keep_deleted_values.py --three-nodes` confirmed it, for 100 of 100 keys.
+The second restore had left the floored value out of the import entry, which now lists it. That case and `RestoredStateTest.failbackRemovesValueThatAFloorHidFromTheSecondRestore` failed before, and pass.

@@ -10,13 +10,17 @@ The independent operator tester (a model) found it on real processes. Of 232 `OK
 Any other gets its end time plus 4 s plus the grace period, without rounding. A writer's horizon is its timestamp, up to the watermark plus the grace period.
 Invariant: a marker that any replica had forgotten covers no write that was accepted afterwards.
 
-The remainder needs three things at once: the upgrade raises `tombstone.grace_ms`, a node stops just before it takes a step of the watermark that the other two take, and a sequence restarts
-while only they run. The directory does not record the old grace period. Values that the migration of 0.2.0 has already removed stay lost.
+A node can stop just before it takes a step of the watermark that the other two take, and a sequence can restart while only they run. With a raised `tombstone.grace_ms`, its marker then covered that sequence.
+A write within 200 s of the watermark therefore gets at most the default grace period. The new case of `forgottenDeleteDoesNotReplaceRestartedSequence` failed without that.
+
+The remainder needs that race, a raised period, and an old period other than the default. The directory does not record it, and its complete times lag by it just as its watermark does.
+Values that the migration of 0.2.0 has already removed stay lost.
 
 **Tried.** These were reasoned about and not built. Changing the decoder would break the trees that 0.2.0 stored for rows that it migrated in place. Collecting in the migration misses a replica whose watermark is
 one step lower, and bypasses the segments' byte counts. Collecting at the complete time can revive a value.
+Horizons that are one new grace period ahead would fix the remainder, but no write with a TTL could replace those values if the period were lowered again.
 
 **Tests.** `Format1ConversionTest`, with an expected failure for the remainder. `FormatCompatibilityTest` failed on both format 1 archives without the conversion in the replay.
 `upgrade_loses_restarted_sequence.py` passed twice. A run in between was inconclusive: it ended 5 s after the upgrade, while all 320 reads still failed (see the cost). The script now waits for the reads. `--default-grace` was not run.
 
-**Cost.** The migration rewrites every index row instead of the tagged ones; the time was not measured. If a node was a step behind, quorum reads of such a key can fail until the watermark has passed the marker.
+**Cost.** With an old period above the default, such a write is remembered up to 200 s less. The migration rewrites every index row instead of the tagged ones; the time was not measured. If a node was a step behind, quorum reads of such a key can fail until the watermark has passed the marker.

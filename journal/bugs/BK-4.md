@@ -16,6 +16,14 @@ the values that were written before that bound ([BK-5](BK-5.md)). Format 1 also 
 **Cost.** As for BK-5.
 
 **After the fix.** The independent backup tester (a model) found three more failures. The later of two backups was skipped, because the comparison used the timestamp that the first restore had set; it now uses the write time.
-A replica that was being refilled lacked the restarted sequence, and its delta destroyed 63 of 200 values; a copy that does not count now refuses the page. A replica that counts but has just missed
-that write, or that runs 0.2.0, can still derive such a delta (by reading). Both fixes have a test that failed without them, and a script that passed once.
-The third failure, of backups in reverse order, is part of [BK-9](BK-9.md). `RestoredStateTest.replicaThatMissedRestartedSequenceSparesIt` is the expected failure.
+A replica that was being refilled lacked the restarted sequence, and its delta destroyed 63 of 200 values; a copy that does not count now refuses the page. Both fixes have a test that failed without them, and a script that passed once.
+The third failure, of backups in reverse order, is part of [BK-9](BK-9.md).
+
+**A replica that missed the write.** One that counts could still derive such a delta. `PageRestore` now looks the keys up on a quorum first, and each replica merges those states with its own.
+Invariant: no delta is derived without a write that got `OK` before its page. A node of 0.2.0 gets the deltas for the quorum's states.
+`BackupTest.valueThatFormat1HadDeletedSparesRestartedSequenceThatOneReplicaMissed` failed without it. It costs a round trip and a second metadata read for each page; the speed was not measured.
+
+## Why no fix is possible
+
+The deleted value itself returns if 0.1.0 had collected its delete. That release kept nothing of such a key, so the key equals one that was lost, which a restore must bring back.
+`RestoredStateTest.valueThatFormat1HadForgottenStaysDeleted` is the expected failure.

@@ -4,18 +4,25 @@ Status: partly fixed
 
 The independent operator tester (a model) found it on real processes. 100 of 100 deleted values returned in each of two scripts.
 
-**Cause.** The restore cut the bound of a marker without a live version to the grace period. Separately, a delete is remembered only for the grace period unless the key has the value's own marker, which a new cluster lacks.
+**Cause.** The restore cut the bound of a marker without a live version to the grace period. Separately, a delete was remembered only for the grace period unless the key has the value's own marker, which a new cluster lacks.
 
-**Fix.** Bounds stay ([BK-5](BK-5.md)). The delete of a key that the restore has not reached yet is still open.
+**Fix.** Bounds stay ([BK-5](BK-5.md)), and a coordinator gives every writer's delete a permanent bound. `OrphanCheck` discards such a delete too, or an unacknowledged one on an old disk would replace a restarted sequence.
 
-**Tried.** A permanent bound for every writer's delete is one line in `Bounds.computeBoundMs`. With it, over 20 tests of weir-core and weir-sim failed before the run ended. Those that were read assert documented behaviour:
-a sequence can restart after a delete, and a key whose values all had a TTL leaves nothing. The simulator's oracle asserts it too. They need replacements of equal strictness, for which there was no time.
-`OrphanCheck` must then discard tombstones as well, or an unacknowledged delete on an old disk would replace a restarted sequence.
-A narrower variant, not built, is permanent only if the key has no marker of that writer.
+**Tried.** Changing `Bounds.computeBoundMs` itself failed over 20 tests of weir-core and weir-storage. It would also have changed the decoding of format 1, whose results are hashed, so only new writes get the bound.
+Simulator tests and scripts that need a forgotten sequence now use a TTL of 1 s, or store a delete as 0.2.0 did. Both history checkers require the permanent delete.
 
-**Tests.** `RestoredStateTest.deletedValueIsRememberedForItsTtl`. `restore_forgets_deleted_ttl_value.py` passed (one run). `restore_undoes_delete_of_absent_key.py` still fails, as its case expects.
+**Tests.** `RestoredStateTest.deletedValueIsRememberedForItsTtl`, `BackupTest.deleteOfAbsentKeyOutlastsTheGracePeriod` and `OldWriteTest.oldDiskDoesNotReturnItsOnlyCopyOfADeleteAboveARestartedSequence`.
+The last two were seen to fail without their fixes. All three scripts pass.
 
-**Cost.** None.
+**Cost.** A key that a writer deletes keeps about 100 bytes plus its name for ever, even if its values had a TTL. That writer needs `EPOCH` to restart its sequence.
+Deletes by about 500 writers fill a key's metadata until a write with its context.
 
 **Format 1.** The independent backup tester (a model) showed that two backups of 0.1.0, restored newest first, revive deleted values, as in 0.2.0. Letting their passed deletes enter
-passed a unit test but not `reordered_format1_restores_revive_deleted_values.py`: the target's watermark had already passed them. That change was undone, and the case expects the failure.
+failed, because the target's watermark had already passed them. Making them permanent would replace a sequence that 0.1.0 had let restart.
+`Format1Deletes` records them permanently under derived actors, which cover no write, and a restore omits the earlier values that they name.
+`collectedDeleteOfFormat1ReplacesValueOfEarlierBackup` and `contextDeleteOfFormat1ReplacesValueOfEarlierBackup` failed without it, the latter in both orders.
+
+## Why no fix is possible
+
+A higher sequence with a TTL that a new cluster has forgotten does not replace the backup's value. History that only expires must leave nothing, so that cluster equals one that never had the write,
+and in which the value must be restored. `forgottenValueWithTtlReplacesLowerSequenceOfBackup` is the expected failure.

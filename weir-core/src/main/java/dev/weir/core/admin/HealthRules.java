@@ -361,7 +361,7 @@ final class HealthRules {
                 addCheck(
                     HealthCode.WATERMARK_STALLED,
                     "the watermark on %s is up to %d minutes old, so the metadata of expired keys accumulates."
-                        + " Next: start or remove every member that is down, and let the hints drain",
+                        + " Next: start or remove every member that is down, let the hints drain, and resolve any DATA_LOSS",
                     DataLossSummary.formatList(stalled.stream().map(NodeReport::name).toList()),
                     TimeUnit.MILLISECONDS.toMinutes(lagMs)));
   }
