@@ -10,5 +10,6 @@ The independent operator tester (a model) found it on real processes. 1,000 of 1
 `Format1Guard` had the same assumption, and now limits its tolerance in the same way.
 
 **Tests.** `UpgradeTest.raisedGracePeriodEndsNoValueEarly` failed without the fix. `upgrade_with_longer_grace_destroys_ttl_values.py` passed (one run).
+A later run was inconclusive: after the script had lowered the grace period again, `WATERMARK_STALLED` outlasted its wait of 120 s. A step of the watermark takes up to 150 s and several rounds, so it now waits 300 s.
 
 **Cost.** With a long grace period, a copied format 1 directory is refused from an age of about 5 minutes.
