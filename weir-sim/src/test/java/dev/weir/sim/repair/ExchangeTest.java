@@ -133,19 +133,23 @@ class ExchangeTest {
   }
 
   @Test
-  void doesNotListPartialBucketsOfPeerThatIsBehind() {
+  void listsPartialBucketsOfPeerThatIsBehindLateAndOnlyOnce() {
     waitForWatermarkStep();
     cluster
         .getNetwork()
         .setFrameFilter((sender, receiver, id) -> id != RepairFixture.FETCH_MESSAGE_ID);
     fixture.storeKeys("shared", 1_000, first, second, third);
     fixture.storeKeys("missing", 1_000, first, second);
-    fixture.runSeconds(90);
+    fixture.runSeconds(20);
+    assertThat(getStatus(first).keysScanned() + getStatus(second).keysScanned()).isZero();
+
+    fixture.runSeconds(70);
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
     fixture.runSeconds(15);
 
-    assertThat(getStatus(first).keysScanned() + getStatus(second).keysScanned()).isZero();
+    assertThat(getStatus(first).keysScanned()).isEqualTo(1_000);
+    assertThat(getStatus(second).keysScanned()).isEqualTo(1_000);
   }
 
   @Test

@@ -3,11 +3,15 @@ package dev.weir.sim.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.health.PeerState;
+import dev.weir.core.version.KeyState;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node returns with a backlog, and its pages arrive late. */
 class FarBehindTest {
@@ -82,6 +86,38 @@ class FarBehindTest {
 
     fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(20));
     assertThat(RepairFixture.getStatus(returning).keysRepaired()).isLessThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersPullAWriteThatOnlyItHolds(boolean isRefilling) {
+    var lagging =
+        new RepairFixture(
+            RepairFixture.configureThreeNodes()
+                .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS)));
+    lagging.storeKeys("old", 100, lagging.first, lagging.second, lagging.third);
+    lagging.waitUntilWatermarkPasses("key", lagging.getNowMs());
+    lagging
+        .cluster
+        .getNetwork()
+        .delayFrames(lagging.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 9_000);
+    lagging.third.crash();
+    if (isRefilling) {
+      lagging.third.replaceDisk(new DiskImage());
+    }
+    KeyState write = RepairFixture.createWrite("writer", 1, lagging.getNowMs());
+    for (int index = 0; index < 30_000; index++) {
+      lagging.storeState("{key}" + index, write, lagging.first, lagging.second);
+    }
+    lagging.third.start();
+    lagging.runSeconds(5);
+
+    lagging.storeState("key", write, lagging.third);
+    lagging.runSeconds(45);
+
+    assertThat(RepairFixture.getStatus(lagging.third).keysRepaired()).isLessThan(30_000);
+    assertThat(lagging.getValues(lagging.first, "key")).containsExactly("writer:1");
+    assertThat(lagging.getValues(lagging.second, "key")).containsExactly("writer:1");
   }
 
   private void restartWithBacklog(int keyCount) {

@@ -25,10 +25,13 @@ final class BucketTracker {
   private static final int DEFERRED_ROUND_COUNT = 8;
 
   /**
-   * The same, while the peer says that it is pulling. Listing its partial buckets would slow it,
-   * and an acknowledged write that it holds has another copy.
+   * The same, while the peer says that it is pulling. Each pull slows it, so all its buckets wait
+   * for the oldest one. A merge of buckets can double this count, which must stay under 60 s.
    */
-  private static final int PEER_BEHIND_ROUND_COUNT = 600;
+  private static final int PEER_BEHIND_ROUND_COUNT = 20;
+
+  /** A refill can take hours, and the peer may hold the only copy of a write meanwhile. */
+  private static final int REFILL_SYNC_ROUND_COUNT = 40;
 
   /** Overwrites in flight can hide a small real difference for at most this many rounds. */
   private static final int MAX_EXPLAINED_ROUND_COUNT = 12;
@@ -75,6 +78,7 @@ final class BucketTracker {
 
   private long missingVersionCount;
   private long keyDeficit;
+  private long refillRoundCount;
   private boolean isPulling;
   private List<BucketDigest> confirmedBuckets = List.of();
 
@@ -123,6 +127,12 @@ final class BucketTracker {
     missingVersionCount = Math.max(0, estimatedMissingCount);
   }
 
+  /** Skips a round in which the peer is refilling its copy, and returns whether a sync is due. */
+  boolean skipRefillRound(Cursor position) {
+    skipRound(position, 0);
+    return ++refillRoundCount % REFILL_SYNC_ROUND_COUNT == 0;
+  }
+
   /** Asks for the skipped buckets again. If it returns true, this round's summary lacks them. */
   boolean stopSkipping() {
     boolean wasSkipping = skippedCursor != null;
@@ -135,7 +145,9 @@ final class BucketTracker {
   }
 
   void recordRound(Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
-    int deferredRoundCount = isPeerBehind ? PEER_BEHIND_ROUND_COUNT : DEFERRED_ROUND_COUNT;
+    boolean waitsForPeer =
+        isPeerBehind
+            && mismatches.values().stream().noneMatch(it -> it.hasLasted(PEER_BEHIND_ROUND_COUNT));
     if (position.treeId() != cursor.treeId()) {
       pulledSequences.clear();
     }
@@ -154,8 +166,9 @@ final class BucketTracker {
       Mismatch mismatch =
           mismatches.getOrDefault(bucket.startMs(), NO_MISMATCH).addRound(difference);
       nextMismatches.put(bucket.startMs(), mismatch);
-      if (mismatch.hasLasted(
-          difference.missingVersionCount() < 0 ? deferredRoundCount : CONFIRMATION_ROUND_COUNT)) {
+      if (difference.missingVersionCount() < 0
+          ? !waitsForPeer && mismatch.hasLasted(DEFERRED_ROUND_COUNT)
+          : mismatch.hasLasted(CONFIRMATION_ROUND_COUNT)) {
         confirmed.add(bucket);
       }
     }

@@ -35,7 +35,7 @@ import java.util.function.ToLongFunction;
  * <p>Thread ownership: the event loop.
  */
 public final class Exchange {
-  /** A node that lacks this many keys gets no client writes (journal/outage-catch-up.md). */
+  /** A node that lacks this many keys pulls them without a rate limit. */
   public static final Setting<Long> FAR_BEHIND_KEY_COUNT =
       Setting.ofLong("cool_down.far_behind_keys", 100_000, 1, Long.MAX_VALUE);
 
@@ -202,7 +202,9 @@ public final class Exchange {
       if (summary.isBehind()
           && summary.completeTimeMs() < context.store().getWatermarkMs(partitionIndex)) {
         // The peer is refilling its copy, so all buckets differ until it has finished.
-        tracker.skipRound(summary.position(), 0);
+        if (tracker.skipRefillRound(summary.position())) {
+          startSync(partitionIndex, peer, tracker);
+        }
         continue;
       }
       if (summary.watermarkMs() <= context.partitions().getCompleteTimeMs(partitionIndex)) {
@@ -217,15 +219,20 @@ public final class Exchange {
         continue;
       }
       tracker.skipRound(summary.position(), keyDeficit);
-      if (catchUp.isCaughtUp(partitionIndex)) {
-        // Only a sync reaches below the peer's watermark. Catch-up runs one in the other case.
-        SyncOptions options = createOptions(partitionIndex);
-        startPull(
-            tracker,
-            () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
-      }
+      // Only a sync reaches below the peer's watermark.
+      startSync(partitionIndex, peer, tracker);
     }
     return Futures.collectResults(comparisons);
+  }
+
+  /** Does nothing for a copy that is not caught up, because catch-up runs its syncs. */
+  private void startSync(int partitionIndex, NodeId peer, BucketTracker tracker) {
+    if (catchUp.isCaughtUp(partitionIndex)) {
+      SyncOptions options = createOptions(partitionIndex);
+      startPull(
+          tracker,
+          () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
+    }
   }
 
   private CompletableFuture<List<BucketDifference>> findDifferences(

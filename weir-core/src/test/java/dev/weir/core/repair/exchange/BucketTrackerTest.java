@@ -7,7 +7,6 @@ import dev.weir.core.tree.BucketDifference;
 import dev.weir.core.tree.BucketDigest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketTrackerTest {
   /** Returns the first round that pulls a bucket of 10,000 versions that always differs. */
@@ -35,7 +34,6 @@ class BucketTrackerTest {
   }
 
   @Test
-  @ExpectedToFail("TI-3: a peer that says that it is behind is not pulled from for 600 rounds")
   void pullsFromPeerThatIsBehindWithinSixtyRounds() {
     var tracker = new BucketTracker(0);
     var difference = new BucketDifference(new BucketDigest(0, 1024, 10, 1, 0, 1), false, -1_000);
