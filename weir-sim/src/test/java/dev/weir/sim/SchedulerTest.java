@@ -31,6 +31,7 @@ import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the scheduler against a disk that serves foreground and background requests in order. */
 class SchedulerTest {
@@ -65,6 +66,15 @@ class SchedulerTest {
 
     assertThat(slowdown).isLessThan(1.1);
     assertThat(completedBytes.get(WorkClass.REBUILD)).isBetween(30 * 2 * MIB, 30 * 10 * MIB);
+  }
+
+  @Test
+  @ExpectedToFail("CK-2: under client writes, a rebuild gets less than 10 MiB/s of this disk")
+  void rebuildUnderLoadReaches50MebibytesPerSecond() {
+    double slowdown = measureSlowdown(Map.of());
+
+    assertThat(slowdown).isLessThan(1.5);
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isGreaterThan(30 * 50 * MIB);
   }
 
   @Test
