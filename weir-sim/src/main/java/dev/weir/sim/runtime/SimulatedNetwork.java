@@ -303,12 +303,12 @@ public final class SimulatedNetwork {
 
     /** Returns whether a connection exists, after a handshake if that is needed and possible. */
     private boolean connect(Endpoint peer) {
-      Route route = routes.get(peer.self.id());
-      if (route != null && route.connectedEndpoint == peer) {
-        return true;
-      }
       if (isBlocked(peer.address, address)) {
-        return false;
+        // Neither a reset nor a handshake reply arrives.
+        return isConnectedTo(peer);
+      }
+      if (isConnectedTo(peer) && peer.isConnectedTo(this)) {
+        return true;
       }
       if (refusesHandshake(peer) || peer.refusesHandshake(this)) {
         return false;
@@ -316,6 +316,11 @@ public final class SimulatedNetwork {
       acceptHandshake(peer);
       peer.acceptHandshake(this);
       return true;
+    }
+
+    private boolean isConnectedTo(Endpoint peer) {
+      Route route = routes.get(peer.self.id());
+      return route != null && route.connectedEndpoint == peer;
     }
 
     /** As {@code PeerNetwork}: a name is connected at one address, the registered one first. */

@@ -113,6 +113,30 @@ class ClonedDiskTest {
     assertConvergesWithoutDataLoss();
   }
 
+  /** The added node is no seed of its peers, so only it can open a connection to them. */
+  @Test
+  void originalReconnectsAfterAPeerHasDroppedItsConnectionInAPartition() {
+    SimulatedHost added = cluster.addHost();
+    fixture.runSeconds(2);
+    cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
+    fixture.runSeconds(20);
+    cluster.isolateHost(added);
+    SimulatedHost clone = cluster.startClone(added, added.getDisk().getImage().copy());
+    cluster.runUntil(() -> isMember(clone), TIMEOUT);
+    fixture.runSeconds(10);
+    clone.crash();
+    partitionNetwork(added, second);
+    fixture.runSeconds(3);
+    cluster.getNetwork().unblockLink(second.getAddress(), clone.getAddress());
+    cluster.getNetwork().blockLink(second.getAddress(), added.getAddress());
+    fixture.runSeconds(2);
+
+    cluster.getNetwork().heal();
+
+    cluster.runUntil(() -> isMember(added), TIMEOUT);
+    assertConvergesWithoutDataLoss();
+  }
+
   @Test
   void moveWhileAPeerIsDownNeedsTheOperator() {
     cluster.getFallbacks(KEY).get(0).crash();
