@@ -81,6 +81,17 @@ class ContextTest {
   }
 
   @Test
+  void writerMayUseAFormat1ContextThatSawAnExpiringValue() {
+    writeSequence(100, 60).getResult();
+    byte[] token = createFormat1Token(getState().versions().get(0).dot());
+    cluster.runFor(Duration.ofMinutes(2));
+    var request = new WriteRequest(Key.of(KEY), new byte[1], new byte[] {'x'}, 1, token, 0);
+
+    assertThat(cluster.waitForResponse(cluster.submitWrite(coordinator, request)).getResult())
+        .isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
   void writeThatTheOnlyUsableReplicaRefusesReachesNoFallback() {
     replicas.forEach(this::storeSiblings);
     replicas.subList(1, 3).forEach(SimulatedHost::crash);

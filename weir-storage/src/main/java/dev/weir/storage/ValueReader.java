@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -46,6 +47,7 @@ final class ValueReader {
   private final HotFrameCache hotFrames;
   private final StoreResources resources;
   private final KeyIndex index;
+  private final LargeStateReads largeStateReads;
   private final DataLossTracker dataLoss;
   private final Supplier<ExpiryTime> expiryTime;
 
@@ -57,6 +59,7 @@ final class ValueReader {
     this.expiryTime = expiryTime;
     this.resources = resources;
     this.index = index;
+    this.largeStateReads = new LargeStateReads(resources.loop);
     this.dataLoss = dataLoss;
     long cacheBytes = resources.settings.get(StorageSettings.VALUE_CACHE_MIB) << 20;
     hotFrames =
@@ -70,16 +73,38 @@ final class ValueReader {
       long maxValueBytes,
       Predicate<Version> isSelected,
       Reservation reservation) {
+    return readClientState(
+        key,
+        /* isDeferred= */ false,
+        state -> loadClientValues(key, state, maxValueBytes, isSelected, reservation));
+  }
+
+  /** Calls {@code valueLoader} with a state that is current at that time. */
+  private CompletableFuture<List<KeyState>> readClientState(
+      PartitionKey key,
+      boolean isDeferred,
+      Function<KeyState, CompletableFuture<List<KeyState>>> valueLoader) {
+    if (!isDeferred && largeStateReads.isLarge(key)) {
+      return largeStateReads.deferRead(
+          () -> readClientState(key, /* isDeferred= */ true, valueLoader));
+    }
+    Function<KeyState, CompletableFuture<List<KeyState>>> stateHandler =
+        state -> {
+          largeStateReads.recordState(key, state);
+          return !isDeferred && largeStateReads.isLarge(key)
+              ? readClientState(key, /* isDeferred= */ false, valueLoader)
+              : valueLoader.apply(state);
+        };
     KeyState known = index.getKnownState(key);
     if (known != null) {
-      return loadClientValues(key, known, maxValueBytes, isSelected, reservation);
+      return stateHandler.apply(known);
     }
     return index
         .loadStates(List.of(key), resources.clientReaders)
         .thenCompose(
             states -> {
               index.cacheLoadedState(key, states.get(0));
-              return loadClientValues(key, states.get(0), maxValueBytes, isSelected, reservation);
+              return stateHandler.apply(states.get(0));
             });
   }
 

@@ -52,7 +52,7 @@ final class DeltaFactory {
   /**
    * For a request with a writer, every node builds the same delta from the same {@code time}.
    *
-   * @throws RefusedException if {@code replaced} covers the write itself
+   * @throws RefusedException if {@code replaced} covers the generated dot
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time) {
     return createDelta(request, replaced, time, null, /* renewsDot= */ false);
@@ -114,9 +114,9 @@ final class DeltaFactory {
                 ? Version.ofTombstone(dot, time.wallMs())
                 : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
             .withStamp(time.stampMs(), time.horizonMs());
-    ApplyResult refusal = WriteRule.findRefusal(new KeyState(replaced, List.of()), version);
-    if (refusal != null) {
-      throw new RefusedException(ErrorCode.SUPERSEDED, describeSuperseded(dot, refusal));
+    if (findRefusal(replaced, version) != null) {
+      // This delta is only checked, since the write that the context saw may be lost.
+      replaced = VersionVector.EMPTY;
     }
     KeyState delta =
         KeyState.ofWrite(version, Bounds.computeNewWriteBoundMs(version, graceMs), replaced);
@@ -125,6 +125,13 @@ final class DeltaFactory {
       throw createContextRefusal();
     }
     return delta;
+  }
+
+  /** Returns the refusal of a write whose own context has seen a higher sequence, or else null. */
+  static @Nullable ApplyResult findRefusal(VersionVector replaced, Version version) {
+    return replaced.isEmpty()
+        ? null
+        : WriteRule.findRefusal(new KeyState(replaced, List.of()), version);
   }
 
   /** Lets later writes close the gap that the generated dot of {@code delta} may leave. */

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperation extends Operation<WriteOutcome> {
   /** The loss of that node would make {@code SUPERSEDED} false. */
   static final String UNCONFIRMED_REFUSAL_PREFIX =
-      "nothing is stored, and only one node holds the replacing write; retry later: ";
+      "nothing is stored, and no two nodes confirmed the replacing write; retry, with a new context if any: ";
 
   private final Admission admission;
   private final int sizeBytes;
@@ -164,6 +164,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   void start(long nowNanos) {
+    Version version = delta.versions().get(0);
+    ApplyResult contextRefusal = DeltaFactory.findRefusal(replaced, version);
+    if (contextRefusal != null) {
+      fail(
+          ErrorCode.OVERLOADED,
+          UNCONFIRMED_REFUSAL_PREFIX
+              + DeltaFactory.describeSuperseded(version.dot(), contextRefusal));
+      return;
+    }
     isStarted = true;
     sentNanos = nowNanos;
     isAwaitingWallClock = dispatcher.context.clock().isAwaitingSamples();

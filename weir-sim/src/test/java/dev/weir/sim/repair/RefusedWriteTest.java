@@ -3,6 +3,8 @@ package dev.weir.sim.repair;
 import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.version.ContextToken;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -169,6 +171,21 @@ class RefusedWriteTest extends SingleKeyScenario {
     fixture.storeState(KEY, createWrite("writer", 3, fixture.getNowMs()), first);
 
     assertThat(putSequence(fallbacks.get(0), 2, 0).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void contextThatSawALostSequenceDoesNotSupersedeItsWrite() {
+    putSequence(second, 1, 0).getResult();
+    KeyState lost = createWrite("writer", 3, fixture.getNowMs());
+    byte[] context =
+        ContextToken.encode(cluster.getView().getClusterId(), Key.of(KEY), lost.vector());
+
+    assertThat(writeKey(second, "writer", 2, "writer:2", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertReplicasHold("writer:1");
+    fixture.storeState(KEY, lost, first, second);
+    assertThat(writeKey(second, "writer", 2, "writer:2", context, 0).getErrorCode())
+        .isEqualTo(ErrorCode.SUPERSEDED);
   }
 
   @Test
