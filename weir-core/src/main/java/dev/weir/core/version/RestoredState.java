@@ -52,6 +52,9 @@ public final class RestoredState {
   /** The source's stamp clock minus wall time. */
   private final long sourceOffsetMs;
 
+  /** The latest time that the backup shows of the source's stamp clock. */
+  private final long sourceStampMs;
+
   /** Converts the source's bounds and writers' horizons to this cluster's stamp clock. */
   private final long shiftMs;
 
@@ -82,6 +85,10 @@ public final class RestoredState {
             new VersionVector(floored.vector().coverages, backup.vector().floors),
             floored.versions());
     this.sourceOffsetMs = computeSourceOffsetMs();
+    this.sourceStampMs =
+        backup.versions().stream()
+            .mapToLong(Version::timestampMs)
+            .reduce(source.startedAtMs() + sourceOffsetMs, Math::max);
     this.shiftMs = isSameCluster ? 0 : computeShiftMs();
   }
 
@@ -192,9 +199,12 @@ public final class RestoredState {
   }
 
   private boolean isUnknownToBackup(Version currentVersion) {
+    boolean isFromEarlierState =
+        isFromSource(currentVersion)
+            && (isSameCluster || source.startedAtMs() >= sourceImport.timeMs());
     return !wholeBackup.vector().hasEntry(currentVersion)
         && (currentVersion.writtenAtMs() > source.startedAtMs()
-            || (!isFromSource(currentVersion) && !ownImport.contains(currentVersion.dot())));
+            || (!isFromEarlierState && !ownImport.contains(currentVersion.dot())));
   }
 
   private boolean hadEndedBefore(Marker marker, Version lower) {
@@ -517,8 +527,19 @@ public final class RestoredState {
                 .map(
                     marker ->
                         new Marker(
-                            marker.dot(), marker.timestampMs(), shiftBound(marker.boundMs())))
+                            marker.dot(),
+                            marker.timestampMs(),
+                            hasEndedOnAnotherClock(marker)
+                                ? marker.boundMs()
+                                : shiftBound(marker.boundMs())))
                 .toList());
+  }
+
+  /** The source has restored a marker in its own future, and has not moved its bound back. */
+  private boolean hasEndedOnAnotherClock(Marker marker) {
+    Version version = wholeBackup.findVersion(marker.dot());
+    return marker.timestampMs() > sourceStampMs
+        && (version == null || version.expiresAtMs() <= source.startedAtMs());
   }
 
   private long shiftBound(long boundMs) {

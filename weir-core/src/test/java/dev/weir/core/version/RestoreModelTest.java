@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -77,10 +79,17 @@ class RestoreModelTest {
     runSeeds(RestoreModelTest::exchangeBackups);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      longs = {613, 2_698, 1_000_013, 1_002_505, 1_003_209, 1_005_284, 1_006_768, 1_009_748})
+  void failbackFromStampClockThatIsBehindKeepsRestartedSequences(long seed) {
+    exchangeBackups(new Model(seed));
+  }
+
   @Test
-  @ExpectedToFail("BK-14: a failback from a stamp clock that is behind prolongs a marker")
+  @ExpectedToFail("BK-14: a failback from a stamp clock that is behind can revive a writer's value")
   void failbackKeepsRestartedSequenceReplaced() {
-    exchangeBackups(new Model(2_698));
+    exchangeBackups(new Model(1_006_851));
   }
 
   private static void exchangeBackups(Model model) {
