@@ -17,5 +17,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A restored marker that was raised above a writer floor of 0.2.0 escapes the source's later writer floor, so a deleted value may stay ([BK-7](bugs/BK-7.md)).
 - A metadata leader of 0.2.0 drops the replacement counts, so [ME-18](bugs/ME-18.md) may remain in a mixed cluster.
 - Rollback detection orders directories by wall time, and [ME-1](bugs/ME-1.md) relies on it.
-- A replay may ignore a refusal record.
 - A nearly full node scans its whole index once per damaged segment.

@@ -154,7 +154,7 @@ class RefusedWriteTest extends SingleKeyScenario {
   void contextWriteIsNotSupersededByAWriteThatNoDiskHolds() {
     putSequence(second, 1, 0).getResult();
     byte[] context = readContext(second);
-    replicas.forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(10)));
+    replicas.forEach(host -> host.getDisk().setSyncLatency(Duration.ofSeconds(2)));
     submitWrite(first, "writer", 3, "writer:3", null, 0);
     fixture.runSeconds(0.01);
 
