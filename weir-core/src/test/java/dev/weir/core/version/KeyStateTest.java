@@ -15,6 +15,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyStateTest {
   private static final Key KEY = Key.of("vehicle-17");
@@ -165,6 +166,24 @@ class KeyStateTest {
       assertThat(getValues(replica.merge(createContextWrite(superseded, "other", 500))))
           .containsExactlyInAnyOrder("restart", "other");
     }
+  }
+
+  @Test
+  @ExpectedToFail("VE-10: a writer floor of release 0.2.0 has dropped the marker")
+  void retryBelowALegacyFloorStaysReplaced() {
+    KeyState state = createWriterWrite("truck", 9, "old", 100).applyFloors(WRITER_FLOOR);
+
+    assertThat(getValues(state.merge(createWriterWrite("truck", 9, "old", 300)))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("VE-10: a marker drops a lower sequence before a floor of release 0.2.0 drops it")
+  void mergeIsAssociativeWithALegacyFloor() {
+    KeyState floor = KeyState.EMPTY.applyFloors(WRITER_FLOOR);
+    KeyState old = createWriterWrite("truck", 9, "old", 100);
+    KeyState restart = createWriterWrite("truck", 1, "restart", 300);
+
+    assertThat(floor.merge(old).merge(restart)).isEqualTo(floor.merge(old.merge(restart)));
   }
 
   @Test
