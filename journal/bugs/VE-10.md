@@ -1,17 +1,31 @@
 # VE-10: Past 256 writers, a retry revives a deleted value
 
-Status: open (not reached)
+Status: partly fixed
 
-**Found by** a review of the journal, and shown by the independent history tester (models). The tester of the fixes (a model) showed that a recent writer's older marker is dropped too, so that its retry returns once its later write is forgotten.
+**Found by** a review of the journal, and shown by the independent history tester (models). The tester of the fixes (a model) showed that a recent writer's older marker was dropped too.
 
-**Cause.** A floor keeps only a time. A forgotten writer's retry has a new stamp and equals a new writer's first write, which must be kept. No state of bounded size can tell them apart for an unbounded number of writers.
+**Cause.** A context replaced the markers of all but 256 writers by a writer floor, which keeps only a time. A forgotten writer's retry has a new stamp and equals a new writer's first write.
+The floor also made merges depend on their order ([VE-3](VE-3.md)), and lost restored values ([BK-13](BK-13.md), [BK-14](BK-14.md)).
 
-**Designs.** None was built.
+**Fix.** Invariant: a marker ends only at its bound. No context raises a writer floor. A key refuses a new writer at 16,384 markers, and keeps as many again for known writers and deletes.
+A context must still fit an HTTP header, so it omits the replaced markers of all but 256 writers, which the replicas keep.
 
-| Design | Obstacle |
+| Rejected by reasoning | Reason |
 |---|---|
-| Never raise the writer floor | A key with one writer id for each connection grows until it refuses new writers for ever. |
-| Keep old markers in rows of their own | This would work. Repair, handoff, transfer, backup and range reads must carry those rows, and each merge of an unknown writer needs another lookup. |
-| Give a recent writer's old marker a later time in the context | An old context could then bring it back above a floor, which is [VE-3](VE-3.md). |
+| Old markers in rows of their own | Repair, handoff, transfer, backup and range reads must carry them, and a merge would depend on a second lookup. |
+| All markers in the context | About 400 writers exceed the 16 KiB of HTTP headers. |
 
-**Tests.** `retry_revives_deleted_value.py` and `floor_drops_marker_of_recent_writer.py` are expected to fail, and do.
+## Why no fix is possible
+
+This concerns the floors that 0.2.0 made. A retry of a write that such a floor dropped, and the same request from a writer that never wrote, meet the same state and need different answers.
+Merges with such a floor also stay as [VE-3](VE-3.md) describes. For the same reason, no bounded state can both accept every new writer and recognize every retry.
+
+**Tests.** `KeyStateTest.chainThroughEverNewWritersRecognizesEveryRetryAndHasABoundedContext` and `WriteRuleTest.markerLimitRefusesOnlyNewWritersAndForgetsNoWrite` fail without the fix.
+`retry_revives_deleted_value.py` and `floor_drops_marker_of_recent_writer.py` pass. The simulator's oracle no longer excuses floors, and passed 2,700 new seeds with tiny limits.
+`retryBelowALegacyFloorStaysReplaced` and `mergeIsAssociativeWithALegacyFloor` are expected to fail.
+
+`FloorModelTest` now demands associativity of versions, markers, floors and covered writes with no redelivery, and passed 25,000 new seeds, also with its old assertions for the contexts of 0.2.0.
+Equality of whole vectors failed at seed 254: the order decides whether a range repeats counters that the generated floor covers anyway.
+
+**Cost.** A program with a new writer id for each connection now gets `SIBLINGS` after 16,384 of them on one key. That key's write rate falls to 24 a second before then, and [VE-31](VE-31.md) was a bug of this fix.
+By reading, a delete does not cover an omitted value whose replacement is on no quorum yet, so that value can show until the replacement arrives. No format changes.

@@ -6,12 +6,13 @@ Status: fixed
 
 **Cause.** A delete or a shorter TTL adds a second marker, and the limit refused all growth.
 
-**Fix.** Invariant: no limit refuses the write that would reduce a key. A write that lowers the number of values is always admitted. One that replaces a version, has the current context or raises
-a known writer's sequence is admitted up to 16,384 entries.
+**Fix.** Invariant: no limit refuses a write that has the key's current context and adds no marker. A write that lowers the number of values or raises
+a known writer's sequence may add markers up to 32,768. A new writer stops at 16,384, as [VE-10](VE-10.md) explains.
 
-That ceiling is deliberate. While a member is down no marker can be forgotten, so without it a chain of read-modify-writes with new writer ids would grow one key until its replicas ran out of heap.
+The first fix stopped all such writes at 16,384 entries. `WriteRuleTest.noLimitRefusesTheCurrentContextWithoutAWriterAtAConstantWatermark` fails with that ceiling.
+Without it, a chain of writes without a writer grows by one entry for each eviction of its counter, for as long as a member is down.
 
 **Tests.** `WriteRuleTest.metadataLimitAdmitsAKnownWriterAndAContextUpToTheLimitForReplacingWrites` failed without the fix. `CommandFuzzTest` had asserted the bug, and now allows only such writes past the limit.
 `existing_writer_refused_at_metadata_limit.py` passes.
 
-**Cost.** A key can have 16 times as many entries, and one operation on it takes longer in proportion. The rate limit for such keys is unchanged.
+**Cost.** A key can have many more entries, and one operation on it takes longer in proportion. The rate limit for such keys is unchanged.

@@ -1,6 +1,6 @@
 # VE-21: Writes to other keys fill a key's metadata
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** the independent history tester (a model).
 
@@ -8,6 +8,10 @@ Status: partly fixed
 
 **Cause.** `DotGenerator` evicts the key's counter, so each write has a new actor. No later write covers that actor's expired value.
 
-**Fix.** Since [VE-6](VE-6.md), a write with the key's context is accepted. Other writes are still refused until the expired values are collected. No fix of the cause was tried; it would keep the actor after an eviction, or let a write cover what the stamp clock has expired.
+**Fix.** A coordinator has one actor for all keys in each class of TTLs below 262 s, so its next write to a key covers that key's expired values, also after an eviction.
+Each key keeps consecutive counters while it is cached. With a longer TTL and the default grace period, 64 siblings at a time cannot reach the limit on a healthy cluster.
+One actor for every TTL was rejected by reasoning: each eviction leaves a gap until the TTL ends, and no floor reduces an actor in use.
 
-**Tests.** `writerless_keys_exceed_counter_cache.py` is expected to fail.
+**Tests.** `KeyStateTest.shortLivedValuesStaySmallBetweenWritesToOtherKeys` failed without the fix. `writerless_keys_exceed_counter_cache.py` passes.
+
+**Cost.** Such a key has up to one more range for each coordinator. No format changes.

@@ -16,6 +16,8 @@ marker back, and it replaced that value on all replicas.
 **The merge laws.** Merge is commutative and idempotent, and associative in its versions without a writer floor. With one, strict associativity would need superseded values to be kept: marker M and floor F give F, F keeps the lower
 write V, but M and V give M. What holds is that (M, V, F) leaves no trace of V, so the next merge of V, which repair makes, gives the same versions as any other order.
 
+Since the fix of [VE-10](VE-10.md), only release 0.2.0 makes such a floor.
+
 **Tried.** The per-marker rule alone passed 1,000 seeds of the model. Seed 1,574 then showed a collected floor letting the marker back in, and seed 12,413 a passed but uncollected marker taking a restarted
 sequence's marker with it. Those gave the last two rules. A merge by repair can still drop such a marker on one replica; the others keep it. Rejected by reasoning: never forgetting a marker ([VE-10](VE-10.md)), and
 comparing the writer floor with horizons, which changes the meaning of stored floors.

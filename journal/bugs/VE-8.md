@@ -11,14 +11,18 @@ A direct write needed two refusals, but from any two nodes.
 replicas in one epoch holds a higher sequence. Otherwise it is `UNAVAILABLE`. A refusal because a context has seen this very write counts for no quorum, since a reader got its value.
 A direct refusal now carries the replica's vote in its message.
 
-Allowing no copy at all was rejected (reasoned): late reports would get `UNAVAILABLE` whenever the third replica is behind, also on a healthy cluster.
-That leaves two effects of such a copy. A read that overlaps both the write and its writer's higher sequence can show it before the answer.
-The key also remembers its sequence, which outlasts a delete that replaced it.
+A refusal also counts for no quorum if a copy would leave a marker that outlasts the higher sequence. Such a write has an effect, so it gets `UNAVAILABLE`.
+
+**What remains.** A read that overlaps both the write and its writer's higher sequence can show the copy before the answer.
+
+**Tried.** A build that allowed no copy at all would end that, but breaks the promise that a healthy cluster answers `SUPERSEDED`. Four clients sent a lower sequence through a second node right after each `OK`, on a busy host.
+With that build 5 of 7,995 got `UNAVAILABLE`, and with the present rule none of 18,768. An exact answer needs the storing replica to record its reads, and another round trip; that was not built.
 
 **Tests.** `RefusedWriteTest.writeThatOutlastsTheOnlyRefusingDiskIsNotSuperseded` and `writeThatWasReadAndReplacedInFlightIsNotSuperseded` failed without the fix.
-`supersededCopyOnLaggingReplicaDoesNotSupersedeLaterWrites` is expected to fail: an old disk can hold that copy for ever, so its marker must stay.
-`valueThatAnOverlappingReadReturnedIsNotSuperseded` is expected to fail too. The independent tester of the fix (a model) saw that read on real processes, and the oracle accepts it, which it did not always do before.
-The oracle no longer excuses a refusal that rests on an unacknowledged write. `superseded_write_appears_after_disk_loss.py` passes.
+So did `copyThatOutlastsTheHigherSequenceIsNotReportedAsSuperseded`.
+`valueThatAnOverlappingReadReturnedIsNotSuperseded` is expected to fail. The independent tester of the fix (a model) saw that read on real processes.
+The oracle accepts it only if a replacing write had no `OK` when the read began, as it did for 0.2.0.
+[VE-23](VE-23.md) has the same mistake in other places. `superseded_write_appears_after_disk_loss.py` passes.
 
 **Cost.** A late write on which the reachable replicas disagree gets `UNAVAILABLE`.
 

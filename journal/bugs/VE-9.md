@@ -12,14 +12,34 @@ Two paths stored it although the replicas were available: the spare copy, and an
 The first version left a write behind a failing commit unanswered, because only the deleted timer had noticed it. `DiskErrorTest.servesReadsAfterWriteFailedBehindFailingCommit` timed out
 in one of two runs. A failed commit now starts the waiting lookups, and that test passed 60 of 60 repetitions.
 
-**What remains.** Fallbacks store such a write while the replicas do not answer, and a replay merges one that was logged but never decided. The read must then still fail: a successor
-with an older horizon could remove the value after it was shown. Only permanent markers would avoid that, and history keys would never leave the disk. A higher `EPOCH` ends the failure.
+The promise check's records showed a third path. A transfer target or an erased replica lacked the marker, and stored the write that both others refused. Such an owner now asks them first (`RestartCheck`).
+Reads also failed when only the third replica's watermark had passed the marker. They now use each copy's complete time, which no replica's watermark exceeds.
 
-**Tests.** `WritePathTest.answersNoWriteBeforeItsLookup` failed without the fix. `OldWriteTest.hintedRestartIsReadableWhileAMemberIsDown` is expected to fail.
+**What remains.** Fallbacks store such a write while the replicas do not answer. So do a stalled replica that missed the marker, an owner whose question has no answer within 50 ms, and a replay of an undecided write.
+**The promise check with faults therefore still exits with 1.** Its other checks passed in each of these runs, at load averages of 50 to 110. A higher `EPOCH` ends the failure.
+
+| Build | Failed reads (keys) for seeds 1, 2 and 3 |
+|---|---|
+| Without the last two changes | 16 (2), not run, 30 (9) |
+| With them | 9 (3), 24 (5), 16 (2) |
+| With them, while another test filled the host's disk | 41 (5), 273 (about 40), not run |
+
+**Tried.** A build without the read's check passed 1,000 seeds of `RESTARTED_WRITERS`, but not a directed scenario. Quorum reads showed sequences 1 and 2. A hint of sequence 3 with an older horizon then left the key empty.
+With the check, those values end in the same way, as superseded writes that no quorum read has shown.
+
+| Rejected by reasoning | Reason |
+|---|---|
+| Hide the value until the watermark passes | An erased or rolled-back replica has a lower watermark, so a read could hide a write that got `OK`. |
+| Compare bounds with stamps instead of horizons | The delete of two nodes whose stamp clock lags would not replace an earlier write. |
+| Let the restart drop the marker | That is a writer floor ([VE-10](VE-10.md)), and revives copies that got `SUPERSEDED`. |
+| Permanent markers | History keys would never leave the disk. |
+
+**Tests.** `WritePathTest.answersNoWriteBeforeItsLookup`, `OldWriteTest.erasedReplicaStoresNoRestartThatTheOthersRefuse` and `restartThatOneWatermarkAdmittedIsReadableWithoutThatReplica` failed without their fixes. `OldWriteTest.hintedRestartIsReadableWhileAMemberIsDown` is expected to fail.
 `restarted_sequence_fails_reads_while_member_is_down.py` passes. The promise check no longer repeats a failed final quorum read. The simulation repeats one only
 if the lower or the higher sequence may be stored without an `OK`.
 
-**Cost.** A write to an uncached key waits for its index read. `BackgroundWorkIT.restartThatRebuilds64TreesPerNodeKeepsWritesFlowing` ran once with each setting, at the same time,
+**Cost.** An owner that is being filled makes two lookups on its peers for each write with a writer, through a new request of peer protocol 5. That load was not measured.
+A write to an uncached key waits for its index read. `BackgroundWorkIT.restartThatRebuilds64TreesPerNodeKeepsWritesFlowing` ran once with each setting, at the same time,
 on a busy host with JDK 17. The run with the old path failed the limit of 50 ms, and the other passed. One pair shows no cost, and no gain either.
 
 | `storage.lookup_timeout_ms` | Write p99 in the four rebuild phases, ms |
