@@ -22,7 +22,7 @@ Reads also failed when only the third replica's watermark had passed the marker.
 |---|---|
 | Without the last two changes | 16 (2), not run, 30 (9) |
 | With them | 9 (3), 24 (5), 16 (2) |
-| With them, while another test filled the host's disk | 41 (5), 273 (about 40), not run |
+| With them, while another test filled the host's disk | 41 (5), 273 (38), not run |
 
 **Tried.** A build without the read's check passed 1,000 seeds of `RESTARTED_WRITERS`, but not a directed scenario. Quorum reads showed sequences 1 and 2. A hint of sequence 3 with an older horizon then left the key empty.
 With the check, those values end in the same way, as superseded writes that no quorum read has shown.
