@@ -32,6 +32,7 @@ Earlier shedding gained nothing measurable, and was dropped. Even a server that 
 ## A paused node
 
 A stock client of a paused node waits for its own timeout. No fix is possible in the node, which does not run. The Java client enforces the limit itself.
+`ordered_pipeline_delays_errors.py --pause hello` is an expected failure.
 
 ## A restart of all nodes
 

@@ -2,8 +2,10 @@
 """Without two healthy nodes, every write of one RESP or HTTP pipeline must get its error within 2 s of its send.
 
 Each pipeline runs on a new cluster: first as a control, then with two of three disks stalled. Arguments select pipelines.
+--pause also stops the client's node for 3 s.
 """
 import re
+import signal
 import socket
 import sys
 import threading
@@ -56,7 +58,7 @@ def measure_pipeline(port, requests):
 def run_scenario():
     failures = []
     for label, port_offset, requests in list_pipelines():
-        if sys.argv[1:] and label not in sys.argv:
+        if set(sys.argv[1:]) - {"--pause"} and label not in sys.argv:
             continue
         with LoadedCluster() as cluster:
             names = cluster.form_cluster(3)
@@ -65,6 +67,9 @@ def run_scenario():
             log_message(f"{label}, control: {control}")
             for name in names[1:]:
                 cluster.post_http(name, "/v1/faults/disk-stall")
+            if "--pause" in sys.argv:
+                cluster.processes["n0"].send_signal(signal.SIGSTOP)
+                threading.Timer(3, cluster.processes["n0"].send_signal, [signal.SIGCONT]).start()
             duration_s, error_counts = measure_pipeline(port, requests)
             log_message(f"{label}: {duration_s:.2f} s, {error_counts}")
             require_precondition(error_counts, "no write failed, so the disks did not stall")
