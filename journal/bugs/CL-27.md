@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** Time in which the client's event loop was blocked does not count against a seed or a handshake. `build` asks again until the loop has waited unblocked for three quarters of the timeout, for at most 30 s.
 A longer fixed timeout was rejected, because it would slow every failure against a frozen seed. Operations keep their timeout.
 
-**Tests.** `ClientFaultTest.startsAlthoughItsEventLoopIsBlockedAtFirst` failed without the fix.
+**Tests.** `ClientFaultTest.startsAlthoughItsEventLoopIsBlockedAtFirst` failed without the fix. A real client in an interpreted JVM that ran a twentieth of the time failed `build` in 2 of 2 runs before, and in 0 of 2 after.
+
+**A remainder.** `TlsIT` then got `the connection is closing` instead of `not in a cluster`, once, at a load average of 130. An operation that started between a close and its handling, as a repeated request can, lost the cause.
+It now gets the cause, which `refusalNamesTheCauseAsSoonAsTheConnectionCloses` checks.
 
 **Cost.** On a starved host, `build` takes longer to fail.

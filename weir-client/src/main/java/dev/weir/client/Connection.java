@@ -92,6 +92,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean pingPending;
   private boolean closed;
 
+  /** Why this connection closed. Its node learns that in a later task. */
+  @Nullable RefusedException closeFailure;
+
   Connection(Node node, Dispatcher dispatcher, long nowNanos) {
     this.node = node;
     this.dispatcher = dispatcher;
@@ -466,14 +469,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     closed = true;
+    var failure = new RefusedException(code, node + ": " + reason);
+    closeFailure = failure;
     if (channel.isRegistered()) {
       channel.close();
     }
     handshakeEnd.complete(null);
     if (!dispatcher.eventLoop.isShuttingDown()) {
       // A separate task, because a write or a connect can fail inside a call from the dispatcher.
-      dispatcher.eventLoop.execute(
-          () -> node.handleClose(this, new RefusedException(code, node + ": " + reason)));
+      dispatcher.eventLoop.execute(() -> node.handleClose(this, failure));
     }
   }
 }

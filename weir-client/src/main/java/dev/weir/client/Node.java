@@ -67,13 +67,9 @@ final class Node {
   }
 
   /** Returns the reason why {@link #canAccept} is false. */
-  RefusedException getRefusal(long nowNanos) {
-    if (connection == null && lastFailure != null) {
-      return lastFailure;
-    }
-    return isFull(nowNanos)
-        ? overloadRefusal
-        : new RefusedException(ErrorCode.UNAVAILABLE, this + ": the connection is closing");
+  RefusedException getRefusal() {
+    RefusedException failure = connection == null ? lastFailure : connection.closeFailure;
+    return failure == null ? overloadRefusal : failure;
   }
 
   @Nullable Connection getConnection() {

@@ -100,7 +100,7 @@ final class Router {
   RefusedException getRefusal(Operation<?> operation, long nowNanos) {
     Node[] candidates = getCandidates(operation);
     Node full = findFullNode(candidates, nowNanos);
-    return (full == null ? candidates[0] : full).getRefusal(nowNanos);
+    return (full == null ? candidates[0] : full).getRefusal();
   }
 
   private static @Nullable Node findFullNode(Node[] candidates, long nowNanos) {

@@ -7,6 +7,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -413,19 +414,7 @@ class ClientFaultTest extends ClientTestBase {
   @Test
   void startsAlthoughItsEventLoopIsBlockedAtFirst() {
     long timeoutNanos = Duration.ofMillis(1900).toNanos();
-    client =
-        new WeirClient(
-            new ClientConfig(
-                List.of(firstNode.address),
-                new ClientCredentials(null, null, null),
-                timeoutNanos,
-                1,
-                0,
-                100,
-                1 << 20,
-                true,
-                null,
-                new ClusterIdentity()));
+    client = new WeirClient(createConfig(timeoutNanos));
     client.eventLoops.execute(() -> LockSupport.parkNanos(timeoutNanos + timeoutNanos / 4));
 
     client.loadFirstTopology();
@@ -491,5 +480,37 @@ class ClientFaultTest extends ClientTestBase {
     read.join();
 
     assertThat(getAllCommands()).hasSize(1);
+  }
+
+  @Test
+  void refusalNamesTheCauseAsSoonAsTheConnectionCloses() throws Exception {
+    connectClient();
+    var loop = (SingleThreadEventLoop) client.eventLoops.next();
+    var dispatcher =
+        new Dispatcher(loop, createConfig(1), new Counters(), null, new SlowReplies(), () -> {});
+    var node = new Node(firstNode.address, dispatcher);
+
+    var refusal =
+        loop.submit(
+            () -> {
+              node.ensureConnection(System.nanoTime()).close("not in a cluster");
+              return node.getRefusal();
+            });
+
+    assertThat(refusal.get()).hasMessageContaining("not in a cluster");
+  }
+
+  private ClientConfig createConfig(long timeoutNanos) {
+    return new ClientConfig(
+        List.of(firstNode.address),
+        new ClientCredentials(null, null, null),
+        timeoutNanos,
+        1,
+        0,
+        100,
+        1 << 20,
+        true,
+        null,
+        new ClusterIdentity());
   }
 }
