@@ -25,6 +25,10 @@ final class LagTracker {
   private static final long RESERVED_OFFSET_MS = TOLERANCE_MS / 2;
 
   private long timelineId;
+
+  /** A timeline whose clock this one is not ahead of, because it has only stopped since; or 0. */
+  private long previousTimelineId;
+
   private @Nullable Unconfirmed unconfirmed;
   private @Nullable Unconfirmed durable;
   private StampLag lag;
@@ -32,13 +36,18 @@ final class LagTracker {
   /** Only an unconfirmed coordinator, which may be this node, issues a stamp that lags. */
   private boolean isTracking;
 
-  LagTracker(Timeline saved) {
+  LagTracker(Timeline saved, long savedTimelineId) {
+    timelineId = savedTimelineId;
     unconfirmed = saved.unconfirmed();
     lag = saved.lag();
   }
 
   Timeline getTimeline() {
     return new Timeline(timelineId, unconfirmed, lag);
+  }
+
+  long getPreviousTimelineId() {
+    return isConfirmed() ? 0 : previousTimelineId;
   }
 
   StampLag getLag() {
@@ -55,6 +64,7 @@ final class LagTracker {
 
   /** Records that the clock may have stopped. */
   void startTimeline(long newTimelineId) {
+    previousTimelineId = timelineId;
     timelineId = newTimelineId;
     isTracking = false;
     if (unconfirmed == null) {
@@ -76,11 +86,14 @@ final class LagTracker {
    * This node has stamped and stored nothing above {@code maxUsedMs}. The rest of the reserved
    * range gets no lag, because other nodes' writes have those stamps.
    */
-  void recordJump(long jumpMs, long maxUsedMs, long peerTimelineId, long newTimelineId) {
+  void recordJump(
+      long jumpMs, long maxUsedMs, long peerTimelineId, long peerPreviousId, long newTimelineId) {
+    previousTimelineId = previousTimelineId == peerTimelineId ? peerTimelineId : peerPreviousId;
     timelineId = newTimelineId;
     if (unconfirmed != null
         && unconfirmed.hasWrites()
-        && unconfirmed.timelineId() != peerTimelineId) {
+        && unconfirmed.timelineId() != peerTimelineId
+        && unconfirmed.timelineId() != peerPreviousId) {
       long lagMs = unconfirmed.earlierLagMs() + jumpMs;
       long earlierOffsetMs = unconfirmed.earlierLagMs() == 0 ? Long.MIN_VALUE : lag.offsetMs();
       long offsetMs = Math.max(earlierOffsetMs, unconfirmed.writes().maxOffsetMs()) + jumpMs;

@@ -107,6 +107,8 @@ public record SavedClock(
     if (!isMeasured && !saved.timeline().hasUnconfirmedWrites()) {
       startMs = Math.max(startMs, Math.min(storedEndMs, stampMs + MAX_UNSAVED_MS));
     }
+    boolean mayHaveJumped =
+        !isMeasured && startMs - stampMs > SAVE_INTERVAL_MS + LagTracker.TOLERANCE_MS;
     return new StampState(
         startMs,
         horizonMs,
@@ -115,7 +117,10 @@ public record SavedClock(
         downtime,
         mayHaveStopped || !isMeasured,
         new StampExtension(
-            isMeasured ? assumedOutage : Downtime.NONE, restores, HiddenPauseTracker.Report.NONE));
+            isMeasured ? assumedOutage : Downtime.NONE,
+            restores,
+            HiddenPauseTracker.Report.NONE,
+            mayHaveJumped ? 0 : saved.timeline().id()));
   }
 
   /**

@@ -139,7 +139,7 @@ public final class StampClock {
     horizonMs = saved.horizonMs();
     horizonFloorMs = saved.horizonFloorMs();
     savedTimeline = saved.timeline();
-    lags = new LagTracker(savedTimeline);
+    lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
     downtimes = new DowntimeTracker(wallClock, saved);
     lags.startTimeline(createTimelineId());
     wallClock.setStepListener(this::handleSuspension);
@@ -258,7 +258,10 @@ public final class StampClock {
         downtimes.getRecorded(),
         downtimes.mayHaveStopped(),
         new StampExtension(
-            downtimes.getAssumedOutage(), downtimes.getRestores(), hiddenPauses.getReport()));
+            downtimes.getAssumedOutage(),
+            downtimes.getRestores(),
+            hiddenPauses.getReport(),
+            lags.getPreviousTimelineId()));
   }
 
   /**
@@ -284,7 +287,7 @@ public final class StampClock {
     // A write does not name its timeline, so it cannot show whether the unconfirmed writes lag.
     if (isStarted()
         && (!lags.hasUnconfirmedWrites() || lagJumps.computeJumpMs(leadMs, loop.getNanos()) == 0)) {
-      raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id());
+      raiseClock(writeStampMs, leadMs, Timeline.INITIAL.id(), /* peerPreviousId= */ 0);
       raiseHorizon(writeHorizonMs);
     }
     return true;
@@ -332,7 +335,8 @@ public final class StampClock {
     if (state.horizonMs() > getMillis()) {
       lags.dropUnconfirmedWrites();
     }
-    raiseClock(state.stampMs(), leadMs, state.timeline().id());
+    raiseClock(
+        state.stampMs(), leadMs, state.timeline().id(), state.extension().previousTimelineId());
     StampLag previousLag = lags.getLag();
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
@@ -457,7 +461,7 @@ public final class StampClock {
     }
   }
 
-  private void raiseClock(long timeMs, long leadMs, long peerTimelineId) {
+  private void raiseClock(long timeMs, long leadMs, long peerTimelineId, long peerPreviousId) {
     if (leadMs <= 0) {
       return;
     }
@@ -470,7 +474,7 @@ public final class StampClock {
           lags.isConfirmed()
               || peerTimelineId == lags.getTimeline().id()
               || (peerTimelineId == joinedTimelineId && hiddenPauses.hasReport());
-      lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, createTimelineId());
+      lags.recordJump(jumpMs, maxUsedMs, peerTimelineId, peerPreviousId, createTimelineId());
       downtimes.discardMeasurement();
       if (isUnexplained) {
         lags.addLag(hiddenPauses.recordJump(jumpMs, timeMs));

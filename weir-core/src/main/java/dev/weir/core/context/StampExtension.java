@@ -8,11 +8,15 @@ import dev.weir.core.version.RestorePeriod;
  * The parts of a {@link StampState} that peer protocol 4 lacks.
  *
  * @param assumedOutage the outage of all nodes that the sender has measured but not confirmed
+ * @param previousTimelineId a timeline whose clock the sender is not ahead of, or 0
  */
 record StampExtension(
-    Downtime assumedOutage, RestorePeriod restores, HiddenPauseTracker.Report pauseReport) {
+    Downtime assumedOutage,
+    RestorePeriod restores,
+    HiddenPauseTracker.Report pauseReport,
+    long previousTimelineId) {
   static final StampExtension NONE =
-      new StampExtension(Downtime.NONE, RestorePeriod.NONE, HiddenPauseTracker.Report.NONE);
+      new StampExtension(Downtime.NONE, RestorePeriod.NONE, HiddenPauseTracker.Report.NONE, 0);
 
   static final Codec<StampExtension> CODEC =
       Codec.of(
@@ -20,10 +24,12 @@ record StampExtension(
             Downtime.CODEC.encode(extension.assumedOutage, output);
             RestorePeriod.CODEC.encode(extension.restores, output);
             HiddenPauseTracker.Report.CODEC.encode(extension.pauseReport, output);
+            output.writeLong(extension.previousTimelineId);
           },
           input ->
               new StampExtension(
                   Downtime.CODEC.decode(input),
                   RestorePeriod.CODEC.decode(input),
-                  HiddenPauseTracker.Report.CODEC.decode(input)));
+                  HiddenPauseTracker.Report.CODEC.decode(input),
+                  input.readLong()));
 }

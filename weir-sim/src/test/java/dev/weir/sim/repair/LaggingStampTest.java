@@ -470,6 +470,23 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void twoRebootedNodesThatMeetFirstProlongNoValueWhileNoClockIsConfirmed() {
+    rebootAllHostsExceptOneFallback();
+    putSequence(first, 1, 30).getResult();
+    for (SimulatedHost host : pair) {
+      host.cutPower();
+      fixture.runSeconds(20);
+    }
+    separateHosts(pair);
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(1);
+    healFaults();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void forwardStepWhileOneMemberIsDownProlongsNoMarker() {
     fallbacks.get(0).crash();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
