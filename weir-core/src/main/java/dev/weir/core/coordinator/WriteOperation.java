@@ -186,9 +186,11 @@ final class WriteOperation extends Operation<WriteOutcome> {
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // The horizon decides what replaces the write, so its copies keep the same one if they can.
     long horizonMs = delta.versions().get(0).horizonMs();
+    // A node that stored the old stamp lags too, and its copy has the dot already.
     boolean renewsDot =
         Objects.requireNonNull(request).writer() == null
-            && suspensionCount != dispatcher.context.stamps().getSuspensionCount();
+            && suspensionCount != dispatcher.context.stamps().getSuspensionCount()
+            && countDurableCopies() == 0;
     if (possibleCopyCount > 0
         && !renewsDot
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {

@@ -6,6 +6,7 @@ import dev.weir.core.context.StampClock;
 import dev.weir.core.context.StampState;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Actor;
@@ -228,6 +229,18 @@ class LaggingStampTest extends SingleKeyScenario {
     getStamps(second).adoptState(getStamps(third).getState());
 
     assertThat(putSequence(first, 2, TTL_SECONDS).isSuccess()).isTrue();
+  }
+
+  @Test
+  void writeWithoutWriterSucceedsWhileTwoResumedNodesRejoin() {
+    pauseBothClocks(pair);
+    var write = submitWrite(first, null, 0, "value", null, 0);
+    cluster.getNetwork().delayFrames(second.getId(), ReplicaProtocol.WRITE_REPLY.id(), 3);
+    fixture.runSeconds(0.002);
+
+    getStamps(first).adoptState(getStamps(third).getState());
+
+    assertThat(cluster.waitForResponse(write).isSuccess()).isTrue();
   }
 
   @Test
