@@ -123,6 +123,17 @@ public record SavedClock(
             mayHaveJumped ? 0 : saved.timeline().id()));
   }
 
+  /** Returns whether the clock has not stopped since the save, by a reboot or a suspension. */
+  boolean isContinuous(HostTime now) {
+    return hostTime != null
+        && hostTime.lineageId == now.lineageId
+        && hostTime.monotonicClockId == now.monotonicClockId
+        && now.wallMs
+                - hostTime.wallMs
+                - NANOSECONDS.toMillis(now.monotonicNanos - hostTime.monotonicNanos)
+            < ClusterClock.MIN_STEP_MS;
+  }
+
   /**
    * Includes a step between the save and the start, at which the stamp clock is {@code startMs}.
    */

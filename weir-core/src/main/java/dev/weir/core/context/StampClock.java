@@ -141,7 +141,10 @@ public final class StampClock {
     savedTimeline = saved.timeline();
     lags = new LagTracker(savedTimeline, saved.extension().previousTimelineId());
     downtimes = new DowntimeTracker(wallClock, saved);
-    lags.startTimeline(createTimelineId());
+    long newTimelineId = createTimelineId();
+    if (!isStarted() || !savedClock.isContinuous(now)) {
+      lags.startTimeline(newTimelineId);
+    }
     wallClock.setStepListener(this::handleSuspension);
   }
 

@@ -500,6 +500,42 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void restartedProcessAndRebootedHostProlongNoValue() {
+    separateHosts(pair);
+    second.crash();
+    first.cutPower();
+    pair.forEach(SimulatedHost::start);
+    fixture.runSeconds(3);
+    putSequence(first, 1, 30).getResult();
+    second.crash();
+    first.cutPower();
+    fixture.runSeconds(40);
+    healFaults();
+    first.start();
+    fixture.runSeconds(1);
+    second.start();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedProcessStaysConfirmedUnlessItsHostWasSuspended(boolean isSuspended) {
+    cluster.isolateHost(first);
+    if (isSuspended) {
+      first.getLoop().suspend();
+      fixture.runSeconds(OUTAGE_SECONDS);
+      first.getLoop().resume();
+    }
+
+    first.crash();
+    first.start();
+
+    assertThat(getStamps(first).isConfirmed()).isEqualTo(!isSuspended);
+  }
+
+  @Test
   void forwardStepWhileOneMemberIsDownProlongsNoMarker() {
     fallbacks.get(0).crash();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
