@@ -33,7 +33,7 @@ final class LagTracker {
   private @Nullable Unconfirmed durable;
   private StampLag lag;
 
-  /** Only an unconfirmed coordinator, which may be this node, issues a stamp that lags. */
+  /** A stamp lags only if two unconfirmed nodes have met, since a confirmed one corrects it. */
   private boolean isTracking;
 
   LagTracker(Timeline saved, long savedTimelineId) {
@@ -140,7 +140,7 @@ final class LagTracker {
     lag = lag.merge(added);
   }
 
-  void startTracking() {
+  private void startTracking() {
     isTracking = unconfirmed != null;
   }
 

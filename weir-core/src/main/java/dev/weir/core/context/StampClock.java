@@ -298,9 +298,6 @@ public final class StampClock {
 
   /** Returns whether this node may store a write that it has stamped itself. */
   public boolean tryAcceptOwnStamp(long stampMs) {
-    if (hasHeardFromPeer) {
-      lags.startTracking();
-    }
     return hasHeardFromPeer || stampMs < checkedUntilMs;
   }
 

@@ -536,6 +536,24 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void secondRebootOfOneCoordinatorProlongsNoValue() {
+    first.cutPower();
+    fixture.runSeconds(10);
+    dropMessages(GET_TIME_MESSAGE_ID, HORIZON_MESSAGE_ID);
+    first.start();
+    fixture.runSeconds(2);
+    putSequence(first, 1, 30).getResult();
+    fixture.runSeconds(0.1);
+    first.cutPower();
+    fixture.runSeconds(40);
+    healFaults();
+    first.start();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void forwardStepWhileOneMemberIsDownProlongsNoMarker() {
     fallbacks.get(0).crash();
     cluster.getHosts().forEach(host -> host.setClockSkewMs(HOUR_MS));
