@@ -62,8 +62,8 @@ restarted since, with all clocks correct. The backup is unchanged by a restore, 
 write, restart and rejoin. Their disks are equal, and no one else saw the write. Weir assumes the second, so the value lasts an hour longer.
 
 **An unnoticed stop.** A hypervisor pauses both clocks of two hosts for an hour. They resume, acknowledge a write and restart. That equals a write just before an ordinary
-power loss of the two. Only the first option above is safe here. Without the restart, a node could treat any unexplained jump as a lag of its recent writes. That was not built: one paused
-virtual machine would then delay freeing in the whole cluster, and its values could still reach another node before the lag. One paused host is harmless, because its peers refuse its stamps.
+power loss of the two. Only the first option above is safe here. Without the restart, two unexplained jumps make a lag of the recent writes ([VE-15](bugs/VE-15.md)).
+One paused host is harmless, because its peers refuse its stamps.
 
 **Empty nodes** refuse writes until a member gives them the stamp clock. That is inherent: they also have no ring, and a clock of their own would let wall time back in.
 

@@ -1,6 +1,6 @@
 # BK-8: Restored values are served after their expiry, and fast clocks end live ones
 
-Status: partly fixed
+Status: fixed
 
 The independent operator tester (a model) found it on real processes. Expired values were read for 1.5 s after a restore, and for 90 s after a restart that followed it.
 
@@ -9,9 +9,9 @@ The independent operator tester (a model) found it on real processes. Expired va
 **Fix.** A replica saves the record before it stores a page. Every frame carries it until the horizon has passed the import. Invariant: no node has a restored version before that record.
 A restore never lowers a bound, so fast wall clocks only hide a value.
 
-With `ttl.count_downtime=false`, reads ignore the record by design, so an expired value stays visible until the watermark passes its bound. A cluster that was formed under
+With `ttl.count_downtime=false`, reads ignored that record, because it also covers outages. A second record has only the stamps that restores have used, and those values keep their absolute expiry time. So does a value that a client wrote between two restores. A cluster that was formed under
 fast clocks cannot tell them from an old backup; the restore must be repeated after their correction.
 
-**Tests.** `BackupTest.noNodeShowsValueThatExpiredBeforeItsRestore` and `restoreUnderFastClocksEndsNoValue`. Both failed without the fix. `restoredValueExpiresWithoutCountedDowntime` is the expected failure. Both scripts passed (one run each).
+**Tests.** `BackupTest.noNodeShowsValueThatExpiredBeforeItsRestore` and `restoreUnderFastClocksEndsNoValue`. They and `restoredValueExpiresWithoutCountedDowntime` failed without the fix. Both scripts passed (one run each).
 
 **Cost.** One write of a small file for each page and replica. Frames carry the stamp state during a restore and until the horizon passes it, which a member that is down prevents.

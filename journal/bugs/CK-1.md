@@ -12,7 +12,7 @@ Status: partly fixed
 | 1900012 | The same | A delete was remembered until the bound of a direct retry that had got `SUPERSEDED`. The trace does not show which node stored that retry; a fallback is likely. | See [VE-5](VE-5.md), and [VE-8](VE-8.md) for a replica. |
 | 2820744 | An acknowledged write is missing | | See [VE-2](VE-2.md). |
 | 7058683, 7074848 | A superseded context may apply | | See [VE-1](VE-1.md). |
-| 8115635 | An expired value is visible | | Not traced here; VE-12 |
+| 8115635 | An expired value is visible | A rebooted node first met another rebooted one, and recorded a false lag. | See [VE-30](VE-30.md). |
 | 7068640 | A node does not catch up in 60 s | | Not traced here |
 | 6035286, 7062526, 7077941, 2813522, 2818560 | A false `DATA_LOSS` | | See ME-15 |
 
@@ -20,6 +20,6 @@ The first fix for the lagging watermark only went on to the fallbacks. Two of th
 
 **Tests.** `WriteQuorumTest.coordinatorStoresItsOwnCopyAfterAStepOfItsWallClock` and `RefusedWriteTest.replicaWithLaggingWatermarkDoesNotBlockARestartThatAnotherHasAccepted` failed without their fixes.
 
-After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a false `DATA_LOSS`, and one with a value that was read 6 s past its TTL through a node that had just resumed.
+After both fixes, 3 of 10,500 seeds failed, none in these two ways: two with a false `DATA_LOSS`, and one with a value that was read 6 s past its TTL through a node that had just resumed. That seed was not replayed; read replies now carry the stamp clock ([VE-16](VE-16.md)).
 
 **Cost.** None.

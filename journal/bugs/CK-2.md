@@ -8,9 +8,9 @@ Status: partly fixed
 
 | Item | What the check accepted | State |
 |---|---|---|
-| 1 | The oracle: a missing value with a TTL, after a hidden pause or after wrong clocks at an outage | **Narrowed.** A plain crash no longer counts. The rest excuses [VE-11](VE-11.md) and [VE-15](VE-15.md), and with them any other loss of such a write. |
+| 1 | The oracle: a missing value with a TTL, after a hidden pause or after wrong clocks at an outage | **Narrowed.** A plain crash no longer counts. A hidden pause needs two resumed hosts, and excuses a missing value only until all members have met, unless one of the two stopped or stepped again ([VE-15](VE-15.md)). An outage ends when a host can measure it; a later crash or a removed host no longer extends it ([VE-11](VE-11.md)). |
 | 2 | The oracle: a key that a cycle of replacements emptied | Removed with [VE-2](VE-2.md). |
-| 3 | The oracle: expired values after repeated stops | **Narrowed.** A plain crash no longer counts. After repeated reboots or suspensions, the allowance still runs from the cluster's formation and never resets ([VE-12](VE-12.md)). |
+| 3 | The oracle: expired values after repeated stops | **Narrowed.** A plain crash no longer counts. After repeated reboots or suspensions, the allowance covers only writes from before all members met again. Its length still counts from the cluster's formation, which is more than the unavoidable error ([VE-12](VE-12.md)). |
 | 4 | The simulator: a final quorum read that fails for 15 s | **Narrowed** to keys on which a restarted sequence may be stored unchecked ([VE-9](VE-9.md)). |
 | 5 | The promise check: failed reads | Removed. A final quorum or range read is sent once, and every failed read under load is judged ([CK-3](CK-3.md)). |
 | 6 | The demo: exit status 0 without promises 3 and 4 | Removed: `HOST_LIMITED` exits with 3. **The lower load on small hosts stays.** |
@@ -33,4 +33,5 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 
 - `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` deletes the spare segments first. With them it failed 11 of 60 runs, and that variant has no test.
 - The simulator's `Operator.readmitNode` accepts data loss for every address conflict that lasts 15 s, which could hide a broken automatic return.
-- `SimulatedHost` counts a plain crash as a loss of the clock once the host's skew has been lowered, which excuses the variant of [VE-20](VE-20.md).
+
+`SimulatedHost` also counted a plain crash under a lowered wall clock as a loss of the stamp clock. That exemption is removed with [VE-20](VE-20.md).

@@ -8,10 +8,16 @@ Status: partly fixed
 
 **Fix.** A lag ends at the highest stamp that the node can have issued or stored. A restart in the same boot no longer lags ([VE-11](VE-11.md)).
 
-**Remainder.** The other nodes used the pair's stamps too, just after it stopped. If the pair's wall clocks were slow, nothing separates those values from its own, and they last longer by the lag.
-A version would have to name its timeline, which changes its format; that was not built. The oracle still allows a late expiry after repeated reboots or suspensions.
+The other nodes used the pair's stamps too, just after it stopped. A range had only the highest difference between stamp and wall time, which excludes their values under correct clocks alone. It now has the least as well, so a version need not name its timeline.
+The field follows the state that 0.2.0 reads. A node of that release drops it, which gives the earlier, wider range. [VE-30](VE-30.md) and [VE-32](VE-32.md) were two more sources of false lags.
 
-**Tests.** `LaggingStampTest.lagUnderSlowClocksProlongsNoValueThatIsWrittenAfterTheJump` failed without the fix. `lagUnderSlowClocksProlongsNoValueThatOtherNodesStampedDuringTheStop` is expected to fail.
-`partitioned_pair_prolongs_ttl_on_other_nodes.py` passes.
+**Remainder.** Values still last longer if the pair's wall clocks are slow by just its lag, or pass through that error, or if a node stops again before it is confirmed. Ranges merge into one, so values that were written between two such faults can be affected too.
 
-**Cost.** None.
+## Why no fix is possible
+
+For the second stop, see [ttl-invariant.md](../ttl-invariant.md#what-cannot-be-told-apart). The other cases have no proof: a timeline id in each version would separate them. That changes the storage, peer and backup formats, and was not built.
+
+**Tests.** `LaggingStampTest.lagUnderSlowClocksProlongsNoValueThatIsWrittenAfterTheJump` and `lagUnderSlowClocksProlongsNoValueThatOtherNodesStampedDuringTheStop` failed without the fix.
+`lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes` and `secondStopOfThePairProlongsNoValue` are expected to fail. `partitioned_pair_prolongs_ttl_on_other_nodes.py` passes.
+
+**Cost.** Up to 96 more bytes in each frame while a clock is unconfirmed or a lag is known.

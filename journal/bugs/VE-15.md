@@ -6,7 +6,12 @@ Status: partly fixed
 
 **Cause.** A paused node stays confirmed, and can confirm a restarted one, so neither records that their stamps lag. Separately, a pause between the reads of the two clocks looked like a step of one.
 
-**Fix.** Only the second part: both clocks are read again after a pause of over 50 ms.
+**Fix.** Both clocks are read again after a pause of over 50 ms. For the hidden pause, a lagging write needs two nodes, and both clocks then jump with no start or step to explain it (`HiddenPauseTracker`).
+
+- A node remembers the writes that it has stored since it last sampled all its clock sources, and reports their stamps after such a jump.
+- One report delays freeing and the horizon until every member has heard of it. It changes no read, so one paused host still prolongs nothing.
+- Two reports with common stamps make the jump a lag of those writes.
+- A fetch carries the stamp clock. Without that, replicas fetched a hint and freed it before either fallback had jumped.
 
 **Tried,** for the hidden pause:
 
@@ -16,10 +21,14 @@ Status: partly fixed
 | Any jump of a confirmed clock is a lag of its writes since the horizon | It fixed both cases, and 600 seeds of `SUSPENSIONS` passed. It was not kept. By the code, one paused host, which is harmless now, would prolong every value of the seconds before its pause, on all nodes. |
 | A TTL counts from when the horizon passes the write | Not built, since nothing would expire while a member is down. |
 
-The first two need a version to name its timeline, as [VE-12](VE-12.md) does.
+**Remainder.** Until both nodes have heard another, a read can miss the value. If one of them restarts or has its wall clock stepped forward before that, the value is still freed early. So it is if all of a node's clock sources paused with it. Under clock faults a value can end 4 s early.
 
-**Remainder.** A host with a hidden pause and another that has stopped shorten a TTL by the pause, if they acknowledge the write before they hear the others. The oracle still excuses that. Under clock faults a value can still end 4 s early; adding 4 s would make every expiry late.
+## Why no fix is possible
 
-**Tests.** `ClusterClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix. `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl` and `valueOfTwoNodesWithHiddenPausesLastsForItsTtl` are expected to fail.
+In one history two hosts pause for an hour, acknowledge a write, lose power and rejoin at once. In the other they acknowledge the write, lose power for an hour and rejoin. Every disk and clock is then equal, and a TTL of a minute has ended in the second only.
+A forward step in place of the power loss equals an ordinary suspension in the same way. Weir answers for the second history, which needs no clock fault.
 
-**Cost.** One more read of the monotonic clock for each batch.
+**Tests.** `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl`, both `valueOfTwoNodesWithHiddenPausesLastsForItsTtl…`, `hintOfTwoNodesWithHiddenPausesLastsForItsTtl` and `ClusterClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix.
+`hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` is expected to fail. No hidden pause was run on real processes.
+
+**Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it, or since a clock source went down, therefore last longer by the pause. One hidden pause delays freeing until the next horizon.

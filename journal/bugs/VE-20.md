@@ -11,12 +11,22 @@ That last step is skipped while the node has unconfirmed writes, whose lag may b
 
 Merging two copies to the lower stamp and the lower wall time was rejected by reasoning: the result can leave the range of its stamp's lag, and be freed early.
 
-**Remainder.** With `ttl.count_downtime=false`, a power loss of all hosts shows a value that expired since the last save or write again, for up to 10 s.
+The independent time-limit reviewer (a model) found that wall clocks which were set back during a restart had the same effect, and a power loss still lost up to 10 s. Invariant: no expiry that a quorum read has shown is undone.
 
-The independent time-limit reviewer (a model) found a variant with default settings, which 0.2.0 has too: all processes restart with wall clocks that were set back meanwhile. The lesser of the two clock differences is then 0, and expired values were read up to 27 s late.
-The monotonic difference alone is unsafe, because a container can offset that clock; comparing the time namespace's offsets was not tried. `slow_clock_restart_revives_expired_values.py` is expected to fail.
+- A process with the same time namespace offsets counts monotonic time alone.
+- The clock is saved every 3 s. A rebooted replica counts for no read for 5 s, so the clock has passed its earlier value by then.
+- A node records and saves each backward step of wall time. What had expired on both clocks stays expired; before, it returned for an eighth of its TTL plus 2 s.
 
-**Tests.** `DowntimeTest.retryAfterPowerLossOfAllHostsRevivesNoExpiredValue` failed without the fix, and `powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime` is expected to fail. The save at a clean stop has no test of its own.
-`restart_revives_expired_values.py` passes, also with `--retry`.
+A read that waits for a save was rejected by reasoning: one stalled disk would fail its node's reads.
 
-**Cost.** After a power loss the clock can resume up to 1,024 ms above its last stamp.
+**Remainder.** A reboot of all hosts under slow clocks does not count that outage. With `ttl.count_downtime=false`, values also return if no node could save its clock before the power loss.
+
+## Why no fix is possible
+
+An hour's outage of all hosts that ends with clocks an hour slow leaves the same disks and clocks as an immediate reboot. A TTL of a minute has ended in the first only. A time that no disk could record is lost in the same way.
+
+**Tests.** `DowntimeTest.retryAfterPowerLossOfAllHostsRevivesNoExpiredValue`, `powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime`, `restartOfAllProcessesUnderSlowClocksCountsTheOutage`, `backwardStepOfAllWallClocksRevivesNoExpiredValue`
+and `LifecycleTest.savesTheStampClockAtACleanStop` failed without their fixes. `rebootOfAllHostsUnderSlowClocksCountsTheOutage` and `powerLossAfterStalledSavesRevivesNoExpiredValueWithoutCountingDowntime` are expected to fail.
+`slow_clock_restart_revives_expired_values.py` and `restart_revives_expired_values.py` pass, the latter also with `--retry`.
+
+**Cost.** One more small file is synced every 3 s. After a power loss the clock can resume up to 1,024 ms above its last stamp.

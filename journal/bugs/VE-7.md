@@ -1,6 +1,6 @@
 # VE-7: A retry through a node that had just started revived an expired value
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the independent history and versions testers (models): 65 and 76 of 150 expired values returned after an identical retry.
 
@@ -9,11 +9,10 @@ A starting node restamps every write that waited for its first clock sample, alt
 
 **Fix.** A restamp keeps the TTL. After a start or a detected suspension, the lag tracker already keeps a lagging copy from shortening it.
 
-**What remains.** A pause that stops both of a host's clocks leaves no record of the lag, and that node stores its own copy before a peer refuses the stamp. There the 1 ms is still added:
-if a copy may exist, the clock counted as confirmed, and it has jumped by over 2 s. Without it, an `OK` write could expire at once (`StampClockTest.expiringWriteAfterSuspensionIsReadable`).
-No order of copies solves both cases, because the lagging copy and an original both precede the new one. Answering `UNAVAILABLE` only moves the loss to the client's retry.
+A pause of both host clocks still needed the 1 ms, because that node stored its own lagging copy before a peer refused the stamp. No order of copies solves both cases, since the lagging copy and an original both precede the new one.
+The own copy now waits for a comparison of the clocks ([VE-16](VE-16.md)), so the lagging copy never exists, and the 1 ms is gone. Two lagging nodes are [VE-15](VE-15.md).
 
-**Tests.** `StampClockTest.retryThroughStartingNodeDoesNotReviveExpiredValue` and `retryWithRefusedStampDoesNotReviveExpiredValue` failed without the fix.
-`retryJustAfterHiddenPauseDoesNotReviveExpiredValue` is expected to fail. `retry_through_restarted_node_revives_expired_value.py` passes.
+**Tests.** `StampClockTest.retryThroughStartingNodeDoesNotReviveExpiredValue`, `retryWithRefusedStampDoesNotReviveExpiredValue` and `retryJustAfterHiddenPauseDoesNotReviveExpiredValue` failed without the fix.
+`expiringWriteAfterSuspensionIsReadable` guards the other direction. `retry_through_restarted_node_revives_expired_value.py` passes.
 
-**Cost.** None.
+**Cost.** See [VE-16](VE-16.md).

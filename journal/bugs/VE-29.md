@@ -1,0 +1,19 @@
+# VE-29: A node that reboots cut off shows expired values to STALE reads
+
+Status: partly fixed
+
+**Found by** the independent history tester (a model), on real processes. With correct clocks, 100 of 100 values were shown 22 s after a TTL of 5 s.
+
+**Cause.** A wall clock that no peer had confirmed hid nothing, and the stamp clock had not counted the stop.
+
+**Fix.** A `STALE` or `LOCAL` read may miss values. Until the node hears a peer, its own wall clock therefore measures its reboot or suspension for them.
+
+**Remainder.** The values are still shown if that wall clock missed the stop too, or with `ttl.count_downtime=false` if the node has heard only other rebooted nodes.
+
+## Why no fix is possible
+
+A cut-off node whose two clocks have both paused is in the same state as one that never paused. Refusing would end `STALE` reads of expiring values on every cut-off node.
+
+**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` failed without the fix, and `staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue` is expected to fail. `stale_read_shows_expired_values.py` passes.
+
+**Cost.** On such a node, a fast wall clock hides live values from those reads.
