@@ -67,6 +67,12 @@ class BackgroundWorkIT extends Scenario {
   }
 
   @LongTest
+  void restartWithoutAotCacheKeepsWritesFlowing() throws IOException {
+    disableAotCache();
+    restartThatRebuilds64TreesPerNodeKeepsWritesFlowing();
+  }
+
+  @LongTest
   void hintsOfAnOutageDoNotSlowWrites() throws IOException {
     startClusterWithLoad();
 

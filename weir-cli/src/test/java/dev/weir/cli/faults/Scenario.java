@@ -99,6 +99,11 @@ abstract class Scenario {
     }
   }
 
+  /** Starts the nodes as a JDK without an ahead-of-time cache does, which ignores the option. */
+  final void disableAotCache() {
+    environment.put("WEIR_JAVA_OPTS", "-XX:+IgnoreUnrecognizedVMOptions -XX:AOTMode=off");
+  }
+
   /** Gives each node a file system of its own, whose content ends with the process. */
   final void enableSmallDisks() throws IOException {
     Disks.assumeMountNamespaces();
