@@ -176,8 +176,9 @@ final class ClusterInitializer {
       var control =
           new ControlState(VoterSelector.chooseInitialVoters(memberList), 1, HangFault.NONE);
       long clusterId = context.loop().getRandom().nextLong() | 1;
-      return PlacementSolver.forNewCluster(memberList, partitionCount)
-          .solveInSlices(context.loop())
+      return context
+          .loop()
+          .computeAsync(() -> PlacementSolver.forNewCluster(memberList, partitionCount).solve())
           .thenCompose(
               placements ->
                   reserveAndPublish(

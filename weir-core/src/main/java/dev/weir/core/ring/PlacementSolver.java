@@ -3,7 +3,6 @@ package dev.weir.core.ring;
 import static dev.weir.core.ring.Placement.REPLICA_COUNT;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Slots;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -40,11 +38,6 @@ public final class PlacementSolver {
   };
 
   private static final int PREFERRED_PATTERN_COUNT = 6;
-
-  /** Work per event loop task, in inspected moves: about 0.5 ms. A step counts as 100. */
-  private static final int SLICE_WORK = 25_000;
-
-  private static final int STEP_WORK = 100;
 
   private final NodeLayout layout;
   private final int partitionCount;
@@ -92,37 +85,14 @@ public final class PlacementSolver {
     return count;
   }
 
-  /** Solves in the calling thread. */
+  /** Takes 100 ms or more in a new process, so it must not run on the event loop. */
   public List<Placement> solve() {
     while (!phases.isEmpty()) {
-      runSlice();
-    }
-    return result;
-  }
-
-  /** Solves in short tasks, between which {@code loop} serves its sockets. */
-  public CompletableFuture<List<Placement>> solveInSlices(EventLoop loop) {
-    var solved = new CompletableFuture<List<Placement>>();
-    continueSolving(loop, solved);
-    return solved;
-  }
-
-  private void continueSolving(EventLoop loop, CompletableFuture<List<Placement>> solved) {
-    runSlice();
-    if (phases.isEmpty()) {
-      solved.complete(result);
-    } else {
-      loop.scheduleMillis(1, () -> continueSolving(loop, solved));
-    }
-  }
-
-  private void runSlice() {
-    long limit = table.getInspectionCount() + SLICE_WORK;
-    for (; !phases.isEmpty() && table.getInspectionCount() < limit; limit -= STEP_WORK) {
       if (!phases.getFirst().getAsBoolean()) {
         phases.removeFirst();
       }
     }
+    return result;
   }
 
   private void addLoopPhase(int count, IntConsumer body) {

@@ -16,7 +16,6 @@ final class ReplicaTable {
   private final IntArrayList[] partitionsByNode;
 
   private final int[] firstCounts;
-  private long inspectionCount;
 
   /** Moves replicas, never to a set with a higher penalty. */
   final LoadEqualizer.Assignment replicaAssignment =
@@ -58,7 +57,6 @@ final class ReplicaTable {
           IntArrayList partitions = partitionsByNode[from];
           for (int i = partitions.size() - 1; i >= 0; i--) {
             int partitionIndex = partitions.getInt(i);
-            inspectionCount++;
             if (getReplica(partitionIndex, 0) == from && findRank(partitionIndex, to) > 0) {
               return partitionIndex;
             }
@@ -114,7 +112,6 @@ final class ReplicaTable {
 
   /** Returns {@link Integer#MAX_VALUE} if {@code to} is a replica already. */
   int getPenaltyAfterMove(int partitionIndex, int from, int to) {
-    inspectionCount++;
     int rank = findRank(partitionIndex, from);
     int second = getReplica(partitionIndex, (rank + 1) % REPLICA_COUNT);
     int third = getReplica(partitionIndex, (rank + 2) % REPLICA_COUNT);
@@ -136,7 +133,6 @@ final class ReplicaTable {
 
   /** Returns, ascending, the other nodes that share a partition with {@code node}. */
   int[] computePeers(int node) {
-    inspectionCount += (long) REPLICA_COUNT * partitionsByNode[node].size();
     return partitionsByNode[node]
         .intStream()
         .flatMap(
@@ -145,10 +141,5 @@ final class ReplicaTable {
         .distinct()
         .sorted()
         .toArray();
-  }
-
-  /** Returns how many candidate moves have been inspected: a deterministic measure of work. */
-  long getInspectionCount() {
-    return inspectionCount;
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.core.runtime;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -100,6 +101,14 @@ public interface EventLoop extends Executor {
     var elapsed = new CompletableFuture<Void>();
     scheduleMillis(delayMs, () -> elapsed.complete(null));
     return elapsed;
+  }
+
+  /**
+   * Runs a long {@code computation} and completes the result on the loop. A server uses another
+   * thread, so it may read only immutable state. By default, it takes 1 ms of the loop's clock.
+   */
+  default <T> CompletableFuture<T> computeAsync(Supplier<T> computation) {
+    return delayMillis(1).thenApply(elapsed -> computation.get());
   }
 
   /**

@@ -24,8 +24,8 @@ public record PlacementGoal(List<Member> activeMembers, List<Placement> placemen
   /** Solves for {@code memberList}, starting from the placements of {@code view}. */
   public static CompletableFuture<PlacementGoal> solve(
       EventLoop loop, MemberList memberList, ClusterView view) {
-    return PlacementSolver.forChange(memberList, view.getPlacements())
-        .solveInSlices(loop)
+    List<Placement> current = view.getPlacements();
+    return loop.computeAsync(() -> PlacementSolver.forChange(memberList, current).solve())
         .thenApply(
             placements -> new PlacementGoal(memberList.getMembers(MemberState.ACTIVE), placements));
   }

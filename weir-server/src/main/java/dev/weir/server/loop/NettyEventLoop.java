@@ -8,6 +8,7 @@ import dev.weir.server.logging.DeduplicatingLog;
 import dev.weir.storage.io.ThreadClass;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -16,9 +17,12 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +64,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final long monotonicClockId = TimeNamespace.readId();
   private final Thread thread;
   private final ManualIoEventLoop netty;
+  private final ExecutorService computeExecutor;
   private final BatchingPolicy batchingPolicy;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<OutputBuffer> unflushedBuffers = new ArrayDeque<>();
@@ -88,6 +93,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     batchingPolicy = new BatchingPolicy(maxIntervalNanos, System.nanoTime());
     thread = new FastThreadLocalThread(ThreadClass.FOREGROUND.wrapTask(this::runLoop), threadName);
     netty = new ManualIoEventLoop(thread, SocketTransport.createIoHandlerFactory());
+    computeExecutor =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory(threadName + "-compute", true));
     thread.start();
   }
 
@@ -104,6 +111,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     while (!netty.isTerminated()) {
       netty.runNow();
     }
+    computeExecutor.shutdownNow();
   }
 
   /** Returns the time from which the next interval counts. */
@@ -234,6 +242,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!netty.inEventLoop()) {
       queueTask(() -> {}); // Ends a blocking wait.
     }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> computeAsync(Supplier<T> computation) {
+    return CompletableFuture.supplyAsync(computation, computeExecutor)
+        .whenCompleteAsync((result, cause) -> {}, this);
   }
 
   private void queueTask(Runnable task) {
