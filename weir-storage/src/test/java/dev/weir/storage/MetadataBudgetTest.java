@@ -64,6 +64,15 @@ class MetadataBudgetTest extends StoreTestBase {
   }
 
   @Test
+  void burstCoversOnePipelineThatGrowsAKeyToTheLimit() {
+    var budget = new MetadataBudget(() -> nowNanos);
+    int maxChargedCount = Limits.MAX_METADATA_ENTRY_COUNT - Limits.UNMETERED_METADATA_ENTRY_COUNT;
+    for (int chargedCount = 0; chargedCount <= maxChargedCount; chargedCount += 2) {
+      assertThat(budget.tryStartWrite(new PartitionKey(0, KEY), chargedCount)).isTrue();
+    }
+  }
+
+  @Test
   void stalledLookupLetsNoKeyGrowWithoutBound() throws IOException {
     fixture.apply(KEY, createFirstPut(0));
     emptyCaches();
