@@ -24,7 +24,9 @@ The cost is that keys with over 16 writers share a rate limit: about 4,000 write
 | `slots`, 200 connections | 15, 14 | 47, 34 | 0 |
 
 The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures. No fix was tried for `mget`.
-The delay by `CLUSTER SLOTS` did not repeat.
+`slots` failed only at a load average of 110, with a p99 of 156 ms.
+
+The lower limit at first left the burst too small to grow one key to 1,024 entries. `MetadataBudgetTest.burstCoversOnePipelineThatGrowsAKeyToTheLimit` failed before the burst was raised.
 
 **The TLS close** needs no fix: `ImmediateCloseHandlerTest` runs the `SslHandler` that ships.
 

@@ -12,6 +12,7 @@ Status: fixed
 and further batches wait in their own queue. Batching the retries alone had not been enough.
 
 **Tests.** `ClientOverloadTest.limitsTheBatchKeysInFlightAndLetsWritesPass` and `StalledPipelineTest.waitingReadsGetNoWriteOfTheirConnectionRefused` failed without the fix.
-`multi_get_retries_overload_client.py` passes, with no refusal in either measured phase.
+`multi_get_retries_overload_client.py` passes, with no refusal in either measured phase, in one run at a load average of 40.
+A second run, at 110, failed: the nodes shed reads and writes for lack of CPU time, and batches expired unsent.
 
 **Cost.** A connection reads at most 8,192 batch keys per round trip. A batch that has waited half of the timeout is refused unsent, like any operation. That happened in the script's warm-up, when a round took over 1 s.

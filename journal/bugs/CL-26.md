@@ -13,7 +13,7 @@ Status: fixed
 
 **Fix.** No replica's reply to a write is ignored. A coordinator's message says when a quorum holds a higher sequence, with the shortest term among those replicas, and the client applies `SupersededRule` to all its attempts.
 A stored context is never covered (CL-1), a refusal because of a context counts for no quorum, and the client still waits for active attempts (CL-7).
-That left 5 errors in a demo run at 10,000 writes/s on a busy host. The sampled ones were refusals without a quorum, so the client now asks one more coordinator.
+That left 5 errors in a demo run at 10,000 writes/s on a busy host. The sampled ones were refusals without a quorum, so the client now asks one more coordinator. The demo was not repeated after that.
 
 An unknown outcome remains where it is true: for a write with a context and a lost attempt, or if a silent coordinator can outlast a marker that ends.
 

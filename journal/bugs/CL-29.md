@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** The client hedged and failed over while the reply was arriving, and the copies shared the link.
 
-**Fix.** No read is sent again while a reply is incomplete on its connection. After that, 1 of 24 `get`s and 0 of 8 range reads timed out.
+**Fix.** No read is sent again while a reply is incomplete on its connection. After that, 1 of 24 `get`s and 0 of 8 range reads timed out. At a load average of 110, 3 of 8 range reads did.
 That alone made `multiGet` worse, with failed keys in 6 of 8 rounds against the tester's 1 of 8. A batch now also waits while any connection of the client receives a slow reply, which gave 3 of 16.
 
 Still open: a hedge that starts before the first byte of a large reply shares the link with it. A batch is sent again in the last quarter of its timeout, since its node may be frozen. Both are the likely causes of the remaining timeouts, which were not traced.
