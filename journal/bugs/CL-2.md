@@ -17,6 +17,6 @@ A node of 0.2.0 does show its cluster: the checksum of every context covers the 
 In a cluster of both releases, all five nodes gave the same one.
 
 **Tests.** `ClientFaultTest.sendsNothingToAForeignNodeAtAReusedAddress` failed before the fix. `refusesAnUnidentifiedNodeAtAnAddressThatWasNeverReached` was an expected failure, and passes.
-`SlotMapTest.fingerprintIsThatOfRelease020` has a value from that release. `client_switches_cluster_at_reused_address.py` passes.
+`SlotMapTest.fingerprintIsThatOfRelease020` has a value from that release. `client_switches_cluster_at_reused_address.py` passes, also with `--previous-release`.
 
 **Cost.** One more pipelined command per connection, and a round trip for a node of 0.2.0, which must be able to read. After a restore into a new cluster at the same addresses, applications need a new client. The released clients keep the bug.

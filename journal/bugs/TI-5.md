@@ -13,7 +13,7 @@ Status: partly fixed
 **Fix.** That wait counts. While no command of a RESP connection succeeds, input that arrived without a gap shares the deadline of the stalled command. A pipelined HTTP request is charged the time of the
 failures before it, less 100 ms for keys that have a quorum. Both end half a timeout after the failure, so a client that never stops sending gets a new attempt.
 
-**Tests.** Both cases of `PipelineFailureTest` failed without the fix. The seven pipelines of `ordered_pipeline_delays_errors.py` took 1.51 to 1.90 s; six had failed.
+**Tests.** Both cases of `PipelineFailureTest` failed without the fix. The seven pipelines of `ordered_pipeline_delays_errors.py` took 1.51 to 1.90 s; six had failed. In a second run, on a busier host, the one with 100,000 commands failed with 2.12 s.
 
 **Cost.** A request behind a whole timeout of failures gets `OVERLOADED`, even if its own key has a quorum. A pipeline that succeeds is still slowed without a limit, since it is promised not to be refused.
 
