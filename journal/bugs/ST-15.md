@@ -19,6 +19,7 @@ can be refused until the next measurement. A measurement now credits what that c
 
 The control of the tiny-value script, with 4,000-byte values, failed too: 12 to 16% of the later writes were refused. That was a third cause. Cleaning stopped at the low mark, since the allowed garbage can exceed a small or full disk,
 and a burst then outran it. Cleaning now continues while the garbage exceeds the room for client values.
+Its test then failed 2 of 6 runs on a busy host: the cleaned segments had become 135 spare files, which are no room either. Spares now take at most an eighth of the space above the low mark, and it passed 6 of 6.
 
 The second case stays. The row holds the marker that keeps a retry from reviving the value, which the data model promises for ever, so it cannot be freed. A process that keeps taking every freed byte also still wins in the end.
 

@@ -18,5 +18,6 @@ A search ends after 2 MiB without a frame beyond the known end of a commit, or a
 
 **Tests.** `CorruptionTest.replaysIntactWritesAfterCorruptValueOfTheSameCommit`, `replaysWritesAroundZeroedBlockAndReportsLoss` and `keepsIntactWritesOfLastCommitAndCleansThemWithoutReportingDamage` failed without the fix, the last also without the cleaner's part.
 `SegmentReaderTest` now requires every undamaged frame of a fuzzed segment. `corrupt_frame_drops_rest_of_commit.py` reads 980 of 980.
+An independent tester's (a model) random run with torn and damaged log tails passed once, with 295,000 writes.
 
 **Cost.** A start searches up to 2 MiB after the last commit of each replayed segment. It was not timed.

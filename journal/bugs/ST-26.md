@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A connection's last large frame counts only against other large frames. Two such reads at once over one connection can still get one refused, which is the memory limit.
 
-**Tests.** `PeerNetworkTest.sendsSmallFramesBehindOneThatExceedsTheSendBuffer` and `large_key_read_fails_other_reads.py` failed before the fix.
+**Tests.** `PeerNetworkTest.sendsSmallFramesBehindOneThatExceedsTheSendBuffer` and `large_key_read_fails_other_reads.py` failed before the fix. Afterwards the script failed once on a host with a load average of 56 to 79, where the large read itself timed out 3 times. An instrumented run then passed with no dropped frame.
 
 **Cost.** A connection can hold one more `peer.send_buffer_bytes`, within the node's shared limit.

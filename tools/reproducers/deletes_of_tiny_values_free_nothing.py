@@ -24,7 +24,7 @@ def run_scenario():
         deleted_keys = volumes.fill_volumes(port, "history", 400)[::2]
         log_message(f"deletes: {volumes.delete_keys(port, deleted_keys)}")
         time.sleep(RECLAIM_TIMEOUT_S)
-        new_keys = build_keys("after", len(deleted_keys) // 4)
+        new_keys = build_keys("after", len(deleted_keys) // 2)
         counts = write_keys(port, new_keys, value_bytes=volumes.VALUE_BYTES)
         if counts.keys() <= {"OK", "HINTED"}:
             return []

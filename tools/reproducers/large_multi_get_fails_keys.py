@@ -2,15 +2,20 @@
 """On a healthy cluster, the Java client's multiGet must read the keys that the same number of gets reads.
 
 80 values of 1 MiB with one hash tag exceed the results that one KV.MGET may hold. The nodes have the default settings.
+
+--many-tags  reads 300 values that are spread over all nodes.
 """
 import collections
+import sys
 import time
 
 from lib.clients_java import JavaClient, build_driver_keys
 from lib.harness import HOST, Cluster, build_put, execute_commands, log_message, require_precondition, run_main
 
-KEY_COUNT = 80
-KEY_PREFIX = "tag}"  # The driver puts an opening brace before it.
+HAS_MANY_TAGS = "--many-tags" in sys.argv
+KEY_COUNT = 300 if HAS_MANY_TAGS else 80
+WARM_UP_ROUND_COUNT = 1 if HAS_MANY_TAGS else 3
+KEY_PREFIX = "key" if HAS_MANY_TAGS else "tag}"  # The driver puts an opening brace before it.
 ROUND_COUNT = 5
 PRESENT = "QUORUM present"
 
@@ -24,7 +29,7 @@ def run_scenario():
         require_precondition(set(execute_commands(port, puts, 5)) <= {"OK", "HINTED"}, "the initial writes failed")
         failure_counts = collections.Counter()
         with JavaClient(cluster.directory, f"{HOST}:{port}") as client:
-            for round_index in range(-3, ROUND_COUNT):
+            for round_index in range(-WARM_UP_ROUND_COUNT, ROUND_COUNT):
                 for operation in ("get", "multi_get"):
                     time.sleep(3)
                     counts = client.run_operation(operation, KEY_PREFIX, KEY_COUNT)

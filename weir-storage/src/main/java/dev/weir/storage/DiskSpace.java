@@ -383,6 +383,11 @@ final class DiskSpace {
 
   /** Completes after the first attempt. A failed one is repeated. */
   private CompletableFuture<Void> removeFiles(List<Segment> segments, FileRemoval removal) {
+    // A spare is no room for new values, so most of the reclaimed space must not become spares.
+    long spareLimit =
+        Math.min(
+            maxSpareCount,
+            getQuotaBytes(SpaceUse.BACKGROUND_VALUE) / 8 / resources.segments.getSegmentBytes());
     boolean mayRecycle = !isLow();
     long minSpareBytes = resources.segments.getSegmentBytes() * 3L / 4;
     return resources
@@ -394,7 +399,7 @@ final class DiskSpace {
                     segment.id(),
                     Addresses.isLogSegment(segment.id())
                         && segment.fileBytes() >= minSpareBytes
-                        && resources.files.getSpareCount() < maxSpareCount
+                        && resources.files.getSpareCount() < spareLimit
                         && mayRecycle);
               }
             })

@@ -245,10 +245,11 @@ class PeerNetworkTest {
         a.callOnLoop(
             () -> {
               assertThat(a.messenger.send(b.self.id(), TEXT, large)).isTrue();
+              assertThat(a.messenger.send(b.self.id(), TEXT, "small")).isTrue();
               return a.network.getStatus().pendingBytes();
             });
     assertThat(pendingBytes).isGreaterThan(large.length());
-    waitUntil("the large frame arrives", () -> b.received.contains(large));
+    waitUntil("both frames arrive", () -> b.received.containsAll(List.of(large, "small")));
     waitUntil(
         "its bytes are released", () -> a.callOnLoop(a.network::getStatus).pendingBytes() == 0);
   }

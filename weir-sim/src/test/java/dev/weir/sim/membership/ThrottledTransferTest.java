@@ -125,7 +125,7 @@ class ThrottledTransferTest {
 
     cluster.runUntil(
         () -> cluster.getView().getPlacement(transfer.partition()).isFenced(),
-        Duration.ofSeconds(10));
+        Duration.ofSeconds(6));
 
     cluster.runUntil(
         () -> cluster.getView().getPlacement(transfer.partition()).transfer() == null,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.RepairStatus;
-import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.repair.sync.SyncOptions;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.TransferState;
@@ -306,7 +305,7 @@ class CatchUpTest {
     cluster.getHosts().forEach(SimulatedHost::cutPower);
     returning.replaceDisk(new DiskImage());
     cluster.getHosts().forEach(SimulatedHost::start);
-    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS).plusSeconds(2));
+    cluster.runFor(Duration.ofSeconds(7));
 
     assertThat(fixture.sumStatus(RepairStatus::notCaughtUpPartitionCount)).isZero();
     assertThat(cluster.getDurableValues(returning, KEY)).containsExactly("writer:1");

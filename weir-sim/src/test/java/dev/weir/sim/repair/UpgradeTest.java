@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.context.SavedClock;
 import dev.weir.core.context.StampState;
-import dev.weir.core.repair.catchup.CatchUp;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.version.BackwardStep;
@@ -74,7 +73,11 @@ class UpgradeTest extends SingleKeyScenario {
     cluster.getHosts().forEach(this::stopInFormat1);
     fixture.runSeconds(103);
     cluster.getHosts().forEach(SimulatedHost::start);
-    cluster.runFor(Duration.ofNanos(CatchUp.IN_FLIGHT_NANOS).plusSeconds(1));
+    cluster.runFor(Duration.ofSeconds(3));
+    var earlyRead = cluster.submitRead(first, KEY, false);
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(earlyRead.isDone()).isTrue();
+    assertThat(earlyRead.isSuccess() && !earlyRead.getResult().siblings().isEmpty()).isFalse();
 
     assertThat(cluster.readValues(first, KEY)).isEmpty();
   }
