@@ -10,8 +10,8 @@ Status: partly fixed
 **A truncated secret file** was accepted as a shorter secret. A reload now refuses a new value without a line feed in a file that had ended with one.
 `CredentialStoreTest.acceptsNoSecretThatStaysTruncated` was an expected failure, and passes. An operator who changes from `echo` to `printf` gets `RELOAD_FAILED`, with the remedy.
 
-**One client's flood delays others.** The metadata budget charged only the entries beyond 128, and now charges those beyond 32. `MetadataBudgetTest.chargesWritesToAKeyWith128Entries` was an expected failure, and passes.
-The cost is that keys with over 16 writers share a rate limit: about 4,000 writes/s per node with 64 writers.
+**One client's flood delays others.** The metadata budget charges only the entries beyond 128. Charging those beyond 32 was tried in 806899d6, and undone. It limited keys with 64 writers to about 4,000 writes/s per node,
+which 0.2.0 promises not to limit, and the other clients' p99 still missed 50 ms. `MetadataBudgetTest.chargesWritesToAKeyWith128Entries` stays an expected failure.
 
 | `costly_flood_delays_other_writes.py`, load average 25 to 70 | Median, ms | p99, ms | Errors |
 |---|---|---|---|
@@ -26,7 +26,7 @@ The cost is that keys with over 16 writers share a rate limit: about 4,000 write
 The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures. No fix was tried for `mget`.
 `slots` failed only at a load average of 110, with a p99 of 156 ms.
 
-The lower limit at first left the burst too small to grow one key to 1,024 entries. `MetadataBudgetTest.burstCoversOnePipelineThatGrowsAKeyToTheLimit` failed before the burst was raised.
+The lower limit also left the burst too small to grow one key to 1,024 entries.
 
 **The TLS close** needs no fix: `ImmediateCloseHandlerTest` runs the `SslHandler` that ships.
 

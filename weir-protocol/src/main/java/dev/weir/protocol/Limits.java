@@ -15,8 +15,8 @@ public final class Limits {
    */
   public static final int MAX_METADATA_ENTRY_COUNT = 1024;
 
-  /** A key with this many entries, as for 16 writers' siblings, can be written at any rate. */
-  public static final int UNMETERED_METADATA_ENTRY_COUNT = 32;
+  /** A key with this many entries, as for 64 writers' siblings, can be written at any rate. */
+  public static final int UNMETERED_METADATA_ENTRY_COUNT = 2 * MAX_SIBLING_COUNT;
 
   /** One node's rate for the further entries, summed over all client writes. */
   public static final int METADATA_ENTRIES_PER_SECOND = 400_000;

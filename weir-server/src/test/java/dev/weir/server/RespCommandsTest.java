@@ -83,7 +83,7 @@ class RespCommandsTest extends SharedCluster {
   /** Concurrent reads of such a key exceed their allowance, and wait for the read budget. */
   @Test
   void readsAKeyWithMuchMetadataInAPipeline() throws Exception {
-    for (int index = 0; index < 4 * Limits.MAX_SIBLING_COUNT; index++) {
+    for (int index = 0; index < Limits.UNMETERED_METADATA_ENTRY_COUNT * 2; index++) {
       client.call("KV.DEL", "markers", "WRITER", "w" + index, "SEQ", "1");
     }
     assertThat(client.call("KV.PUT", "markers", "v")).isEqualTo("+OK");

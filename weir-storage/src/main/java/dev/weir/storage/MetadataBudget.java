@@ -16,7 +16,7 @@ final class MetadataBudget {
   private static final double ENTRIES_PER_NANO = Limits.METADATA_ENTRIES_PER_SECOND / 1e9;
 
   /** Enough for one pipeline that grows a key from nothing to the limit. */
-  private static final long BURST_ENTRY_COUNT = 330_000;
+  private static final long BURST_ENTRY_COUNT = 270_000;
 
   /** A write needs this multiple of its cost, so a flood on one key starves no smaller key. */
   private static final long RESERVE_FACTOR = 32;
