@@ -210,7 +210,8 @@ final class MembershipCommands {
           REFUSED,
           ("acknowledged writes could be lost, because node %1$s may hold their last copy: %2$s."
                   + " Bring back every node that still has its disk, and retry. If the disk of %1$s is"
-                  + " destroyed, add --accept-data-loss")
+                  + " destroyed, add --accept-data-loss. For a member that has moved with its current directory,"
+                  + " `weir node replace NAME --accept-data-loss` loses nothing")
               .formatted(node, String.join("; ", risks)));
     }
   }

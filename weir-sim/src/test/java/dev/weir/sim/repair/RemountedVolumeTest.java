@@ -151,6 +151,20 @@ class RemountedVolumeTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
+  /** The members cannot tell this history from that of the unobserved rollback. */
+  @Test
+  void orphanIsDiscardedDespiteALaterReboot() {
+    createOrphanOnUnmountedVolume();
+    second.cutPower();
+    second.start();
+    fixture.runSeconds(15);
+
+    mountVolume(first);
+
+    cluster.waitUntilConverged();
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
   @Test
   void addedNodeDoesNotCountAnEarlierForcedRemovalAsANewLoss() {
     SimulatedHost removed = fallbacks.get(0);
