@@ -103,7 +103,10 @@ public final class WeirServer implements AutoCloseable {
         DiskEvidence.startRecording(new EvidenceFile(options.dataDirectory, self), store, blobs);
     var archive =
         new FileOrphanArchive(
-            directory.getDiscardedDirectory(), loop, startThreadPool(self.id() + "-archive", 1));
+            directory.getDiscardedDirectory(),
+            loop,
+            startThreadPool(self.id() + "-archive", 1),
+            store::getCatchUpQuotaBytes);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 

@@ -532,6 +532,11 @@ public final class LogStore implements Store, AutoCloseable {
     dataLoss.addListener(listener);
   }
 
+  /** Returns the disk space that catch-up may still use, which can be negative. */
+  public long getCatchUpQuotaBytes() {
+    return diskSpace.getQuotaBytes(SpaceUse.CATCH_UP_VALUE);
+  }
+
   @Override
   public StoreStatus getStatus() {
     return new StoreStatus(

@@ -117,7 +117,7 @@ class BackupFilesTest {
 
   @Test
   void orphanArchiveIsABackupOfItsPartitionAlsoAfterAFailedAttempt() throws IOException {
-    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run);
+    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run, () -> 1_000L);
     Iterator<KeyPage> pages =
         Stream.of(createPage("a", false), createPage("b", true))
             .map(page -> new KeyPage(page.entries(), page.lastKey()))
@@ -125,14 +125,38 @@ class BackupFilesTest {
 
     assertThat(
             archive.savePages(
-                10, 2, 1, () -> CompletableFuture.failedFuture(new StoreException("read error"))))
+                10,
+                2,
+                1,
+                1_000,
+                () -> CompletableFuture.failedFuture(new StoreException("read error"))))
         .isCompletedExceptionally();
-    archive.savePages(10, 2, 1, () -> CompletableFuture.completedFuture(pages.next())).join();
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files).noneMatch(file -> file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX));
+    }
+    archive
+        .savePages(10, 2, 1, 1_000, () -> CompletableFuture.completedFuture(pages.next()))
+        .join();
 
     List<Path> backups = DurableFiles.listFiles(directory);
     assertThat(backups).hasSize(1);
     directory = backups.get(0);
     assertThat(countKeys(UPPER_SLOTS)).isEqualTo(2);
+  }
+
+  @Test
+  void orphanArchiveWritesNothingBeyondItsDiskQuota() {
+    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run, () -> 999L);
+
+    assertThat(
+            archive.savePages(
+                10,
+                2,
+                1,
+                1_000,
+                () -> CompletableFuture.completedFuture(new KeyPage(List.of(), null))))
+        .isCompletedExceptionally();
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

@@ -11,11 +11,13 @@ import java.util.function.Supplier;
 public interface OrphanArchive {
   /**
    * Saves {@code pages} up to the first without a last key. The future completes when all are
-   * durable, or fails with the failure of a page or a {@link StoreException}.
+   * durable, or fails with the failure of a page or a {@link StoreException}. Nothing is written if
+   * {@code expectedBytes} would use the reserved disk space.
    */
   CompletableFuture<Void> savePages(
       long clusterId,
       int partitionCount,
       int partitionIndex,
+      long expectedBytes,
       Supplier<CompletableFuture<KeyPage>> pages);
 }

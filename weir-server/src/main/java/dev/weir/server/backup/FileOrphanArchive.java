@@ -29,7 +29,12 @@ public final class FileOrphanArchive implements OrphanArchive {
   private final Executor loop;
   private final Executor ioThread;
 
-  public FileOrphanArchive(Path directory, Executor loop, Executor ioThread) {
+  /** Called on the event loop. */
+  private final Supplier<Long> quotaBytes;
+
+  public FileOrphanArchive(
+      Path directory, Executor loop, Executor ioThread, Supplier<Long> quotaBytes) {
+    this.quotaBytes = quotaBytes;
     this.directory = directory;
     this.loop = loop;
     this.ioThread = ioThread;
@@ -40,6 +45,7 @@ public final class FileOrphanArchive implements OrphanArchive {
       long clusterId,
       int partitionCount,
       int partitionIndex,
+      long expectedBytes,
       Supplier<CompletableFuture<KeyPage>> pages) {
     BackupManifest manifest =
         BackupManifest.create(
@@ -47,7 +53,8 @@ public final class FileOrphanArchive implements OrphanArchive {
             partitionCount,
             SlotRange.ofPartition(partitionIndex, partitionCount),
             BackupSource.NO_OFFSET);
-    return CompletableFuture.runAsync(() -> writeBackup(manifest, partitionIndex, pages), ioThread)
+    return CompletableFuture.runAsync(
+            () -> writeBackup(manifest, partitionIndex, expectedBytes, pages), ioThread)
         .whenCompleteAsync(
             (durable, failure) -> {
               if (failure != null) {
@@ -61,7 +68,13 @@ public final class FileOrphanArchive implements OrphanArchive {
 
   /** A retry overwrites the hidden directory that a failed attempt has left. */
   private void writeBackup(
-      BackupManifest manifest, int partitionIndex, Supplier<CompletableFuture<KeyPage>> pages) {
+      BackupManifest manifest,
+      int partitionIndex,
+      long expectedBytes,
+      Supplier<CompletableFuture<KeyPage>> pages) {
+    if (expectedBytes > CompletableFuture.supplyAsync(quotaBytes, loop).join()) {
+      throw new StoreException("the disk has no space for expectedBytes=" + expectedBytes);
+    }
     Path incomplete = directory.resolve(".incomplete-" + partitionIndex);
     Path shard = BackupManifest.getDirectory(incomplete, manifest.slots());
     Path backup = directory.resolve(UUID.randomUUID().toString());

@@ -58,6 +58,9 @@ public final class PartitionFileWriter {
       } while (lastKey != null);
       output.flush();
       channel.force(true);
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(temporaryPath);
+      throw e;
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncDirectory(path.resolveSibling("."));

@@ -14,6 +14,7 @@ public record MemoryOrphanArchive(EventLoop loop, SimulatedDisk disk) implements
       long clusterId,
       int partitionCount,
       int partitionIndex,
+      long expectedBytes,
       Supplier<CompletableFuture<KeyPage>> pages) {
     SimulatedDisk.Log log = disk.openLog(loop);
     return Futures.repeatUntilDone(

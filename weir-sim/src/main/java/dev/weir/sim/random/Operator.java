@@ -4,6 +4,8 @@ import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.HealthCode;
 import dev.weir.core.metadata.ClusterOperationException;
+import dev.weir.core.metadata.ClusterOperationException.Code;
+import dev.weir.core.metadata.OperationResult;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.MemberState;
@@ -77,10 +79,7 @@ final class Operator {
                 : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
   }
 
-  /**
-   * Gives up the disk of a stopped clone, as the runbook says after a refusal or without a metadata
-   * quorum.
-   */
+  /** Gives up the disk of a stopped clone, but only after the data loss check has refused that. */
   void readmitNode(SimulatedHost host) {
     sendUntil(
         () ->
@@ -88,17 +87,28 @@ final class Operator {
                     && !cluster.getView().getControl().isVoter(host.getId()))
                 || !cluster.getView().hasAddressConflict(host.getDescriptor()),
         "readmit node",
-        target ->
-            target
-                .getOperations()
-                .replaceNode(host.getId(), null, false, true)
-                .exceptionallyCompose(
-                    failure ->
-                        OperationException.unwrap(failure)
-                                    instanceof ClusterOperationException refusal
-                                && refusal.getCode() != ClusterOperationException.Code.INVALID
-                            ? target.getOperations().replaceNode(host.getId(), null, true, false)
-                            : CompletableFuture.failedFuture(failure)));
+        target -> replaceIfRefused(target, host.getId(), true));
+  }
+
+  /** Without a quorum a dry run fails, and only the command itself runs the data loss check. */
+  private static CompletableFuture<OperationResult> replaceIfRefused(
+      Node target, NodeId node, boolean dryRun) {
+    return target
+        .getOperations()
+        .replaceNode(node, null, false, dryRun)
+        .exceptionallyCompose(
+            failure -> {
+              Code code =
+                  OperationException.unwrap(failure) instanceof ClusterOperationException e
+                      ? e.getCode()
+                      : null;
+              if (code == Code.REFUSED) {
+                return target.getOperations().replaceNode(node, null, true, false);
+              }
+              return code == Code.NO_QUORUM && dryRun
+                  ? replaceIfRefused(target, node, false)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   void hangTransfers(int count) {

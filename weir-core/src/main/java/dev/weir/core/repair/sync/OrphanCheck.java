@@ -240,6 +240,7 @@ public final class OrphanCheck {
     private final long fromMs;
     private final long toMs;
     private final Map<Key, Set<Dot>> orphansByKey = new TreeMap<>();
+    private long archiveBytes;
     private long minHorizonMs = Long.MAX_VALUE;
     private byte @Nullable [] cursor;
 
@@ -340,8 +341,11 @@ public final class OrphanCheck {
           }
         }
       }
-      if (!dots.isEmpty()) {
-        orphansByKey.put(entry.key(), dots);
+      if (!dots.isEmpty() && orphansByKey.put(entry.key(), dots) == null) {
+        archiveBytes +=
+            entry.key().getBytes().length
+                + entry.state().getValueBytes()
+                + entry.state().countMetadataEntries() * SyncProtocol.METADATA_COST_BYTES;
       }
     }
 
@@ -365,7 +369,11 @@ public final class OrphanCheck {
           .node()
           .orphanArchive()
           .savePages(
-              view.getClusterId(), view.getPartitionCount(), partitionIndex, loader::loadNextPage);
+              view.getClusterId(),
+              view.getPartitionCount(),
+              partitionIndex,
+              archiveBytes,
+              loader::loadNextPage);
     }
 
     /** The reset makes this copy fetch again what the orphans had replaced. */
