@@ -4,7 +4,7 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **Seen**
 
-- After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. The watermark may stall.
+- After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - A far-behind node returned while another disk became 20 times slower. The write p99 was 62 and 118 ms, against 40 and 71 ms on 0.2.0, on a busy host. This may be a cost of [TI-1](bugs/TI-1.md).
 - `bin/weir demo` once missed promise 5 on d71d5bb9 (2,486 ms), and accepted 89.7% of the writes after healing. A full build began on the same cores 1 s after the first error. One run on an idle machine passed.
@@ -16,6 +16,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 - The parts of a key with over 2 MiB of values carry no import entry, so a failback may revive one that the primary has since replaced under a floor ([BK-13](bugs/BK-13.md)).
 - A restored marker that was raised above a writer floor of 0.2.0 escapes the source's later writer floor, so a deleted value may stay ([BK-7](bugs/BK-7.md)).
-- A metadata leader of 0.2.0 drops the replacement counts, so [ME-18](bugs/ME-18.md) may remain in a mixed cluster.
-- Rollback detection orders directories by wall time, and [ME-1](bugs/ME-1.md) relies on it.
+- A directory that reveals a rollback after two rolled-back replicas have synced may leave `DATA_LOSS` unreported.
+- A peer that is restored from over 16 restarts before another node's disk loss may make that node report the loss again ([ME-15](bugs/ME-15.md)).
 - A nearly full node scans its whole index once per damaged segment.

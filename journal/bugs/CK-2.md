@@ -29,9 +29,9 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 
 **Cost.** With external faults, a pause must be declared with `--outage`. Records of the earlier promise check cannot be checked again.
 
-**Checks that a second reading found too loose** (the independent time-limit reviewer, a model). They are unchanged.
+**Checks that a second reading found too loose** (the independent time-limit reviewer, a model).
 
 - `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` deletes the spare segments first. With them it failed 11 of 60 runs, and that variant has no test.
-- The simulator's `Operator.readmitNode` accepts data loss for every address conflict that lasts 15 s, which could hide a broken automatic return.
+- Fixed: the simulator's `Operator.readmitNode` accepted data loss for every address conflict, which hid [ME-27](ME-27.md). It now needs a reboot or suspension of another host, and a refusal by the data loss check.
 
 `SimulatedHost` also counted a plain crash under a lowered wall clock as a loss of the stamp clock. That exemption is removed with [VE-20](VE-20.md).

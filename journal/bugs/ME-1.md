@@ -11,13 +11,26 @@ Status: partly fixed
 **Fix.** Invariant: a value is discarded only after every other member has answered, has passed a disk probe and its peers' rollback check, and knows no disk loss at or after the value's horizon.
 `DiskLossTime` records an empty, rolled-back or corrupt directory and forced removals, and no command clears it. A leaving member hands its record to the ring.
 
-Two cases remain. If the second disk was rolled back and no running peer saw its later state, it looks rebooted, and the value is discarded. Losses that release 0.2.0 has acknowledged or never recorded are unknown after the upgrade.
-Saving discarded values in the backup format would make both recoverable. That was not built: the core has no file output, and the file format lives in the CLI.
+A directory keeps the gaps between its incarnations, so it recognizes a position of another directory under any wall clock. Peers return their last 16 processes in every reply, and a discard waits until the node's peers have compared their disks with its records.
+A returning volume therefore reveals the rollback of the second disk. Under a slow clock, an incarnation has a random part, since two starts from one snapshot used to get the same one.
+
+Keys are saved in the backup format before a discard. The first version wrote until the disk was full, which the independent reviewer (a model) showed. It now checks the space of catch-up first, and deletes a partial file.
+
+## Why no fix is possible
+
+A value is still discarded, and absent until `weir restore`, if no directory has recorded the second disk's later state, or if 0.2.0 left no record of the loss. Positions are saved every 5 s, and only by replication peers.
+Take two histories that end with the return of A's directory, which holds the value W:
+
+1. A and B acknowledge W. B is restored to a snapshot from just before W. Reads must show W.
+2. Only A stores W, and B reboots. A higher sequence with a TTL replaces W, expires and is forgotten. Reads must not show W.
+
+All directories hold the same in both. To tell them apart, expired keys would have to leave a permanent record, or each acknowledgement would have to wait for a durable record of its second disk's position.
 
 **Tried.** Storing the loss on the third replica was rejected by reasoning, since it misses writes on fallbacks. Timestamps are not comparable with the loss's time, because the stamp clock can restart from a member that stopped earlier.
-Counting every reboot as a loss would close the first remainder, but would disable the check in any large cluster.
+Counting every reboot as a loss was built. History 1 then passed, as did 1,500 simulator seeds, but history 2 (`orphanIsDiscardedDespiteALaterReboot`) revived the value. It was not kept: history 2 needs one disk fault and history 1 two, and the backup makes history 1 recoverable.
 The first version counted every removal and the upgrade as a loss, and never gave a loss its time. The reviewer (a model) showed 80 of 80 deleted keys revived; 1,000 simulator seeds had not.
 
 **Tests.** `RemountedVolumeTest`: 5 of its first 7 cases failed on 0.2.0, and both cases of `orphanIsDiscardedDespiteAnEarlierLossOrALaterDeparture` failed on the first version. One expected failure shows the unobserved rollback. `remounted_volumes_discard_writes.py` passes, also with `--rolling`.
+`returningVolumeRevealsTheRollbackOfTheOtherDisk` and `rollbackUnderASlowClockIsDetected` failed without their fixes. `unobserved_rollback_discards_writes.py` lost 1,000 of 1,000 writes before and passes. With `--unrecorded` it is the expected failure, and `--restore` then recovers every write.
 
-**Cost.** An old directory with suspected orphans does not catch up on those partitions while a member is down. After a second disk loss, or in a cluster of mixed releases, it keeps unacknowledged values, so one whose delete is forgotten can return. One new blob, and new fields in the ring and in two replies.
+**Cost.** An old directory with suspected orphans does not catch up on those partitions while a member is down. After a second disk loss, or in a cluster of mixed releases, it keeps unacknowledged values, so one whose delete is forgotten can return. One new blob, and new fields in the ring and in two replies. Partitions with orphans also wait while the disk has no space for their backup.

@@ -6,19 +6,22 @@ Status: partly fixed
 
 **How it showed.** About 1 in 20,000 seeds reported `DATA_LOSS` after a single loss.
 
-**Cause.** The fault histories of the five seeds of 0.2.0 suggest these causes. The first two were confirmed by tests.
+**Cause.** The five seeds of 0.2.0 show these causes.
 
-| Seeds | Cause | State |
+| Seeds | Cause | Fix |
 |---|---|---|
-| 6035286 | A disk counted as lost in all partitions until its last one was synced. | Fixed, unless the node reboots meanwhile |
-| 7062526, 2818560 | A restored peer remembers an incarnation from a fast clock, so a reboot looks like a rollback. | Open |
-| 7077941 | A disk was restored to the middle of a forced removal. | Open |
-| 2813522 | Unknown | Open |
+| 6035286 | A disk counted as lost in all partitions until its last one was synced. | The restored partitions are saved, also across a reboot. |
+| 7062526, 2818560 | A restored peer remembers an incarnation from a fast clock, so a reboot looks like a rollback. | A directory saves the positions whose loss it has recorded. |
+| 7077941 | A disk was restored to the middle of a forced removal, and its view counted as current. | The reply that reveals the rollback has the peer's epoch. |
+| 2813522 | Not traced | |
 
-**Fix.** A partition that has counted since the loss is no longer lost. `READS_FAILING` and `HANDOFF_FAILING` are unchanged: both report failures that did occur, and only their advice or duration misleads.
+No false `DATA_LOSS` occurred in 9,000 general seeds before the third fix, or in 2,800 of the rollback profiles. At the old rate, that is weak evidence.
 
-**Tried.** Ignoring incarnations from the future would hide real rollbacks after a fast clock, on which ME-1 depends. An exact fix needs positions that do not come from wall time.
+`HANDOFF_FAILING` is unchanged: one failed offer within 15 s of an outage continues the outage's series. A link that fails repeatedly begins in the same way, and must be reported. `READS_FAILING` reports failures that did occur.
 
-**Tests.** `FalseDataLossTest.restoredCopyIsNotLostWhileOtherPartitionsOfItsDiskWait` failed before. `rebootIsNoRollbackIfARestoredPeerRemembersADiskThatHadFastClock` is the expected failure.
+**Tried.** Ignoring incarnations from the future would hide real rollbacks after a fast clock. Three versions of the test for 7077941 passed without the fix; it now asserts that the snapshot has a banned replica.
 
-**Cost.** None.
+**Tests.** In `FalseDataLossTest`, both cases of `restoredCopyIsNotLostWhileOtherPartitionsOfItsDiskWait`, `rebootIsNoRollbackIfARestoredPeerRemembersADiskThatHadFastClock` and `diskFromTheMiddleOfACompletedForcedRemovalIsTheOnlyLoss` failed before.
+`RecipientTest.oneFailureAfterALongOutageHasNotLastedThreeSeconds` is the expected failure.
+
+**Cost.** New fields in three blobs and in the reply to a position report, which has up to 14 more positions.

@@ -15,6 +15,10 @@ It remains possible for an operator to replace two replicas whose originals stil
 
 **Tried.** A lease from the metadata log would close the remainder, but reads and writes must not depend on that log.
 
+## Why no fix is possible
+
+Two replicas that reach only each other receive the same messages whether or not an operator has replaced both behind the partition. Without a replacement they must serve quorum reads, and with one they must not.
+
 **Tests.** `ClonedDiskTest.twoClonesDoNotVouchForEachOther` and `nodesThatAllMoveAtOnceAreRecordedOnlyByTheOperator` failed before. `replacedOriginalsFormNoQuorumBehindAPartition` is the expected failure. `two_clones_form_second_replica_set.py` and `cloned_cluster_displaces_original.py` pass. No test isolates the filters of the receivers.
 
 **Cost.** Nodes that change address together need one `node replace` each, also when a whole cluster moves.

@@ -16,3 +16,5 @@ Status: fixed
 
 **Other runs.** `ThrottledTransferTest.throttledTargetDoesNotHideStalledReplicas` failed once its schedule changed: the last step of the copy waited 5.5 s for the rate limit, which the test took for idle time. It also fails on 0.2.0 for 2 of 20 seeds, and now counts from the fence.
 Three runs of random membership operations on real processes, with 231,600 keys, showed no violation, crash or stuck round.
+
+**A later failure.** One run on an overloaded host ended with 48 of 2,000 keys absent. The script had ignored the replies to its writes, so it is unknown whether those were acknowledged. It now requires and logs them, and a later attempt did get 24 `UNAVAILABLE`. No attempt since has missed a key.

@@ -1,6 +1,6 @@
 # TI-9: Some states refuse requests although two healthy nodes run
 
-Status: open (not reached)
+Status: open (tried)
 
 **Found by.** Earlier measurements, which the independent review of the journal (a model) collected.
 
@@ -8,6 +8,8 @@ Status: open (not reached)
 
 **Cause.** Each is the price of a safety rule: a rebooted or moved disk may be an old copy, and an absent member may hold a hint that needs a marker.
 
-**Fix.** None was tried.
+**Tried.** A rebooted copy counted once one replica had answered and shown no rollback. Of 300 seeds of `PARTITIONED_ROLLBACKS`, 48 then missed an acknowledged write or showed a replaced one. The running replica cannot tell a reboot from a rollback that only the absent one saw.
 
-**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
+Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. It would also need a rule for the hints of the absent member, like that of [ME-1](ME-1.md). Nothing was tried for the address change, which [ME-4](ME-4.md) restricts, or for two empty nodes.
+
+**Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
