@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "lib"))
-from harness import log_message, require_precondition, run_main
+from harness import require_precondition, run_main
 from liveness_cluster import LoadedCluster, sleep_until
 
 WARM_UP_S = 15
