@@ -24,7 +24,7 @@ and `RestoreModelTest.twoClustersRestoreTheBackupsOfBoth` failed without the fix
 |---|---|
 | On a clock that is behind, the value is stored, but quorum reads fail until the watermark passes the marker. | `restartedSequenceIsReadableOnStampClockThatIsBehind` |
 | There, two restores through two coordinators at once can lose it. The commands choose two only after a node has failed a request. | `restartedSequenceSurvivesConcurrentRestoresOnStampClockThatIsBehind` |
-| A failback can revive a writer's replaced value. This is the seventh seed, which was not traced. | `failbackKeepsRestartedSequenceReplaced` |
+| A failback can revive a writer's replaced value. This is the seventh seed, 1,006,768, which was not traced. Its test first named 1,006,851, which passes. | `failbackKeepsRestartedSequenceReplaced` |
 | A permanent marker stays, and the later value is lost, beside another writer's older value or in the source's own cluster. | `restartBetweenBackupsOfFormat1StaysBesideOlderSibling` |
 
 **Cost.** As for BK-4. A lower sequence that the target accepted before the restore stays, although the backup remembers a higher one that had expired.

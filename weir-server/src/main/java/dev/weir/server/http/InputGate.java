@@ -10,21 +10,26 @@ import java.util.ArrayDeque;
 
 /**
  * Passes input to the HTTP codec in slices, and none while auto-read is off. The codec decodes all
- * that it gets, into objects of up to 30 times that size. One read is done ahead, which shows
- * whether a request is pipelined. The transport must not read unasked, as epoll does after a
- * half-close.
+ * that it gets, into objects of up to 30 times that size. A little input is read ahead, which shows
+ * when a request arrived. The transport must not read unasked, as epoll does after a half-close.
  *
  * <p>Thread ownership: the HTTP thread.
  */
 final class InputGate extends ChannelDuplexHandler {
   private static final int SLICE_BYTES = 1024;
   private static final int MAX_READ_BYTES = 16 * 1024;
+  private static final int MAX_READ_AHEAD_BYTES = 8 * 1024;
 
   private record Chunk(ByteBuf bytes, long receivedNanos) {}
 
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
   private final ConnectionSlots slots;
   private long receivedNanos;
+  private long lastChunkNanos;
+
+  /** The next read may return input that has waited in the kernel since the last one. */
+  private boolean mayHaveUnreadInput;
+
   private int undecodedBytes;
   private boolean isInputEnded;
 
@@ -44,7 +49,12 @@ final class InputGate extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    chunks.add(new Chunk((ByteBuf) message, System.nanoTime()));
+    var bytes = (ByteBuf) message;
+    if (!mayHaveUnreadInput) {
+      lastChunkNanos = System.nanoTime();
+    }
+    mayHaveUnreadInput = !bytes.isWritable();
+    chunks.add(new Chunk(bytes, lastChunkNanos));
     forwardInput(context);
   }
 
@@ -75,7 +85,7 @@ final class InputGate extends ChannelDuplexHandler {
     }
   }
 
-  /** Returns when the input that was forwarded last had been read. */
+  /** Returns the earliest time at which the input that was forwarded last can have arrived. */
   long getReceivedNanos() {
     return receivedNanos;
   }
@@ -88,8 +98,10 @@ final class InputGate extends ChannelDuplexHandler {
   /** The codec asks for input whenever a read gave it no message, also while auto-read is off. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (chunks.isEmpty()) {
+    if (chunks.stream().mapToInt(chunk -> chunk.bytes().capacity()).sum() < MAX_READ_AHEAD_BYTES) {
       context.read();
+    } else {
+      mayHaveUnreadInput = true;
     }
   }
 

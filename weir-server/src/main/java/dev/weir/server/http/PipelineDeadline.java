@@ -8,7 +8,6 @@ final class PipelineDeadline {
   private final long timeoutNanos;
   private long failedNanos;
   private long lastSlowFailureNanos;
-  private boolean followsSlowFailure;
 
   PipelineDeadline(long timeoutNanos) {
     this.timeoutNanos = timeoutNanos;
@@ -17,15 +16,13 @@ final class PipelineDeadline {
   /**
    * Returns the part of the request's timeout that is already spent.
    *
-   * @param receivedNanos when its head was read. Only the request that follows a slow failure is
-   *     certain to have been read ahead, so later ones count as pipelined for half a timeout.
+   * @param receivedNanos when its head arrived. Only failures after that count.
    */
   long startRequest(long receivedNanos, long nowNanos) {
-    boolean isSentAfterFailure = followsSlowFailure && receivedNanos - lastSlowFailureNanos >= 0;
-    if (isSentAfterFailure || nowNanos - lastSlowFailureNanos > timeoutNanos / 2) {
+    if (nowNanos - lastSlowFailureNanos > timeoutNanos / 2) {
       failedNanos = 0;
     }
-    followsSlowFailure = false;
+    failedNanos = Math.min(failedNanos, nowNanos - receivedNanos);
     // After one whole timeout, this leaves time for the keys that have a quorum.
     return Math.max(0, failedNanos - timeoutNanos / 15);
   }
@@ -33,8 +30,7 @@ final class PipelineDeadline {
   /** Call before the reply is sent. */
   void recordFailure(long startedNanos, long nowNanos) {
     failedNanos += nowNanos - startedNanos;
-    followsSlowFailure = nowNanos - startedNanos > timeoutNanos / 5;
-    if (followsSlowFailure) {
+    if (nowNanos - startedNanos > timeoutNanos / 5) {
       lastSlowFailureNanos = nowNanos;
     }
   }

@@ -22,10 +22,17 @@ class PipelineDeadlineTest {
   @Test
   void pipelinedRequestsShareTheRemainderUntilTheWaitIsForgotten() {
     assertThat(deadline.startRequest(0, 1_500)).isEqualTo(1_400);
-    assertThat(deadline.startRequest(1_510, 1_510)).as("after a success").isEqualTo(1_400);
+    assertThat(deadline.startRequest(0, 1_510)).as("after a success").isEqualTo(1_400);
     deadline.recordFailure(1_510, 1_610);
 
-    assertThat(deadline.startRequest(1_611, 1_611)).isEqualTo(1_500);
-    assertThat(deadline.startRequest(2_300, 2_300)).isZero();
+    assertThat(deadline.startRequest(0, 1_611)).isEqualTo(1_500);
+    assertThat(deadline.startRequest(0, 2_300)).isZero();
+  }
+
+  @Test
+  void requestSentAfterAFailedPipelineHasAWholeTimeout() {
+    deadline.startRequest(0, 1_500);
+    deadline.recordFailure(1_500, 1_600);
+    assertThat(deadline.startRequest(1_601, 1_601)).isZero();
   }
 }

@@ -1,0 +1,15 @@
+# CL-31: HTTP refuses single writes after a failed pipeline
+
+Status: fixed
+
+**Found by.** The independent tester of the client fixes (a model).
+
+**How it showed.** After two pipelined writes had failed, that connection's single writes got 429 for 650 ms on a healthy cluster, with a false waiting time. 0.2.0 passes.
+
+**Cause.** The fix of [TI-5](TI-5.md) did not know when later requests had arrived, and took all of them for pipelined during half a timeout.
+
+**Fix.** Invariant: a request is never charged more than the time since its input can have arrived. The port reads up to 8 KiB ahead, and input that may have waited in the kernel keeps the previous read's time.
+
+**Tests.** `PipelineDeadlineTest.requestSentAfterAFailedPipelineHasAWholeTimeout` and `http_retry_fails_after_recovery.py` failed before the fix. The neighbouring test now passes its pipelined requests' true arrival time; its expected values are unchanged.
+
+**Cost.** A connection can buffer 8 KiB more.
