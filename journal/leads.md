@@ -6,8 +6,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
-- A far-behind node returned while another disk became 20 times slower. The write p99 was 62 and 118 ms, against 40 and 71 ms on 0.2.0, on a busy host. This may be a cost of [TI-1](bugs/TI-1.md).
-- `bin/weir demo` once missed promise 5 on d71d5bb9 (2,486 ms), and accepted 89.7% of the writes after healing. A full build began on the same cores 1 s after the first error. One run on an idle machine passed.
 - After the script of [ST-17](bugs/ST-17.md), `DISK_FULL` remained with 120 of 800 MiB free.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
 - `UnavailableKeyTest` failed once at a load average of 108: a node shed 550 unordered reads that had waited 500 ms for the CPU.

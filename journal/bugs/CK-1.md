@@ -13,7 +13,7 @@ Status: partly fixed
 | 2820744 | An acknowledged write is missing | | See [VE-2](VE-2.md). |
 | 7058683, 7074848 | A superseded context may apply | | See [VE-1](VE-1.md). |
 | 8115635 | An expired value is visible | A rebooted node first met another rebooted one, and recorded a false lag. | See [VE-30](VE-30.md). |
-| 7068640 | A node does not catch up in 60 s | | Not traced here |
+| 7068640 | A node does not catch up in 60 s | A bug of the simulated network. A clone had taken the node's name and stopped. In a one-way partition the peers dropped their connections to the original, but its own ends stayed open for ever, so no reply reached it. TCP resets such a connection. | Fixed in the simulator. With that reset the seed passes on 57e8b57. `ClonedDiskTest.originalReconnectsAfterAPeerHasDroppedItsConnectionInAPartition` failed without it. |
 | 6035286, 7062526, 7077941, 2813522, 2818560 | A false `DATA_LOSS` | | See ME-15 |
 
 The first fix for the lagging watermark only went on to the fallbacks. Two of the default seeds then failed; the traced one had no fallback.

@@ -15,10 +15,10 @@ Status: partly fixed
 | 5 | The promise check: failed reads | Removed. A final quorum or range read is sent once, and every failed read under load is judged ([CK-3](CK-3.md)). |
 | 6 | The demo: exit status 0 without promises 3 and 4 | Removed: `HOST_LIMITED` exits with 3. **The lower load on small hosts stays.** |
 | 7 | A deleted test of a full disk | Restored. It showed two bugs ([ST-15](ST-15.md)). |
-| 8 | The fault tests: only warm nodes are timed | **Unchanged.** `cold_cluster_misses_latency_limit.py` is an expected failure instead ([TI-7](TI-7.md)). |
+| 8 | The fault tests: only warm nodes are timed | **Partly restored.** `BackgroundWorkIT.restartWithoutAotCacheKeepsWritesFlowing` times the scenario that had missed the limit without the cache ([CK-4](CK-4.md)). The others keep the cache and 60 s of warm-up; `cold_cluster_misses_latency_limit.py` is the expected failure for that ([TI-7](TI-7.md)). |
 | 9 | `UnavailableKeyTest`: 20 to 119 keys on an unordered connection | The 1,100 to 1,599 keys are back. |
 | 10 | The promise check: any late answer after one slow `PING` | Removed. The 2 s restart only after an injected pause of that node, and exclude the generator's own measured stalls. |
-| 11 | A slow full repair | The promise check's 300 s limit is back, and was met locally; its two old failures were on separate machines. **`SchedulerTest` is unchanged:** a rebuild under load still gets 2 to 10 MiB/s instead of over 50. That is the scheduler's policy, and changing it was not tried. |
+| 11 | A slow full repair | The promise check's 300 s limit is back, and was met locally; its two old failures were on separate machines. The former 50 MiB/s are back as the **expected failure** `SchedulerTest.rebuildUnderLoadReaches50MebibytesPerSecond`, which measures 3.7. The scheduler gives routine work that share on purpose ([background-slices.md](../background-slices.md)), and changing it was not tried. |
 | 12 | 60 s to abort a transfer to a failing disk, with a timeout of 5 s | The limit is 10 s, as for a full disk. The test passed with no further change; which earlier fix ended the delay was not traced. |
 | 13 | The simulator: no write need succeed among nodes that report no stamp clock | **Narrowed.** A node that formed the cluster and kept its disk is never excused. New, erased and restored nodes still are, by their own report ([TI-9](TI-9.md)). |
 | 14 | The promise check: no expiry at all under wrong clocks | The limit is the documented eighth of the TTL plus 2 s. Only its unit test has run, with no wrong clocks on real processes. |

@@ -1,17 +1,25 @@
 # TI-3: A formerly slow node can miss the 60 s of convergence
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** A run on 120 machines. The independent liveness tester (a model) showed the symptom on six busy local nodes.
 
 **How it showed.** 60 s after the triple fault, 6,831 of 83.7 million copies were behind. Locally, 66 of the node's 128 partitions were current while 41 still lacked over 80% of the fault's writes.
 
 **Cause.** Pulls were ordered by how long their partition had had any pull, so a queued full repair let current partitions overtake the others. Hints could be deferred for 2 minutes, and the cool-down of [TI-1](TI-1.md) spent most pulls on new writes.
-By reading, a peer that says that it is behind is not pulled from for 600 rounds.
+A peer that said that it was behind was not pulled from for 600 rounds, and one that was refilling its copy not at all.
 
-**Fix.** The order now counts only pulls of the same priority, hints wait 30 s at most, and the cool-down is gone. The 600 rounds are unchanged, because listing a lagging node slows it, and that was not measured.
-Neither the six-node case nor the run on 120 machines has been repeated.
+**Fix.** The order now counts only pulls of the same priority, hints wait 30 s at most, and the cool-down is gone. Invariant: no deferral is as long as the promise.
+A lagging peer is pulled from after 21 rounds, with one pull for all its waiting buckets, and a refilling one is synced from every 40 rounds.
+Simply comparing a refilling peer's buckets also worked, but exceeded the traffic limit of `ExchangeTest.exchangesLittleWithNodeThatIsBeingRefilled`.
 
-**Tests.** `PartitionRepairTest.pendingRoutinePullGivesItsPartitionNoPrecedenceInRecovery` failed before the fix. The shorter deferral has no test of its own. `BucketTrackerTest.pullsFromPeerThatIsBehindWithinSixtyRounds` is the expected failure.
+**Tests.** `PartitionRepairTest.pendingRoutinePullGivesItsPartitionNoPrecedenceInRecovery`, `BucketTrackerTest.pullsFromPeerThatIsBehindWithinSixtyRounds` and both cases of
+`FarBehindTest.peersPullAWriteThatOnlyItHolds` failed before their fixes; the last then waited 30 s, and now 45 s. The shorter deferral of hints has no test of its own.
+A case of `ExchangeTest` required that nobody lists a lagging peer for 90 s. It now requires no listing for 20 s, and then each key once.
 
-**Cost.** During a long refill, more hinted values are sent twice.
+`busy_nodes_miss_convergence_limit.py` is the six-node case, at 58,000 writes/s. On 8 cores it converged after 30.8, 38.5 and 38.1 s, and after 30.4 s before the change to lagging peers.
+The tester's run of 0.2.0 had 196,852 copies behind at 60 s. This script's only run on 0.2.0 was void, because its generator started late.
+The write p99 in its fault was 342, 258 and 101 ms, and 54 ms in the earlier run. In the first two, the nodes used 85 to 89% of their cores, and the peaks began before the 21st round.
+**The run on 120 machines has not been repeated.**
+
+**Cost.** During a long refill, more hinted values are sent twice. A node that lags for over 21 s lists the keys of its partial buckets for both peers.

@@ -1,13 +1,28 @@
 # TI-8: A long outage or an empty disk takes over 60 s to converge
 
-Status: open (not reached)
+Status: open (tried)
 
 **Found by.** Earlier measurements, which the independent review of the journal (a model) collected.
 
 **How it showed.** The backlog of a 5-minute outage took 66 s, and an empty node filled at 57 to 85 MB/s.
 
-**Cause.** The time is the backlog divided by the rate. For 250 GB in 60 s, a node would have to receive over 4 GB/s.
+**Cause.** The time is the backlog divided by the rate. `long_outage_misses_convergence_limit.py` gives one of three 2-core nodes a backlog of 3 million keys of 1 KB.
+In two runs it pulled about 40,000 keys/s, where 50,000 are needed, and about 600,000 keys were left at 60 s. The second run was sampled every 7 s:
 
-**Fix.** None is possible for an empty disk of that size. The 5-minute outage was not measured again after [TI-1](TI-1.md).
+| Limit | After the first 14 s |
+|---|---|
+| The returning node's rate limit | None |
+| Its cores | 34 to 49% busy |
+| Each source's rate limit | 46 to 88 MB/s, for about 20 MB/s of values |
+| Its cores | 7 to 14% idle, and 38 to 50% waiting for the disk |
 
-**Tests.** `OutageLimitsTest.emptyDiskIsRefilledWithinSixtySeconds` is the expected failure, with a rate limit in place of the hardware.
+Each pulled key is one random read at its source, and the three nodes shared one disk with other work.
+
+**Tried.** 48 repair read threads instead of 12 left 1,050,000 keys, in one run without the ahead-of-time cache, so that default is not the limit.
+Reading the log once for all partitions would avoid the random reads ([outage-catch-up.md](../outage-catch-up.md)). That redesign for speed was not built.
+
+## Why no fix is possible for an empty disk
+
+A node of the fleet holds 250 GB or more. To get that in 60 s, it would have to receive and store over 4 GB/s, which is 33 Gbit/s.
+
+**Tests.** The script is an expected failure, and so is `OutageLimitsTest.emptyDiskIsRefilledWithinSixtySeconds`, with a rate limit in place of the hardware.
