@@ -20,24 +20,27 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-13](ST-13.md) | A corrupt index block leaves the process hanging in its start | fixed |
 | [ST-14](ST-14.md) | Status is `HEALTHY` while a node's values are unreadable | fixed |
 | [ST-15](ST-15.md) | A full disk can refuse deletes or stay full | partly fixed |
-| [ST-16](ST-16.md) | Unbounded waits for the clock, exceptions in reads, and long scans | partly fixed |
+| [ST-16](ST-16.md) | Unbounded waits for the clock, exceptions in reads, and long scans | fixed |
 | [ST-17](ST-17.md) | Adding nodes to a full cluster frees nothing | fixed |
-| [ST-18](ST-18.md) | A replay drops the intact writes after a corrupt frame of the same commit | open (not reached) |
+| [ST-18](ST-18.md) | A replay drops the intact writes after a corrupt frame of the same commit | fixed |
 | [ST-19](ST-19.md) | Plain reads and writes of 1 MiB values stop a node | fixed |
 | [ST-20](ST-20.md) | A data path that is briefly unavailable drops intact keys | fixed |
 | [ST-21](ST-21.md) | A second start hides a lost log tail or an old store | fixed |
 | [ST-22](ST-22.md) | The scrub never checks an open segment | fixed |
 | [ST-23](ST-23.md) | The metadata of keys with many writers exhausts the heap | fixed |
+| [ST-24](ST-24.md) | The first reads of a key over 8 MiB fail on a healthy cluster | fixed |
+| [ST-25](ST-25.md) | A node with a full disk cannot start after the upgrade, and is not restarted | fixed |
+| [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
 | [VE-4](VE-4.md) | Collection under a writer floor stops every replica | fixed |
 | [VE-5](VE-5.md) | Refused writes entered through a fallback's spare copy | fixed |
 | [VE-6](VE-6.md) | Refused writes lock a key for ever | fixed |
-| [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | partly fixed |
+| [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | fixed |
 | [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | partly fixed |
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | partly fixed |
-| [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | open (not reached) |
+| [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
 | [VE-11](VE-11.md) | Fast clocks at a restart of all nodes hide live values | partly fixed |
 | [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | partly fixed |
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
@@ -48,8 +51,18 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
 | [VE-20](VE-20.md) | A restart of all nodes revives expired values | partly fixed |
-| [VE-21](VE-21.md) | Writes to other keys fill a key's metadata | partly fixed |
-| [VE-22](VE-22.md) | An uncounted outage lifts the sibling limit | open |
+| [VE-21](VE-21.md) | Writes to other keys fill a key's metadata | fixed |
+| [VE-22](VE-22.md) | An uncounted outage lifts the sibling limit | fixed |
+| [VE-23](VE-23.md) | `SUPERSEDED` rested on a write that one node held | fixed |
+| [VE-24](VE-24.md) | A replay stored a refused write | fixed |
+| [VE-25](VE-25.md) | A context of 0.1.0 removed a restarted sequence | fixed |
+| [VE-26](VE-26.md) | A delayed own copy is overtaken by the next write | fixed |
+| [VE-27](VE-27.md) | A delayed own copy lets a fallback store a refused write | fixed |
+| [VE-28](VE-28.md) | A jump of the stamp clock that arrives in small steps is not noticed | fixed |
+| [VE-29](VE-29.md) | A node that reboots cut off shows expired values to STALE reads | partly fixed |
+| [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | fixed |
+| [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
+| [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -57,16 +70,19 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-5](BK-5.md) | A repeated restore destroys or revives values | fixed |
 | [BK-6](BK-6.md) | A restore drops floors, so a backup's deletes have no effect | fixed |
 | [BK-7](BK-7.md) | A restore revives a value below the writer floor | fixed |
-| [BK-8](BK-8.md) | Restored values are served after their expiry, and fast clocks end live ones | partly fixed |
+| [BK-8](BK-8.md) | Restored values are served after their expiry, and fast clocks end live ones | fixed |
 | [BK-9](BK-9.md) | A restore undoes an earlier delete, and shortens how long a delete is remembered | partly fixed |
 | [BK-10](BK-10.md) | A node with an unfinished refill exits at every start after the upgrade | fixed |
 | [BK-11](BK-11.md) | One bad restore page stops all replicas | fixed |
 | [BK-12](BK-12.md) | Smaller defects of the commands | fixed |
 | [BK-13](BK-13.md) | A floor of the target covers a restored value that it never saw | partly fixed |
-| [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | open (tried) |
-| [BK-15](BK-15.md) | One hand-built restore page exhausts the heap | partly fixed |
+| [BK-14](BK-14.md) | A sequence that restarted between two restored backups can be lost | partly fixed |
+| [BK-15](BK-15.md) | One hand-built restore page exhausts the heap | fixed |
 | [BK-16](BK-16.md) | A replica that is down during a restore never gets a restored delete | fixed |
 | [BK-17](BK-17.md) | A standby drops the last writes of a degraded primary | fixed |
+| [BK-18](BK-18.md) | A restore skips the rest of a page after keys with much metadata | fixed |
+| [BK-20](BK-20.md) | A later backup keeps a deleted value with a TTL after an outage of the source | partly fixed |
+| [BK-22](BK-22.md) | A restore empties keys if the stamp clock is behind the floors | fixed |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -89,8 +105,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-20](ME-20.md) | A read without a quorum waits 1.5 s for a lease | fixed |
 | [ME-21](ME-21.md) | An added node revives deleted values on an old directory | fixed |
 | [ME-25](ME-25.md) | A repeated `node replace --with` never finished once the old node had died | fixed |
+| [ME-26](ME-26.md) | An old directory never catches up if its keys have large metadata | fixed |
+| [ME-27](ME-27.md) | A copy displaces the last copy of a write while a member that is no peer is silent | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
-| [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | partly fixed |
+| [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
 | [CL-4](CL-4.md) | The commands of a failed transaction take effect | fixed |
 | [CL-5](CL-5.md) | Pipelined HTTP requests without a password kill a node | fixed |
@@ -104,8 +122,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-13](CL-13.md) | Failover sent a large put four times over a slow link | fixed |
 | [CL-14](CL-14.md) | HTTP refuses a context that it has just returned | fixed |
 | [CL-15](CL-15.md) | A new CA hides the expiry of the one in use | fixed |
-| [CL-16](CL-16.md) | Small protocol errors | partly fixed |
-| [CL-17](CL-17.md) | Four small items of clients and guards | open (not reached) |
+| [CL-16](CL-16.md) | Small protocol errors | fixed |
+| [CL-17](CL-17.md) | Four small items of clients and guards | partly fixed |
 | [CL-18](CL-18.md) | The YCSB binding lost an insert that followed an update | fixed |
 | [CL-19](CL-19.md) | The CLI used another key if an argument was not UTF-8 | fixed |
 | [CL-20](CL-20.md) | The documented redis-py call of KV.MGET failed with one node down | fixed |
@@ -113,16 +131,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-22](CL-22.md) | A password rotation during a fault failed writes | fixed |
 | [CL-23](CL-23.md) | A node dropped replies after a half-close | fixed |
 | [CL-24](CL-24.md) | The Java gateway example built its keys with the locale's digits | fixed |
-| [CL-25](CL-25.md) | A very large `multiGet` gets the same client's writes refused | open |
+| [CL-25](CL-25.md) | A very large `multiGet` got the same client's writes refused | fixed |
+| [CL-26](CL-26.md) | A late Java write that was sent twice got an unknown outcome | fixed |
+| [CL-27](CL-27.md) | A cold Java client timed out in `build` | fixed |
+| [CL-28](CL-28.md) | Refunds let hedges and retries exceed their budget | fixed |
+| [CL-29](CL-29.md) | A large read times out on a slow link | partly fixed |
+| [CL-30](CL-30.md) | The Python examples failed with redis-py 4.3 when their seed died | fixed |
+| [CL-31](CL-31.md) | HTTP refuses single writes after a failed pipeline | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
-| [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
+| [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | fixed |
 | [TI-4](TI-4.md) | Status calls a slow disk healthy | fixed |
-| [TI-5](TI-5.md) | Replies can take over 2 s | open (not reached) |
+| [TI-5](TI-5.md) | Replies can take over 2 s | partly fixed |
 | [TI-6](TI-6.md) | The Java client multiplied the load of nodes that were short of CPU time | fixed |
 | [TI-7](TI-7.md) | The fault p99 exceeds 50 ms in several set-ups | open (not reached) |
-| [TI-8](TI-8.md) | A long outage or an empty disk takes over 60 s to converge | open (not reached) |
-| [TI-9](TI-9.md) | Some states refuse requests although two healthy nodes run | open (not reached) |
+| [TI-8](TI-8.md) | A long outage or an empty disk takes over 60 s to converge | open (tried) |
+| [TI-9](TI-9.md) | Some states refuse requests although two healthy nodes run | open (tried) |
 | [TI-10](TI-10.md) | Stuck or growing tasks show a false rate and time left | fixed |
 | [TI-11](TI-11.md) | Nodes that lack nothing are briefly cooled as far behind | fixed |
 | [TI-12](TI-12.md) | One unjoined scrape target silences the alerts for lost quorums | fixed |

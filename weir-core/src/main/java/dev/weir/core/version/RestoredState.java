@@ -211,7 +211,23 @@ public final class RestoredState {
     Version version = wholeBackup.findVersion(marker.dot());
     return marker.dot().comparePosition(lower.dot()) > 0
         && marker.boundMs() != Bounds.PERMANENT
-        && (version == null || !version.isLive(lower.writtenAtMs()));
+        && (version == null || !version.isLive(lower.writtenAtMs()))
+        && mayHaveRestartedBelow(marker, lower);
+  }
+
+  /**
+   * A restart needs a horizon above the marker's bound, which exceeds its timestamp in every
+   * cluster. A horizon can be 0, or lowered by a restore, so wall times must also put the marker's
+   * write last.
+   */
+  private boolean mayHaveRestartedBelow(Marker marker, Version lower) {
+    Version version = wholeBackup.findVersion(marker.dot());
+    List<Version> sameOrLaterVersions = version == null ? wholeBackup.versions() : List.of(version);
+    return marker.timestampMs() < lower.horizonMs()
+        || wholeBackup.hasVersion(lower.dot())
+        || allImports.contains(lower.dot())
+        || marker.timestampMs() - computeSourceOffsetMs() <= lower.writtenAtMs()
+        || sameOrLaterVersions.stream().allMatch(it -> it.writtenAtMs() <= lower.writtenAtMs());
   }
 
   /** This cluster's floor cannot have seen a write of another cluster before its first restore. */

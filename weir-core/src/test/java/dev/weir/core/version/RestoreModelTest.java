@@ -92,6 +92,12 @@ class RestoreModelTest {
     exchangeBackups(new Model(1_006_768));
   }
 
+  @Test
+  @ExpectedToFail("BK-14: a failback between clusters with outages can lose a writer's value")
+  void failbackKeepsWriterValueAcrossOutages() {
+    exchangeBackups(new Model(1_000_083));
+  }
+
   private static void exchangeBackups(Model model) {
     model.source.limits = KeyLimits.DEFAULT;
     model.hasOneCoordinator = true;

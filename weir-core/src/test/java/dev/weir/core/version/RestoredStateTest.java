@@ -362,6 +362,41 @@ class RestoredStateTest {
         .contains(restarted.dot());
   }
 
+  @Test
+  void deletedHigherSequenceReplacesEarlierWriteOfTheTarget() {
+    Version lower = createValue(WRITER, 2, START_MS, START_MS + 24 * HOUR_MS);
+    Version higher = createValue(WRITER, 3, START_MS + 1_000, START_MS + 24 * HOUR_MS);
+    KeyState delete =
+        KeyState.ofWrite(
+            Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS + 2_000),
+            createWrite(higher).vector());
+
+    assertThat(listLiveDots(restoreState(createWrite(lower), delete))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("BK-25: a restore applies only the floors of the backup's own cluster")
+  void floorPassesThroughAThirdCluster() {
+    Version replaced = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    KeyState imported = restoreState(KeyState.EMPTY, createWrite(replaced));
+    KeyState replacing = imported.merge(createWriteWithFloors(NOW_MS + HOUR_MS));
+    assertThat(listLiveDots(restoreLater(2, 1, createWrite(replaced), replacing)))
+        .doesNotContain(replaced.dot());
+
+    KeyState forwarded = restoreLater(2, 3, KeyState.EMPTY, replacing);
+    assertThat(listLiveDots(restoreLater(3, 1, createWrite(replaced), forwarded)))
+        .as("through cluster 3")
+        .doesNotContain(replaced.dot());
+  }
+
+  private KeyState restoreLater(long sourceId, long targetId, KeyState current, KeyState backup) {
+    long nowMs = time.wallMs() + 2 * HOUR_MS;
+    time = new WriteTime(nowMs, nowMs - 3_000, nowMs);
+    source = new BackupSource(sourceId, nowMs, false);
+    clusterId = targetId;
+    return restoreState(current, backup);
+  }
+
   private List<Dot> restoreFormat1Backups(KeyState earlier, KeyState later, boolean isNewestFirst) {
     KeyState state = KeyState.EMPTY;
     for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -80,6 +81,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long headBytes;
   private long spentTimeoutNanos;
   private long startedNanos;
+  private boolean isWrite;
   private boolean isKeepAlive;
   private boolean isRouteRunning;
 
@@ -172,6 +174,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     boolean hasLargeHead = request.uri().length() > ConnectionSlots.MAX_SMALL_HEAD_BYTES;
     isKeepAlive = HttpUtil.isKeepAlive(request) && !hasLargeHead;
     long bodyBytes = HttpUtil.getContentLength(request, 0L);
+    isWrite = request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
     spentTimeoutNanos = deadline.startRequest(gate.getReceivedNanos(), System.nanoTime());
     refusal = null;
     try {
@@ -298,8 +301,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void sendReply(ChannelHandlerContext context, HttpReply reply) {
     isRouteRunning = false;
-    if (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
-        || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+    // Any two nodes can store a write, but a read's failure says nothing about other keys.
+    if (isWrite
+        && (reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+            || reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code())) {
       deadline.recordFailure(startedNanos, System.nanoTime());
     }
     byte[] bytes = reply.body().get();

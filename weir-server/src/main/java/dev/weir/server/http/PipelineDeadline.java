@@ -1,7 +1,7 @@
 package dev.weir.server.http;
 
 /**
- * Counts a pipelined request's wait behind failed requests towards its deadline. Without a quorum,
+ * Counts a pipelined request's wait behind failed writes towards its deadline. Without a quorum,
  * each would otherwise take a whole timeout in turn. Thread ownership: the HTTP thread.
  */
 final class PipelineDeadline {

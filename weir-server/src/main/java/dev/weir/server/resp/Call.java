@@ -9,6 +9,7 @@ final class Call {
 
   final DeadlinePolicy.Receipt receipt;
   int requestBytes;
+  boolean isWrite;
 
   /** The size of the read results that {@link #reply} refers to. */
   long reservedBytes;

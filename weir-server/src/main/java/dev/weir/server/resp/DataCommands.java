@@ -192,6 +192,7 @@ final class DataCommands {
       this.session = session;
       this.call = call;
       this.request = request;
+      call.isWrite = true;
     }
 
     @Override

@@ -119,8 +119,11 @@ final class Session {
     }
     if (!head.isStalled && deadlines.isStalled(head.startedNanos, progress, nowNanos)) {
       head.isStalled = true;
-      lastStall =
-          new DeadlinePolicy.Stall(getDeadlineStartNanos(head), head.startedNanos, nowNanos);
+      // Any two nodes can store a write, but a read's failure says nothing about other keys.
+      if (head.isWrite) {
+        lastStall =
+            new DeadlinePolicy.Stall(getDeadlineStartNanos(head), head.startedNanos, nowNanos);
+      }
     }
     return head.isStalled;
   }
