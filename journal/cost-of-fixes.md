@@ -5,7 +5,7 @@
 ## The demo
 
 `bin/weir demo --distribution zipf` on an otherwise idle machine with 32 cores, JDK 25 and the ahead-of-time cache: 20,000 writes/s through the triple fault.
-57e8b57 (0.2.0) and f17a1482 ran alternately, three times each. All six runs passed all six promises. Later commits were not timed.
+57e8b57 (0.2.0) and f17a1482 ran alternately, three times each. All six runs passed all six promises.
 
 | | 0.2.0 | f17a1482 |
 |---|---|---|
@@ -21,3 +21,19 @@ The independent time-limit reviewer (a model) traced the errors to late reports.
 One attempt got `SUPERSEDED` and the other no answer, so the client reports an unknown outcome, where 0.2.0 reported `SUPERSEDED` ([CL-7](bugs/CL-7.md)). No writer's newest report failed in those runs. [CL-26](bugs/CL-26.md) has the exact causes and the fix.
 
 The third run's tail was not diagnosed.
+
+## The demo after further fixes
+
+The same method compared 57e8b57 with 0d9919c3. All six runs passed all six promises. Later commits were not timed.
+
+| | 0.2.0 | 0d9919c3 |
+|---|---|---|
+| Healthy p99, ms | 4.67, 4.45, 6.24 | 4.93, 4.61, 4.54 |
+| Fault p99, ms | 6.62, 5.95, 7.39 | 6.50, 6.34, 6.24 |
+| Fault p99.9, ms | 11.90, 11.01, 12.86 | **15.23, 16.26, 13.63** |
+| CPU per write in the fault, us | 160, 147, 180 | 166, 156, 158 |
+| Convergence, s | 11.4, 10.6, 9.9 | 10.1, **14.5**, 10.5 |
+| Writes missed in the fault, of 1.2 million | 2, 1, 2 | 7, 2, 6 |
+| Errors in the whole run | 2, 2, 2 | **8, 7, 12** |
+
+[CL-26](bugs/CL-26.md) addressed the earlier errors. The remaining differences were not diagnosed.

@@ -28,3 +28,6 @@ That is new, and was accepted: such a key equals one that never had the value, a
 This concerns an undetected loss. In one history, a context replaces a value after its backup, and a floor drops its range. In the other, the value is lost, and the same writes follow.
 Both leave the same key and backup, but need different answers. Only a record of every actor, which is unbounded, tells them apart.
 After `acknowledge-loss` the same holds for each key of a partition that lost two copies. For a partition that lost all three, a permanent record would do; it was not built. `floorOfItsOwnClusterSparesLostValue` is the expected failure.
+
+**A moved partition.** The independent tester of the backup fixes (a model) removed the three erased nodes before the restore. `DATA_LOSS` then vanished unacknowledged, because only the nodes that found it record it.
+The new replicas advanced the watermark, and the restore dropped 10 of 10 values. No fix was tried; a transfer could carry the record. `moved_partition_forgets_data_loss.py` is the expected failure.

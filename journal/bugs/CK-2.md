@@ -31,7 +31,18 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 
 **Checks that a second reading found too loose** (the independent time-limit reviewer, a model).
 
-- `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` deletes the spare segments first. With them it failed 11 of 60 runs, and that variant has no test.
+- Fixed: `DiskSpaceTest.restoresHeadroomAlthoughOwnCommitsTakeEachTrialRelease` had left out the variant with a spare segment, which hid a bug ([ST-15](ST-15.md)).
 - Fixed: the simulator's `Operator.readmitNode` accepted data loss for every address conflict, which hid [ME-27](ME-27.md). It now needs a reboot or suspension of another host, and a refusal by the data loss check.
 
 `SimulatedHost` also counted a plain crash under a lowered wall clock as a loss of the stamp clock. That exemption is removed with [VE-20](VE-20.md).
+
+**A further second reading** (the independent tester of the storage fixes, a model) accepted the edits to two scripts, and judged these looser than before.
+
+| Check | State |
+|---|---|
+| `ThrottledTransferTest`: 16 s for an abort instead of 10 s | Now 6 s to the fence and 6 s after it, as that reading advised. The wait for the rate limit is not idle time. |
+| `CatchUpTest` and `UpgradeTest` followed a constant of the product. | They have literal limits, and `UpgradeTest` also reads at its original time. |
+| `large_multi_get_fails_keys.py` had lost its 300 keys on all nodes. | They are back, as `--many-tags`. |
+| `deletes_of_tiny_values_free_nothing.py` wrote half as many keys. | The count is back, and its control is a case. |
+| The fixed jqwik seeds never try new inputs. | Unchanged, since the default tests must be deterministic. |
+| The promise check excuses its generator's stalls without a cap. | Unchanged |

@@ -6,6 +6,7 @@ sequence 3 goes to the standby, where a dispatcher deletes it with a context. Th
 
 --control uses no TTL. --previous runs PREVIOUS_WEIR_LAUNCHER.
 """
+import os
 import collections, sys, time
 
 sys.path.insert(0, "tools/reproducers/lib")

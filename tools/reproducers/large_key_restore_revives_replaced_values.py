@@ -8,10 +8,11 @@ nodes, and restores the standby's backup.
 
 --control uses values of 100 kB, which need no parts. --previous runs PREVIOUS_WEIR_LAUNCHER.
 """
+import os
 import sys, time
 
 sys.path.insert(0, "tools/reproducers/lib")
-from harness import LAUNCHER, build_keys, log_message, require_precondition, run_main
+from harness import LAUNCHER, build_keys, require_precondition, run_main
 from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_values, require_ok
 
 SETTINGS = ["tombstone.grace_ms=5000"]

@@ -7,7 +7,6 @@ import shutil
 import signal
 import sys
 import time
-from pathlib import Path
 
 sys.path.insert(0, "tools/reproducers/lib")
 from harness import build_keys, log_message, require_precondition, run_main, wait_until

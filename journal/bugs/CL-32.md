@@ -1,0 +1,15 @@
+# CL-32: A pipeline refuses healthy keys behind reads without a quorum
+
+Status: fixed
+
+**Found by.** The independent tester of the client fixes (a model).
+
+**How it showed.** With two of five nodes paused, plain writes and reads with three running replicas got `OVERLOADED` behind failing reads, over HTTP and between RESP barriers. 0.2.0 passes.
+
+**Cause.** The fix of [TI-5](TI-5.md) charged every failure's time to the later requests.
+
+**Fix.** Only a failed write's time is charged. Any two nodes can store a plain write, so its failure predicts the next one's.
+
+**Tests.** `pipeline_fails_keys_with_quorum.py` failed before the fix, and passes.
+
+**Cost.** Reads that run one at a time each have their own timeout again: 60 over HTTP took 2.4 s.
