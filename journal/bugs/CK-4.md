@@ -8,7 +8,7 @@ Status: partly fixed
 
 | Part | State |
 |---|---|
-| The long fault tests | **Open.** Nobody has run the suite on this code. It needs about 2.5 hours on 16 idle cores. [VE-9](VE-9.md) has one pair of runs of a single scenario. |
+| The long fault tests | **Open.** 32 of 36 passed their first run, and 4 missed only the p99 limit. See below. |
 | jqwik properties without a seed | Fixed: every property has one. They now try the same inputs in each run. |
 | `DiskSpaceTest` | Two causes of its failures were bugs, and are fixed ([ST-15](ST-15.md)). It and `FullDiskModelTest` still use real threads. |
 | Fixed ports in `FormatCompatibilityTest`, `TestSupport` and the fault tests | Not reached |
@@ -16,3 +16,24 @@ Status: partly fixed
 | About 1 seed in 100,000 takes minutes in the oracle's search | Not reached |
 
 **Tests.** There is no expected failure for the suite itself. Its known misses have theirs under [TI-5](TI-5.md) and [TI-7](TI-7.md).
+
+## Runs of the long fault tests
+
+All 36 ran unchanged, one per Maven run; the soak did not. **None lost a write, answered wrongly, replied late or missed the 60 s of convergence.**
+*Reserved* means 8 cores with no other work, and *shared* means 23 cores at load averages of 50 to 120. All runs shared the disk. Only 6 of the 36 ran on reserved cores.
+
+| Commit | Cores | Passed their first run |
+|---|---|---|
+| 9b7f47c5 | Reserved | The restart that rebuilds 64 trees (also on 8ca1c0f2, an unpublished predecessor of 98db8dba), and the loss of all processes and one disk |
+| 551b7725 | Shared | 1 Mbit/s, the stalled disk, the write through an old or empty directory, the suspended transfer target, the empty disk beside a lagging replica, the flipped bit in the log's tail, and the split in half |
+| 9b7f47c5 | Shared | The other 23 that are not in the next table |
+| 551b7725 | Reserved | The new 37th test, `restartWithoutAotCacheKeepsWritesFlowing` |
+
+| Scenario | First run, on 9b7f47c5 | Second run, on 551b7725 | Trace |
+|---|---|---|---|
+| Random overlapping faults | Reserved: **51 ms** | Shared: **84 ms** | Both in phase 30, which is the first 0.2 s after a pause, a slow disk and a partition end together. It had 315 writes in the first run, and the peers were still cooled down. No other phase failed. Not fixed. |
+| Triple fault | Shared: **54 and 75 ms** | Reserved: **573 ms** | In the first, the median was up to 4 times the baseline's, and the generator sent up to 100 ms late. The second had one stall of about a second, and under 25 ms in all other phases. An unrelated cluster on other cores stalled in the same second, so that was the host. |
+| Replaced node | Shared: **59 ms** | Reserved: passed | 8 s early in the phase that starts a new node and fills it |
+| Failing handoff | Shared: **64 and 100 ms** | Reserved: passed | The second of the kills, and later peaks whose cause was not found. The baseline was already 27 ms. |
+
+The random scenario is not marked as an expected failure, because that would also hide its safety checks.

@@ -36,4 +36,7 @@ A stock client of a paused node waits for its own timeout. No fix is possible in
 
 ## A restart of all nodes
 
-Replies took 2.7 s after all nodes restarted on few cores. A cold event loop has passes of over 1 s. No fix was tried.
+Replies took 2.7 s after all nodes restarted on few cores. A cold event loop has passes of over 1 s.
+
+This did not repeat on 8 reserved cores. The restart that rebuilds 64 trees had no late reply in 4 of 4 runs, two of them without the ahead-of-time cache, and neither had the loss of all processes ([CK-4](CK-4.md)).
+Nothing was changed for it, and 0.2.0 was not run beside it. The tester's case, with one JDK 17 node on a shared core, was not repeated.

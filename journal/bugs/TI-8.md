@@ -16,7 +16,8 @@ In two runs it pulled about 40,000 keys/s, where 50,000 are needed, and about 60
 | Each source's rate limit | 46 to 88 MB/s, for about 20 MB/s of values |
 | Its cores | 7 to 14% idle, and 38 to 50% waiting for the disk |
 
-Each pulled key is one random read at its source, and the three nodes shared one disk with other work.
+Each pulled key is one random read at its source, and the three nodes shared one disk with other work. By itself, that disk served 65,000 to 74,000 direct reads of 4 KiB per second; here it also took all three nodes' writes and the check's reads.
+That suggests that the disk is the limit, but separate disks were not tried.
 
 **Tried.** 48 repair read threads instead of 12 left 1,050,000 keys, in one run without the ahead-of-time cache, so that default is not the limit.
 Reading the log once for all partitions would avoid the random reads ([outage-catch-up.md](../outage-catch-up.md)). That redesign for speed was not built.
