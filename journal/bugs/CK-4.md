@@ -37,3 +37,5 @@ All 36 ran unchanged, one per Maven run; the soak did not. **None lost a write, 
 | Failing handoff | Shared: **64 and 100 ms** | Reserved: passed | The second of the kills, and later peaks whose cause was not found. The baseline was already 27 ms. |
 
 The random scenario is not marked as an expected failure, because that would also hide its safety checks.
+
+At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both tests are unchanged.

@@ -83,6 +83,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-18](BK-18.md) | A restore skips the rest of a page after keys with much metadata | fixed |
 | [BK-20](BK-20.md) | A later backup keeps a deleted value with a TTL after an outage of the source | partly fixed |
 | [BK-22](BK-22.md) | A restore empties keys if the stamp clock is behind the floors | fixed |
+| [BK-23](BK-23.md) | A failback keeps a sequence that a deleted TTL write had replaced | fixed |
+| [BK-24](BK-24.md) | A restore of a key over 2 MiB revives replaced values | open (not reached) |
+| [BK-25](BK-25.md) | A floor does not pass through a third cluster | open (not reached) |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | partly fixed |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |
@@ -138,13 +141,14 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-29](CL-29.md) | A large read times out on a slow link | partly fixed |
 | [CL-30](CL-30.md) | The Python examples failed with redis-py 4.3 when their seed died | fixed |
 | [CL-31](CL-31.md) | HTTP refuses single writes after a failed pipeline | fixed |
+| [CL-32](CL-32.md) | A pipeline refuses healthy keys behind reads without a quorum | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | fixed |
 | [TI-4](TI-4.md) | Status calls a slow disk healthy | fixed |
 | [TI-5](TI-5.md) | Replies can take over 2 s | partly fixed |
 | [TI-6](TI-6.md) | The Java client multiplied the load of nodes that were short of CPU time | fixed |
-| [TI-7](TI-7.md) | The fault p99 exceeds 50 ms in several set-ups | open (not reached) |
+| [TI-7](TI-7.md) | The fault p99 exceeds 50 ms in several set-ups | partly fixed |
 | [TI-8](TI-8.md) | A long outage or an empty disk takes over 60 s to converge | open (tried) |
 | [TI-9](TI-9.md) | Some states refuse requests although two healthy nodes run | open (tried) |
 | [TI-10](TI-10.md) | Stuck or growing tasks show a false rate and time left | fixed |
