@@ -23,3 +23,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A nearly full node scans its whole index once per damaged segment.
 - A Raft frame or read reply that is over 2.5 s late is dropped as lagging, which could stall a congested link ([VE-16](bugs/VE-16.md)).
 - The Java client's password file has no check for truncation ([CL-17](bugs/CL-17.md)).
+- The archive of discarded values checks its disk quota once and does not charge it ([ME-1](bugs/ME-1.md)).

@@ -30,7 +30,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-23](ST-23.md) | The metadata of keys with many writers exhausts the heap | fixed |
 | [ST-24](ST-24.md) | The first reads of a key over 8 MiB fail on a healthy cluster | fixed |
 | [ST-25](ST-25.md) | A node with a full disk cannot start after the upgrade, and is not restarted | fixed |
-| [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | fixed |
+| [ST-26](ST-26.md) | One read of a key over 32 MiB fails other clients' reads | partly fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |

@@ -1,6 +1,6 @@
 # ST-26: One read of a key over 32 MiB fails other clients' reads
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** The independent client tester (a model).
 
@@ -13,3 +13,6 @@ Status: fixed
 **Tests.** `PeerNetworkTest.sendsSmallFramesBehindOneThatExceedsTheSendBuffer` and `large_key_read_fails_other_reads.py` failed before the fix. Afterwards the script failed once on a host with a load average of 56 to 79, where the large read itself timed out 3 times. An instrumented run then passed with no dropped frame.
 
 **Cost.** A connection can hold one more `peer.send_buffer_bytes`, within the node's shared limit.
+
+**What remains.** For an independent tester (a model), the script failed 2 of 5 runs on a busy host. The large read timed out in both, and the instrumented one dropped no frame.
+With 2 or 6 readers of 60 MiB, frames were dropped and small reads failed in 2 of 2 runs, as did 44 and 20 plain writes. That had no control. Sending a large reply in parts was not tried.

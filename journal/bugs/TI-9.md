@@ -13,3 +13,5 @@ Status: open (tried)
 Leaving unreachable children out of the horizon's tree was not enough to make the collection test pass. It would also need a rule for the hints of the absent member, like that of [ME-1](ME-1.md). Nothing was tried for the address change, which [ME-4](ME-4.md) restricts, or for two empty nodes.
 
 **Tests.** `OutageLimitsTest.readsSurviveARebootWhileAReplicaIsDown`, `writesSurviveAnAddressChangeWhileOnlyOneOtherNodeRuns`, `twoEmptyNodesAcceptWritesWhileAllOthersAreDown` and `expiredKeyIsCollectedWhileAnotherMemberIsDown` are the expected failures.
+
+An independent tester (a model) moved a node while another was down. On 3 nodes, `node replace --accept-data-loss` timed out and all requests failed, as on 0.2.0. On 5 nodes it worked, and 38% of the keys stayed unreadable.

@@ -6,15 +6,18 @@ drops every range page and every read reply over 2 KiB. The coordinator never as
 after 1.5 s, long after the link has drained.
 
 --control uses a key of 28 MiB. The nodes have the default settings.
+--concurrent reads a key of 60 MiB twice at once.
 """
 import collections
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from lib.harness import Cluster, execute_commands, log_message, require_precondition, run_main
 
-SIBLING_COUNT = 28 if "--control" in sys.argv else 40
+READER_COUNT = 2 if "--concurrent" in sys.argv else 1
+SIBLING_COUNT = 28 if "--control" in sys.argv else 60 if READER_COUNT > 1 else 40
 LARGE_READ_COUNT = 8
 LARGE_READ_INTERVAL_S = 2
 
@@ -43,7 +46,8 @@ def run_scenario():
             thread.start()
         time.sleep(5)
         for _ in range(LARGE_READ_COUNT):
-            record_read("KV.GET", "large")
+            with ThreadPoolExecutor(READER_COUNT) as executor:
+                list(executor.map(lambda _: record_read("KV.GET", "large"), range(READER_COUNT)))
             time.sleep(LARGE_READ_INTERVAL_S)
         is_finished.set()
         for thread in threads:

@@ -4,6 +4,7 @@
 n2 is stopped, and n0 and n1 acknowledge 1,000 writes and a key with five siblings of 1 MB. n1 is restored from an earlier copy,
 and n0 starts on an empty mount point. After the watermark has advanced, n0 gets its intact volume back.
 
+--graceful stops n0 and n1 with SIGTERM.
 --unrecorded takes the copy so shortly before the stop that the volume of n0 has no record of a later state of n1.
 --restore then restores what n0 has saved, as the runbook says. --control leaves the rollback out.
 """
@@ -56,8 +57,8 @@ def run_scenario():
             put = ("KV.PUT", "large", value, "WRITER", f"writer{index}", "SEQ", 1)
             require_precondition(wait_until(lambda: execute_commands(port, [put]) == ["OK"], 20), "a write failed")
         write_time_ms = time.time() * 1000
-        cluster.stop_node("n0", signal.SIGKILL)
-        cluster.stop_node("n1", signal.SIGKILL)
+        cluster.stop_node("n0", signal.SIGTERM if "--graceful" in sys.argv else signal.SIGKILL)
+        cluster.stop_node("n1", signal.SIGTERM if "--graceful" in sys.argv else signal.SIGKILL)
         (directory / "n0").rename(directory / "n0-volume")
         if "--control" not in sys.argv:
             shutil.rmtree(directory / "n1")

@@ -12,13 +12,26 @@ from pathlib import Path
 from lib.volumes import enter_mount_namespace
 
 sys.path.insert(0, str(Path(__file__).parent / "lib"))
-from harness import LAUNCHER, build_keys, execute_commands, log_message, run_main, wait_until, write_keys
+from harness import (
+    LAUNCHER,
+    build_keys,
+    execute_commands,
+    log_message,
+    require_precondition,
+    run_main,
+    wait_until,
+    write_keys,
+)
 from operator_tools import IS_CONTROL, ReleaseCluster
 
 
+VOLUME_MIB = 1400
+
+
 def fill_volume(directory):
+    require_precondition(directory.is_mount(), f"directory={directory} is no mount point")
     with contextlib.suppress(OSError), open(directory / "other-program.log", "ab", 0) as file:
-        while True:
+        for _ in range(VOLUME_MIB):
             file.write(bytes(1 << 20))
 
 
@@ -29,7 +42,7 @@ def run_scenario():
     ) as cluster:
         volume = cluster.directory / "n2"
         volume.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1400m", "tmpfs", volume], check=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={VOLUME_MIB}m", "tmpfs", volume], check=True)
         cluster.form_cluster(3)
         log_message(write_keys(cluster.ports["n0"], build_keys("key", 2000)))
         time.sleep(10)
