@@ -63,6 +63,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | fixed |
 | [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
 | [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
+| [VE-33](VE-33.md) | A restarted sequence is refused after a context replaces its value | open (not reached) |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -144,7 +145,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-32](CL-32.md) | A pipeline refuses healthy keys behind reads without a quorum | fixed |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
-| [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | fixed |
+| [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |
 | [TI-4](TI-4.md) | Status calls a slow disk healthy | fixed |
 | [TI-5](TI-5.md) | Replies can take over 2 s | partly fixed |
 | [TI-6](TI-6.md) | The Java client multiplied the load of nodes that were short of CPU time | fixed |

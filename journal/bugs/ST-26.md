@@ -16,3 +16,6 @@ Status: partly fixed
 
 **What remains.** For an independent tester (a model), the script failed 2 of 5 runs on a busy host. The large read timed out in both, and the instrumented one dropped no frame.
 With 2 or 6 readers of 60 MiB, frames were dropped and small reads failed in 2 of 2 runs, as did 44 and 20 plain writes. That had no control. Sending a large reply in parts was not tried.
+
+The script failed once more at a load average near 20. In 16 timed reads of 40 MiB, most took 0.2 to 0.3 s. Two took 1.3 s, and in both the coordinator used 0.9 s of system time instead of 0.1 s.
+Every read causes thousands of page faults, so the kernel's supply of new pages is the likely cause.

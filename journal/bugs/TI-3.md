@@ -1,6 +1,6 @@
 # TI-3: A formerly slow node can miss the 60 s of convergence
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A run on 120 machines. The independent liveness tester (a model) showed the symptom on six busy local nodes.
 

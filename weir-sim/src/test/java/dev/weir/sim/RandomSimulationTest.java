@@ -1,6 +1,7 @@
 package dev.weir.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.weir.sim.random.Fault;
 import dev.weir.sim.random.RandomSimulation;
@@ -10,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 300;
@@ -64,5 +66,12 @@ class RandomSimulationTest {
     RandomSimulation.runSeed(seed, null, replayedTrace::add);
     assertThat(replayedTrace).isEqualTo(trace);
     assertThat(RandomSimulation.runSeed(seed, null, null).traceHash()).isEqualTo(traceHash);
+  }
+
+  /** A seed's history changes with the code, so check its trace if this starts to pass. */
+  @Test
+  @ExpectedToFail("VE-33: a replica forgets a restart once a context has replaced its value")
+  void restartedSequenceContinuesAfterAContextReplacesItsValue() {
+    assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(31_001_017, null, null));
   }
 }
