@@ -64,6 +64,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
 | [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
 | [VE-33](VE-33.md) | A restarted sequence is refused after a context replaces its value | open (not reached) |
+| [VE-34](VE-34.md) | A quorum read shows a hinted value 5 s after its TTL | open (not reached) |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | partly fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

@@ -74,4 +74,10 @@ class RandomSimulationTest {
   void restartedSequenceContinuesAfterAContextReplacesItsValue() {
     assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(31_001_017, null, null));
   }
+
+  @Test
+  @ExpectedToFail("VE-34: a quorum read shows a value 5 s after its TTL")
+  void hintedValueEndsWithItsTtl() {
+    assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(32_002_547, null, null));
+  }
 }
