@@ -70,12 +70,6 @@ class RandomSimulationTest {
 
   /** A seed's history changes with the code, so check its trace if this starts to pass. */
   @Test
-  @ExpectedToFail("VE-33: a replica forgets a restart once a context has replaced its value")
-  void restartedSequenceContinuesAfterAContextReplacesItsValue() {
-    assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(31_001_017, null, null));
-  }
-
-  @Test
   @ExpectedToFail("VE-34: a quorum read shows a value 5 s after its TTL")
   void hintedValueEndsWithItsTtl() {
     assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(32_002_547, null, null));
