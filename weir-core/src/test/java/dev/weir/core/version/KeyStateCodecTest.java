@@ -68,7 +68,6 @@ class KeyStateCodecTest {
     assertThatIllegalArgumentException().isThrownBy(() -> decodeToken(1, KEY, truncated));
   }
 
-  /** A client can compute the checksum, so the parser behind it must withstand any bytes. */
   @Test
   void storedStateWithNegativeHorizonStaysUsable() {
     Version tombstone =
@@ -85,6 +84,7 @@ class KeyStateCodecTest {
         .containsExactly(value);
   }
 
+  /** A client can compute the checksum, so the parser behind it must withstand any bytes. */
   @Test
   void fuzzedTokenWithValidChecksumIsRefusedOrDecoded() {
     List<byte[]> bodies =

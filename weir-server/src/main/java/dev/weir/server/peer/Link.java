@@ -91,13 +91,11 @@ final class Link {
    */
   boolean sendFrame(Consumer<ByteBuf> frameWriter, long maxPendingBytes, boolean allowsLargeFrame) {
     long pendingBytes = getPendingBytes();
-    long pendingLargeBytes =
-        Math.max(0, Math.min(largeFrameBytes, pendingBytes - bytesAfterLargeFrame));
     int maxFrameBytes =
         allowsLargeFrame && pendingBytes < maxPendingBytes
             ? Network.MAX_FRAME_BYTES
             : MAX_ORDINARY_FRAME_BYTES;
-    if (pendingBytes - pendingLargeBytes >= maxPendingBytes
+    if (pendingBytes - getPendingLargeBytes() >= maxPendingBytes
         || !appendFrame(frameWriter, maxFrameBytes)) {
       return false;
     }
@@ -108,6 +106,11 @@ final class Link {
       bytesAfterLargeFrame = 0;
     }
     return true;
+  }
+
+  /** Returns the unsent bytes of the last large frame. */
+  long getPendingLargeBytes() {
+    return Math.max(0, Math.min(largeFrameBytes, getPendingBytes() - bytesAfterLargeFrame));
   }
 
   private long getPendingBytes() {

@@ -153,13 +153,16 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
       } else if (length <= 0) {
         input.skipBytes(Integer.BYTES);
-      } else if (input.isReadable(HEADER_BYTES)
-          && input.getInt(input.readerIndex() + Integer.BYTES) != ~length) {
+      } else if (!input.isReadable(HEADER_BYTES)) {
+        return;
+      } else if (input.getInt(input.readerIndex() + Integer.BYTES) != ~length) {
         counters.corruptLengthCount++;
         close("damaged frame length " + length);
       } else if (input.isReadable(HEADER_BYTES + length)) {
         receiveFrame(input.skipBytes(HEADER_BYTES).readSlice(length));
       } else {
+        // Growing in steps would copy a large frame many times, and block the loop meanwhile.
+        input.ensureWritable(HEADER_BYTES + length - input.readableBytes(), /* force= */ false);
         return;
       }
     }

@@ -91,6 +91,7 @@ public final class PeerNetwork implements Network {
   private final long processId = random.nextLong();
   private final Map<NodeId, Peer> peers = new HashMap<>();
   private final Set<Link> connectedLinks = new HashSet<>();
+  private final Set<Link> largeFrameLinks = new HashSet<>();
   private final PeerCounters counters = new PeerCounters();
   private final DeduplicatingLog log = new DeduplicatingLog(PeerNetwork.class);
   private final Supplier<Secret> secret;
@@ -148,15 +149,28 @@ public final class PeerNetwork implements Network {
         dialPeer(destination, peer.address, trafficClass, link);
       }
       // No link holds more than is still free, so stalled peers always leave room for the others.
-      long freeBytes = Math.max(1, maxTotalPendingBytes - counters.pendingBytes);
-      boolean allowsLargeFrame = counters.pendingBytes < 2 * maxTotalPendingBytes;
+      // Large frames have a limit of their own, so they leave all of this one to writes.
+      long largeBytes = countPendingLargeBytes();
+      long freeBytes = Math.max(1, maxTotalPendingBytes - (counters.pendingBytes - largeBytes));
+      boolean allowsLargeFrame = largeBytes < maxTotalPendingBytes;
       if (link.sendFrame(frameWriter, Math.min(sendBufferBytes, freeBytes), allowsLargeFrame)) {
+        if (link.getPendingLargeBytes() > 0) {
+          largeFrameLinks.add(link);
+        }
         counters.sentFrameCount++;
         return true;
       }
     }
     counters.droppedFrameCount++;
     return false;
+  }
+
+  private long countPendingLargeBytes() {
+    if (largeFrameLinks.isEmpty()) {
+      return 0;
+    }
+    largeFrameLinks.removeIf(link -> link.getPendingLargeBytes() == 0);
+    return largeFrameLinks.stream().mapToLong(Link::getPendingLargeBytes).sum();
   }
 
   @Override

@@ -384,6 +384,8 @@ final class DataCommands {
   }
 
   static void writeResult(ByteBuf output, RespVersion version, ReadResult result) {
+    // A large buffer grows in steps of 4 MiB, each of which copies it.
+    output.ensureWritable(Math.toIntExact(estimateResultBytes(result)));
     RespWriter.writeArrayHeader(output, 3);
     RespWriter.writeBulkString(output, result.context());
     RespWriter.writeArrayHeader(output, result.siblings().size());

@@ -187,6 +187,20 @@ class PeerFuzzTest {
     }
   }
 
+  @Test
+  void inputBufferGrowsOnceForALargeFrame() {
+    try (var loop = new NettyEventLoop("fuzz", new Settings(Map.of()))) {
+      var messenger = new Messenger(new NodeId("self"), loop, new StreamNetwork(Unpooled.buffer()));
+      EmbeddedChannel channel = createPeerChannel(loop, messenger);
+      int frameBytes = 20 << 20;
+      ByteBuf input = Unpooled.buffer().writeInt(frameBytes).writeInt(~frameBytes);
+
+      channel.writeInbound(input);
+
+      assertThat(input.writableBytes()).isGreaterThanOrEqualTo(frameBytes);
+    }
+  }
+
   private EmbeddedChannel createPeerChannel(NettyEventLoop loop, Messenger messenger) {
     var channel = new EmbeddedChannel();
     var proofs = new SecretProofs(() -> SECRET, true, new byte[0], new byte[0]);

@@ -16,6 +16,7 @@ import dev.weir.protocol.HostResolver;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Secret;
 import dev.weir.server.config.Tls;
+import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.util.NetUtil;
@@ -269,6 +270,32 @@ class PeerNetworkTest {
                         .toList()))
         .containsExactly(true, true, false, true);
     waitUntil("the small frames arrive", () -> b.received.contains("second"));
+  }
+
+  @Test
+  void largeFramesToSeveralPeersLeaveTheSharedLimitToSmallFrames() throws Exception {
+    settings = new Settings(Map.of("storage.value_cache_mib", "0"));
+    long cacheMebibytes = (DirectMemoryLimits.of(settings).availableBytes() >> 20) - 200;
+    settings = new Settings(Map.of("storage.value_cache_mib", "" + cacheMebibytes));
+    var a = new TestNode("a");
+    long sharedLimitBytes = DirectMemoryLimits.of(settings).getPeerOutputBytes();
+    String large = "x".repeat(12 << 20);
+    List<NodeId> peers = new ArrayList<>();
+    while ((long) peers.size() * large.length() < sharedLimitBytes) {
+      var peer = new TestNode("peer" + peers.size());
+      a.registerAddress(peer.self);
+      peers.add(peer.self.id());
+    }
+
+    // No dial ends within one task of the loop, so every frame stays pending.
+    List<Boolean> results =
+        a.callOnLoop(
+            () ->
+                Stream.of(large, "first", "second")
+                    .flatMap(text -> peers.stream().map(id -> a.messenger.send(id, TEXT, text)))
+                    .toList());
+
+    assertThat(results).containsOnly(true);
   }
 
   @Test
