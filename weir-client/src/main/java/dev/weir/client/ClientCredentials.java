@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,21 @@ final class ClientCredentials implements AutoCloseable {
       @Nullable String password, @Nullable Path passwordFile, @Nullable Path trustFile) {
     fixedPassword = password;
     filePassword =
-        passwordFile == null ? null : loadFile(passwordFile, PasswordFile::readFirstPassword);
+        passwordFile == null
+            ? null
+            : addValue(
+                new ReloadableValue<>(
+                    List.of(passwordFile),
+                    () -> PasswordFile.readFirstPassword(passwordFile),
+                    PasswordFile::checkNotTruncated));
     sslContext =
-        trustFile == null ? null : loadFile(trustFile, ClientCredentials::createSslContext);
+        trustFile == null
+            ? null
+            : addValue(
+                new ReloadableValue<>(List.of(trustFile), () -> createSslContext(trustFile)));
   }
 
-  private <T> Supplier<T> loadFile(Path file, Function<Path, T> loader) {
-    var value = new ReloadableValue<T>(List.of(file), () -> loader.apply(file));
+  private <T> Supplier<T> addValue(ReloadableValue<T> value) {
     values.add(value);
     return value;
   }
@@ -58,13 +65,17 @@ final class ClientCredentials implements AutoCloseable {
   }
 
   void startReloading() {
-    for (ReloadableValue<?> value : values) {
+    if (!values.isEmpty()) {
       executor.scheduleWithFixedDelay(
-          () -> value.pollFiles(LOGGER::info, LOGGER::warn),
+          this::pollFiles,
           ReloadableValue.POLL_INTERVAL_MS,
           ReloadableValue.POLL_INTERVAL_MS,
           TimeUnit.MILLISECONDS);
     }
+  }
+
+  void pollFiles() {
+    values.forEach(value -> value.pollFiles(LOGGER::info, LOGGER::warn));
   }
 
   @Nullable String getPassword() {
