@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RemovalNotice;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.ReplyDecoder;
 import dev.weir.protocol.RespProtocolException;
@@ -26,6 +27,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Command<String> RETRIES_KEYS =
       QueryCommand.create(
           Replies::getText, "CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
+  private static final Command<String> ACCEPTS_NOTICES =
+      QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", RemovalNotice.CLIENT_FIELD, "1");
   private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
 
   /** A live server answers every request within 2 s. */
@@ -54,6 +57,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether the latest reply to a direct write had a vote, which may be provisional. */
   boolean isStoringCopies = true;
 
+  /** Whether the node has announced its removal. */
+  boolean isLeaving;
+
   /** The next command index to consider for a hedge. */
   long hedgeCursor;
 
@@ -81,7 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private long handshakeStartNanos;
   private long lastResultNanos;
-  private int handshakeReplyCount = 3;
+  private int handshakeReplyCount = 4;
   private int inFlightBatchKeyCount;
   private long lastReadNanos;
   private long replyStartNanos;
@@ -334,6 +340,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     ClusterIdentity.QUERY.encode(output);
     RETRIES_KEYS.encode(output);
+    ACCEPTS_NOTICES.encode(output);
     UNORDERED.encode(output);
     context.writeAndFlush(output, context.voidPromise());
   }
@@ -405,6 +412,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && pair.elements().size() == 2
         && pair.elements().get(0) instanceof Reply.Int index)) {
       throw new RespProtocolException("expected [index, reply], got " + envelope);
+    }
+    if (index.value() == RemovalNotice.INDEX) {
+      isLeaving = Replies.getInteger(pair.elements().get(1)) != 0;
+      return;
     }
     OutboundRequest request = inFlight.get(index.value());
     if (request == null) {

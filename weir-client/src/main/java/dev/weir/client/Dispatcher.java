@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs operations on one event loop: first attempts, hedges, retries, failover and deadlines.
  *
- * <p>Invariants: an operation completes exactly once. One that is not idempotent is started by at
- * most one node. One that fails with {@link RefusedException} had every sent attempt refused.
+ * <p>Invariants: an operation completes exactly once. One that is not idempotent is sent at most
+ * once. One that fails with {@link RefusedException} had every sent attempt refused.
  *
  * <p>Thread ownership: {@link #submit}, {@link #installTopology} and {@link #startTimer} are
  * thread-safe; everything else runs on the event loop.
@@ -270,7 +270,6 @@ final class Dispatcher {
     }
     if (failure.hasAdvice(RetryAdvice.USE_ANOTHER_NODE)) {
       node.health.startCoolDown(nowNanos);
-      operation.sentAttemptCount--;
       handleLostAttempt(operation, failure, nowNanos);
       return;
     }

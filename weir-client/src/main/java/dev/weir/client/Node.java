@@ -56,6 +56,10 @@ final class Node {
     return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
   }
 
+  boolean isLeaving() {
+    return connection != null && connection.isLeaving;
+  }
+
   boolean isBacklogged() {
     return connection != null && connection.isBacklogged();
   }

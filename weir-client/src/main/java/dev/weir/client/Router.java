@@ -122,11 +122,12 @@ final class Router {
     for (int index = 0; index < candidates.length; index++) {
       if (best != null
           && best.health.getState() == NodeHealth.State.HEALTHY
-          && !best.isBusy(nowNanos)) {
+          && !best.isBusy(nowNanos)
+          && !risksRedirect(best, operation)) {
         break;
       }
       Node node = candidates[(offset + index) % candidates.length];
-      if ((best == null || isPreferable(node, best, nowNanos))
+      if ((best == null || isPreferable(node, best, operation, nowNanos))
           && !operation.hasTried(node)
           && node.canAccept(nowNanos)) {
         best = node;
@@ -135,10 +136,19 @@ final class Router {
     return best;
   }
 
-  private static boolean isPreferable(Node node, Node other, long nowNanos) {
-    return node.health.getState() == other.health.getState()
+  private static boolean isPreferable(
+      Node node, Node other, Operation<?> operation, long nowNanos) {
+    if (node.health.getState() != other.health.getState()) {
+      return node.health.getState().isBetterThan(other.health.getState());
+    }
+    return risksRedirect(node, operation) == risksRedirect(other, operation)
         ? other.isBusy(nowNanos) && !node.isBusy(nowNanos)
-        : node.health.getState().isBetterThan(other.health.getState());
+        : risksRedirect(other, operation);
+  }
+
+  /** Returns whether {@code node} may answer the operation's only attempt with {@code MOVED}. */
+  private static boolean risksRedirect(Node node, Operation<?> operation) {
+    return node.isLeaving() && !operation.command.isIdempotent();
   }
 
   private Node[] findNodes(List<Endpoint> addresses) {

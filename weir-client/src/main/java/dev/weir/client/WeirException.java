@@ -56,6 +56,9 @@ public abstract sealed class WeirException extends RuntimeException
       case "SUPERSEDED", "SIBLINGS" -> new ConflictException(ErrorCode.valueOf(words[0]), detail);
       case "OVERLOADED", "TOOLARGE", "BADCONTEXT", "NOAUTH", "ERR" ->
           new RefusedException(ErrorCode.valueOf(words[0]), detail);
+      case "MOVED" ->
+          new RefusedException(
+              ErrorCode.OVERLOADED, "the node has left the cluster" + RetryAdvice.USE_ANOTHER_NODE);
       case "WRONGPASS" -> new RefusedException(ErrorCode.NOAUTH, detail);
       default -> new OutcomeUnknownException(ErrorCode.ERR, error.text());
     };

@@ -246,13 +246,30 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(client.getLocal(firstNode.address, key).join().source()).isEqualTo(ReadSource.LOCAL);
   }
 
-  @Test
-  void movesWritesWithNoWriterThatALeavingNodeRefuses() {
+  @ParameterizedTest
+  @ValueSource(strings = {"OVERLOADED this node is shutting down; use another", "MOVED 1 other:1"})
+  void movesOnlyIdempotentWritesThatALeavingNodeRefuses(String error) {
     connectClient();
-    firstNode.fixedReply = "-OVERLOADED this node is shutting down; use another\r\n";
+    cluster.nodes.forEach(node -> node.fixedReply = "-" + error + "\r\n");
+
+    assertThatThrownBy(client.put(key, key, WriteOptions.NONE)::join)
+        .hasCauseInstanceOf(RefusedException.class);
+    assertThat(getAllCommands()).hasSize(1);
+
+    cluster.nodes.get(2).fixedReply = null;
+    assertAcknowledged(putMany(100, WriteOptions.ofWriter("writer", 1)));
+  }
+
+  @Test
+  void sendsNoWriteWithoutAWriterToANodeThatHasAnnouncedItsRemoval() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    firstNode.fixedReply = "-ERR refused\r\n*2\r\n:-1\r\n:1\r\n";
+    for (int count = 0; count < 2; count++) { // The second reply follows the first notice.
+      assertThatThrownBy(client.getLocal(firstNode.address, key)::join)
+          .hasMessageContaining("ERR refused");
+    }
 
     assertAcknowledged(putMany(100, WriteOptions.NONE));
-    assertThat(getAllCommands().size() - firstNode.commands.size()).isEqualTo(100);
   }
 
   @ParameterizedTest

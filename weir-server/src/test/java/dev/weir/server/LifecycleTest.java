@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.context.SavedClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.RemovalNotice;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.Tls;
 import dev.weir.server.loop.Listener;
@@ -152,9 +153,13 @@ class LifecycleTest {
           assertThat(redirected.call("GET", "key")).isEqualTo("value");
         }
 
+        client.call("CLIENT", "SETINFO", RemovalNotice.CLIENT_FIELD, "1");
         client.call("KV.UNORDERED");
+        assertThat(client.readReply()).isEqualTo(List.of(RemovalNotice.INDEX, 1L));
         assertThat(client.callForList("KV.PUT", "key", "value").get(1))
-            .isEqualTo("-OVERLOADED this node has left the cluster; use another");
+            .asString()
+            .startsWith("-MOVED");
+        assertThat(client.callForList("KV.GET", "key").get(1)).asString().startsWith("-MOVED");
       }
     }
   }

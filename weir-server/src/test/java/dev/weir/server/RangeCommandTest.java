@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.server.resp.SimulatedClientPort;
+import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -48,16 +50,19 @@ class RangeCommandTest extends SharedCluster {
 
   @Test
   void seesTheEarlierWritesOfItsPipeline() throws IOException {
-    for (int number = 100; number < 200; number++) {
-      // The read makes the write wait, so that the range read could overtake it.
-      client.appendCommand("GET", "{p}" + number).appendCommand("KV.PUT", "{p}" + number, "v");
-      client.appendCommand("KV.RANGE", "{p}", "FROM", "{p}" + number, "TO", "{p}" + number);
-    }
-    client.flush();
-    for (int number = 100; number < 200; number++) {
-      assertThat(Arrays.asList(client.readReply(), client.readReply()))
-          .containsExactly(null, "+OK");
-      assertThat(listKeys(client.readReply())).containsExactly("{p}" + number);
+    try (var port = new SimulatedClientPort(SimulatedCluster.builder().nodeCount(3).build());
+        var client = new RespTestClient(port.openSocket())) {
+      for (int number = 100; number < 200; number++) {
+        // The read makes the write wait, so that the range read could overtake it.
+        client.appendCommand("GET", "{p}" + number).appendCommand("KV.PUT", "{p}" + number, "v");
+        client.appendCommand("KV.RANGE", "{p}", "FROM", "{p}" + number, "TO", "{p}" + number);
+      }
+      client.flush();
+      for (int number = 100; number < 200; number++) {
+        assertThat(Arrays.asList(client.readReply(), client.readReply()))
+            .containsExactly(null, "+OK");
+        assertThat(listKeys(client.readReply())).containsExactly("{p}" + number);
+      }
     }
   }
 

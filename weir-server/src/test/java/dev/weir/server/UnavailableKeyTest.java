@@ -2,18 +2,20 @@ package dev.weir.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.net.NodeId;
+import dev.weir.server.resp.SimulatedClientPort;
+import dev.weir.sim.SimulatedCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
 class UnavailableKeyTest {
@@ -55,68 +57,83 @@ class UnavailableKeyTest {
     }
   }
 
+  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
+  private final SimulatedClientPort port = new SimulatedClientPort(cluster);
+  private final Map<String, List<?>> replicas = new LinkedHashMap<>();
+  private RespTestClient client;
+  private List<?> frozenNames;
+  private String healthyKey;
+
+  @BeforeEach
+  void freezeTwoReplicas() throws IOException {
+    client = new RespTestClient(port.openSocket());
+    for (int index = 0; index < 64; index++) {
+      String key = "key" + index;
+      assertThat(client.call("KV.PUT", key, key, "WRITER", "w", "SEQ", "1")).isEqualTo("+OK");
+      replicas.put(key, client.callForList("KV.REPLICAS", key));
+    }
+    frozenNames =
+        replicas.get("key0").stream().filter(name -> !name.equals("n0")).limit(2).toList();
+    healthyKey =
+        replicas.keySet().stream()
+            .filter(key -> !replicas.get(key).containsAll(frozenNames))
+            .findFirst()
+            .orElseThrow();
+    frozenNames.forEach(name -> cluster.getHost(new NodeId(name.toString())).getLoop().pause());
+  }
+
+  @AfterEach
+  void closePort() throws IOException {
+    client.close();
+    port.close();
+  }
+
   @Test
-  void keysWithAQuorumAreReadBehindAnyNumberOfKeysWithout(@TempDir Path directory)
-      throws Exception {
-    int[] ports = IntStream.generate(TestSupport::findFreePorts).limit(5).toArray();
-    try (var cluster = new TestCluster(directory, ports, Map.of());
-        RespTestClient client = cluster.connect(0)) {
-      cluster.formRing();
-      Map<String, List<?>> replicas = new LinkedHashMap<>();
-      for (int index = 0; index < 64; index++) {
-        String key = "key" + index;
-        TestSupport.waitUntil(
-            key + " is on its replicas",
-            () -> client.call("KV.PUT", key, key, "WRITER", "w", "SEQ", "1").equals("+OK"));
-        replicas.put(key, client.callForList("KV.REPLICAS", key));
-      }
-      List<?> frozenNames =
-          replicas.get("key0").stream().filter(name -> !name.equals("n0")).limit(2).toList();
-      List<String> allKeys = List.copyOf(replicas.keySet());
-      String healthyKey =
-          allKeys.stream()
-              .filter(key -> !replicas.get(key).containsAll(frozenNames))
-              .findFirst()
-              .orElseThrow();
-      frozenNames.forEach(
-          name -> cluster.freezeNode(Integer.parseInt(name.toString().substring(1))));
+  void readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier() throws IOException {
+    client.appendRaw("KV.GET key0\r\nHELLO 2\r\n".repeat(2));
+    client.appendCommand("KV.PUT", healthyKey, "value").flush();
 
-      var random = new Random(1);
-      List<Batch> batches = new ArrayList<>();
-      for (Mode mode : Mode.values()) {
-        for (int leadingCount :
-            List.of(16, 17 + random.nextInt(300), 1_100 + random.nextInt(500))) {
-          List<String> keys = new ArrayList<>(Collections.nCopies(leadingCount, "key0"));
-          random.ints(50, 0, allKeys.size()).mapToObj(allKeys::get).forEach(keys::add);
-          var batch = new Batch(cluster.connect(0), mode, keys);
-          batches.add(batch);
-          batch.sendReads();
-        }
-      }
+    for (int index = 0; index < 2; index++) {
+      assertThat(client.readReply()).asString().startsWith("-");
+      client.readReply();
+    }
+    assertThat(client.readReply()).isEqualTo("+OK");
+  }
 
-      client
-          .appendRaw("KV.RANGE key0\r\n".repeat(16))
-          .appendCommand("KV.RANGE", healthyKey)
-          .flush();
-      for (int index = 0; index < 16; index++) {
-        assertThat(client.readReply()).asString().startsWith("-");
+  @Test
+  void keysWithAQuorumAreReadBehindAnyNumberOfKeysWithout() throws IOException {
+    List<String> allKeys = List.copyOf(replicas.keySet());
+    var random = new Random(1);
+    List<Batch> batches = new ArrayList<>();
+    for (Mode mode : Mode.values()) {
+      for (int leadingCount : List.of(16, 17 + random.nextInt(300), 1_100 + random.nextInt(500))) {
+        List<String> keys = new ArrayList<>(Collections.nCopies(leadingCount, "key0"));
+        random.ints(50, 0, allKeys.size()).mapToObj(allKeys::get).forEach(keys::add);
+        var batch = new Batch(new RespTestClient(port.openSocket()), mode, keys);
+        batches.add(batch);
+        batch.sendReads();
       }
-      assertThat(client.readReply()).isInstanceOf(List.class);
+    }
 
-      for (Batch batch : batches) {
-        assertThat(batch.readReplies())
-            .as("mode=%s, keyCount=%d", batch.mode(), batch.keys().size())
-            .zipSatisfy(
-                batch.keys(),
-                (reply, key) -> {
-                  if (replicas.get(key).containsAll(frozenNames)) {
-                    assertThat(reply).asString().startsWith("-UNAVAILABLE");
-                  } else {
-                    assertThat(RespTestClient.getValues(reply)).containsExactly(key);
-                  }
-                });
-        batch.client().close();
-      }
+    client.appendRaw("KV.RANGE key0\r\n".repeat(16)).appendCommand("KV.RANGE", healthyKey).flush();
+    for (int index = 0; index < 16; index++) {
+      assertThat(client.readReply()).asString().startsWith("-");
+    }
+    assertThat(client.readReply()).isInstanceOf(List.class);
+
+    for (Batch batch : batches) {
+      assertThat(batch.readReplies())
+          .as("mode=%s, keyCount=%d", batch.mode(), batch.keys().size())
+          .zipSatisfy(
+              batch.keys(),
+              (reply, key) -> {
+                if (replicas.get(key).containsAll(frozenNames)) {
+                  assertThat(reply).asString().startsWith("-UNAVAILABLE");
+                } else {
+                  assertThat(RespTestClient.getValues(reply)).containsExactly(key);
+                }
+              });
+      batch.client().close();
     }
   }
 }

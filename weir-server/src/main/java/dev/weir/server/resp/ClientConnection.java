@@ -328,6 +328,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return session.isAuthenticated();
   }
 
+  void announceRemoval(boolean isLeaving) {
+    session.announceRemoval(isLeaving);
+  }
+
   Session.Role getRole() {
     return session.getRole();
   }

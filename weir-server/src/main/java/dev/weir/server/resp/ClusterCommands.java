@@ -7,6 +7,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
+import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Topology;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.Key;
@@ -14,7 +15,6 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.protocol.ClusterFingerprint;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
-import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.Slots;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
@@ -27,12 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code CLUSTER} and {@code KV.REPLICAS}. Thread ownership: the event loop only. */
 final class ClusterCommands {
+  /** Exceeds the period of the Java client's topology refresh. */
+  private static final long CLIENT_REFRESH_MS = 15_000;
+
   private final NodeId selfId;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
   private final BooleanSupplier hasDeparted;
   private final boolean usesTls;
   private @Nullable SlotMap cachedSlotMap;
+  private long departureAgeMs;
 
   ClusterCommands(
       NodeId selfId,
@@ -88,11 +92,20 @@ final class ClusterCommands {
     return (output, version) -> RespWriter.writeError(output, error);
   }
 
-  void checkNotDeparted() {
-    if (hasDeparted.getAsBoolean()) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED, "this node has left the cluster" + RetryAdvice.USE_ANOTHER_NODE);
-    }
+  void recordTick(long intervalMs) {
+    departureAgeMs = hasDeparted.getAsBoolean() ? departureAgeMs + intervalMs : 0;
+  }
+
+  /** Returns whether this node has left, and a Java client's topology can still list it. */
+  boolean hasDepartedRecently() {
+    return hasDeparted.getAsBoolean() && departureAgeMs < CLIENT_REFRESH_MS;
+  }
+
+  /** Returns true from the start of this node's removal. */
+  boolean isLeaving() {
+    ClusterView view = topology.getView();
+    return hasDeparted.getAsBoolean()
+        || (view != null && view.getMemberList().hasState(selfId, MemberState.LEAVING));
   }
 
   ReplyWriter listReplicas(byte[] key) {

@@ -45,6 +45,15 @@ record CommandDispatcher(
     } else if (command != null && command.endsTransaction()) {
       session.isInTransaction = false;
     }
+    // The Java clients before 0.3.0 fail a request after MOVED, but move it after a disconnect.
+    if (command != null
+        && command.accessesData()
+        && session.replies.isUnordered()
+        && !session.acceptsRemovalNotices
+        && cluster.hasDepartedRecently()) {
+      session.isClosing = true;
+      return;
+    }
     int requestBytes = estimateRequestBytes(command, arguments);
     if (!session.replies.hasMemoryForCall(requestBytes)
         && !isImmediateWrite(session, command, arguments)) {
@@ -98,14 +107,7 @@ record CommandDispatcher(
     if (command.isWrite() && session.permission != Permission.READ_WRITE) {
       throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
     }
-    // The Java client, which alone is unordered, takes MOVED for an unknown outcome.
-    if (command.isWrite() && session.replies.isUnordered()) {
-      cluster.checkNotDeparted();
-    }
-    ReplyWriter redirect =
-        command.accessesData() && !session.replies.isUnordered()
-            ? cluster.findRedirect(arguments[1])
-            : null;
+    ReplyWriter redirect = command.accessesData() ? cluster.findRedirect(arguments[1]) : null;
     if (redirect != null) {
       return redirect;
     }

@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.server.loop.NettyEventLoop;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
@@ -13,4 +14,14 @@ record ConnectionResources(
     CommandDispatcher dispatcher,
     DeadlinePolicy deadlines,
     IntSupplier admissionLimit,
-    BooleanSupplier hasReadBacklog) {}
+    BooleanSupplier hasReadBacklog) {
+  /** Call every {@link RespServer#TICK_MS}. */
+  void runTick(List<ClientConnection> connections, long nowNanos, long outputTimeoutNanos) {
+    dispatcher.cluster().recordTick(RespServer.TICK_MS);
+    boolean isLeaving = dispatcher.cluster().isLeaving();
+    for (ClientConnection connection : connections) {
+      connection.announceRemoval(isLeaving);
+      connection.runTick(nowNanos, outputTimeoutNanos);
+    }
+  }
+}

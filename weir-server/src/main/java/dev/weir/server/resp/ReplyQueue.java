@@ -150,6 +150,13 @@ final class ReplyQueue {
     }
   }
 
+  /** Sends a message that answers no command. Only an unordered connection can tell it apart. */
+  void sendNotice(ReplyWriter notice) {
+    if (channel.isOpen()) {
+      writeReply(new Call(-1, Receipt.createFixed(loop.getNanos()), 0), notice);
+    }
+  }
+
   void startTurn() {
     writeReadyReplies(MAX_ENCODED_BYTES_PER_TURN);
   }

@@ -39,7 +39,7 @@ public final class RespServer {
   public static final List<Setting<?>> SETTINGS =
       List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
 
-  private static final long TICK_MS = 100;
+  static final long TICK_MS = 100;
 
   public record Status(
       int connectionCount,
@@ -156,8 +156,7 @@ public final class RespServer {
   }
 
   private void runTick() {
-    long nowNanos = loop.getNanos();
-    List.copyOf(connections).forEach(client -> client.runTick(nowNanos, outputTimeoutNanos));
+    resources.runTick(List.copyOf(connections), loop.getNanos(), outputTimeoutNanos);
   }
 
   /** Returns whether every command that was read has been answered. */

@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RemovalNotice;
 import dev.weir.server.config.Credentials.Permission;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ final class Session {
   /** The client reads the keys again that a {@code KV.MGET} refuses for their size. */
   boolean retriesKeys;
 
+  /** The client has set {@link RemovalNotice#CLIENT_FIELD}. */
+  boolean acceptsRemovalNotices;
+
+  private boolean isRemovalAnnounced;
+
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
 
@@ -70,6 +76,17 @@ final class Session {
 
   boolean isAuthenticated() {
     return permission != Permission.NONE;
+  }
+
+  /** Sends a {@link RemovalNotice} if {@code isLeaving} differs from the previous one. */
+  void announceRemoval(boolean isLeaving) {
+    if (acceptsRemovalNotices && replies.isUnordered() && isLeaving != isRemovalAnnounced) {
+      isRemovalAnnounced = isLeaving;
+      replies.sendNotice(
+          ReplyWriter.ofArray(
+              ReplyWriter.ofInteger(RemovalNotice.INDEX),
+              ReplyWriter.ofInteger(isLeaving ? 1 : 0)));
+    }
   }
 
   void recordCommand(@Nullable Command command, int argumentCount) {

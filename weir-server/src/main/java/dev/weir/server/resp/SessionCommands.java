@@ -4,6 +4,7 @@ import static dev.weir.server.data.Arguments.matchesKeyword;
 import static dev.weir.server.data.Arguments.quoteArgument;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RemovalNotice;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.RetryAdvice;
@@ -101,6 +102,7 @@ record SessionCommands(Authenticator authenticator) {
     }
     if (matchesSubcommand(arguments, "SETINFO", 2)) {
       session.retriesKeys |= matchesKeyword(arguments[2], RetryAdvice.RETRIES_KEYS_FIELD);
+      session.acceptsRemovalNotices |= matchesKeyword(arguments[2], RemovalNotice.CLIENT_FIELD);
       return ReplyWriter.OK;
     }
     throw createSubcommandError(arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value");

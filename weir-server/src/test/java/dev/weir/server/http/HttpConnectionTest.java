@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ValueBudget;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.server.config.Authenticator;
+import dev.weir.server.config.Credentials;
+import dev.weir.sim.SimulatedCluster;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,11 +15,12 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The memory of connections that have sent no password. */
 class HttpConnectionTest {
   /** Counts the decoded requests, and completes no write, like a client that does not read. */
   private static final class BlockedOutput extends ChannelDuplexHandler {
@@ -66,5 +71,44 @@ class HttpConnectionTest {
     }
 
     assertThat(channels).filteredOn(EmbeddedChannel::isOpen).isEqualTo(channels.subList(24, 40));
+  }
+
+  /** The delay is a lower bound of the failure's duration, so a slow host changes no result. */
+  @Test
+  void failedReadSpendsNoTimeOfThePipelinedWriteBehindIt() throws InterruptedException {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(1).buildUninitialized();
+    List<HttpCall> calls = new ArrayList<>();
+    Route route =
+        call -> {
+          calls.add(call);
+          throw HttpError.of(ErrorCode.UNAVAILABLE, "no quorum");
+        };
+    var channel = new EmbeddedChannel();
+    HttpConnection.addHandlers(
+        channel,
+        new HttpResources(
+            new Router()
+                .addRoute("GET", "/key", Access.CLIENT, route)
+                .addRoute("DELETE", "/key", Access.CLIENT, route),
+            new RequestGuard(new Authenticator(() -> Credentials.UNSET), "localhost"),
+            cluster.getHost(0).getLoop(),
+            null,
+            resources.slots(),
+            budget,
+            budget,
+            budget,
+            Duration.ofSeconds(1).toNanos()));
+
+    channel.writeInbound(
+        Unpooled.copiedBuffer("GET /key HTTP/1.1\r\n\r\nDELETE /key HTTP/1.1\r\n\r\n", US_ASCII));
+    Thread.sleep(250);
+    cluster.runUntil(
+        () -> {
+          channel.runPendingTasks();
+          return calls.size() == 2;
+        },
+        SimulatedCluster.REQUEST_TIMEOUT);
+
+    assertThat(calls.get(1).deadlineStartNanos()).isEqualTo(calls.get(1).receivedNanos());
   }
 }
