@@ -101,8 +101,7 @@ public final class ClusterAdmin {
         ACKNOWLEDGE_LOSS,
         unused ->
             completedFuture(
-                new AcknowledgeResponse(
-                    repair.getCatchUp().getLossDetector().acknowledgeLosses())));
+                new AcknowledgeResponse(repair.getCatchUp().getLossRecords().acknowledgeLosses())));
     fanOut.registerCommand(
         START_REPAIR,
         request -> {

@@ -1,14 +1,11 @@
 package dev.weir.core.admin;
 
-import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.ring.Placement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,20 +14,7 @@ record DataLossSummary(List<DataLoss> losses) {
   private static final int MAX_LISTED_COUNT = 10;
 
   static DataLossSummary mergeRecords(Stream<DataLoss> records) {
-    Map<Integer, DataLoss> merged = new TreeMap<>();
-    records.forEach(loss -> merged.merge(loss.partitionIndex(), loss, DataLossSummary::mergePair));
-    return new DataLossSummary(List.copyOf(merged.values()));
-  }
-
-  private static DataLoss mergePair(DataLoss left, DataLoss right) {
-    return new DataLoss(
-        left.partitionIndex(),
-        listNodes(List.of(left, right)),
-        Math.min(left.detectedAtMillis(), right.detectedAtMillis()));
-  }
-
-  private static List<NodeId> listNodes(List<DataLoss> losses) {
-    return losses.stream().flatMap(loss -> loss.nodes().stream()).distinct().sorted().toList();
+    return new DataLossSummary(DataLoss.mergeByPartition(records));
   }
 
   /** Requires at least one loss. */
@@ -43,7 +27,7 @@ record DataLossSummary(List<DataLoss> losses) {
             + " lost 2 of 3: %s. Next: restore or rewrite their keys (`weir status --json` lists"
             + " the partitions), then `weir repair acknowledge-loss`")
         .formatted(
-            formatList(listNodes(losses)),
+            formatList(DataLoss.listNodes(losses)),
             Instant.ofEpochMilli(firstMillis).truncatedTo(ChronoUnit.SECONDS),
             totalLossCount,
             losses.size() - totalLossCount,

@@ -39,10 +39,7 @@ final class DiskLossTime {
             context, "disk-loss-time", Saved.class, () -> new Saved(lossMs, forcedRemovalCount));
     Saved saved = blob.readBlob();
     ClusterView view = membership.getView();
-    if (saved == null
-        && view != null
-        && !catchUp.getLossDetector().hasOpenRecord()
-        && !catchUp.hasStartedEmpty()) {
+    if (saved == null && view != null && !catchUp.hasOpenLoss() && !catchUp.hasStartedEmpty()) {
       // Directory format 2 has no other record of earlier losses.
       saved = new Saved(NO_LOSS_MS, countForcedRemovals(view));
       blob.requestWrite();

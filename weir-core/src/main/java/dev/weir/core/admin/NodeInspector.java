@@ -84,7 +84,7 @@ final class NodeInspector {
         health.isLocalDiskSlow(),
         cooledPeers,
         cooledPeers.stream().map(NodeId::new).filter(peer -> !health.isReachable(peer)).toList(),
-        repair.getCatchUp().getLossDetector().listLosses(),
+        repair.getCatchUp().getLossRecords().listLosses(),
         context.clock().isSkewed()
             ? context.loop().getWallClockMillis() - context.clock().getMillis()
             : 0,

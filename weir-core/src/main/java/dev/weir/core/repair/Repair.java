@@ -72,7 +72,7 @@ public final class Repair {
   /** Must run before any component that deletes the data of a partition that the node has left. */
   public void start(Supplier<CompletableFuture<DiskLosses>> diskLossQuery) {
     context.partitions().start();
-    orphanCheck.start(catchUp.getLossDetector()::hasLoss, diskLossQuery);
+    orphanCheck.start(catchUp.getLossRecords()::hasLoss, diskLossQuery);
     new SyncSource(
             context, orphanCheck, catchUp::isCaughtUp, catchUp::isCopyLost, catchUp::isSynced)
         .start();

@@ -328,7 +328,16 @@ final class TransferAttempt {
             .withCancellation(() -> !syncing);
     scannedKeyCounts.remove(source);
     CompletableFuture<SyncResult> sync =
-        repair.getPartitionSync().syncFrom(task.partitionIndex(), source, options);
+        repair
+            .getPartitionSync()
+            .syncFrom(task.partitionIndex(), source, options)
+            .thenCompose(
+                result ->
+                    repair
+                        .getCatchUp()
+                        .getLossRecords()
+                        .exchangeRecords(task.partitionIndex(), source)
+                        .thenApply(exchanged -> result));
     if (!hasSynced(source)) {
       awaitedSources.add(source);
     }

@@ -145,7 +145,7 @@ public final class RandomSimulation {
   }
 
   private void checkReportedLosses(SimulatedHost host) {
-    List<DataLoss> losses = host.getNode().getRepair().getCatchUp().getLossDetector().listLosses();
+    List<DataLoss> losses = host.getNode().getRepair().getCatchUp().getLossRecords().listLosses();
     if (!losses.isEmpty()) {
       cluster.getSimulator().fail("node " + host + " reports a false DATA_LOSS: " + losses, null);
     }

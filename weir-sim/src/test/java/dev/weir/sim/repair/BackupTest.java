@@ -457,7 +457,7 @@ class BackupTest {
 
     assertThat(target.cluster.readValues(target.first, "key")).containsExactly("before", "lost");
     for (SimulatedHost host : target.cluster.getHosts()) {
-      host.getNode().getRepair().getCatchUp().getLossDetector().acknowledgeLosses();
+      host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses();
     }
     waitForWatermark(target, target.getNowMs());
     rewriteThroughAllNodes(target, "after");

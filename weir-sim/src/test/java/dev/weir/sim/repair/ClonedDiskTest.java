@@ -440,7 +440,7 @@ class ClonedDiskTest {
     fixture.waitUntilCaughtUp();
     cluster.waitUntilConverged();
     assertThat(cluster.getHosts())
-        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossDetector().listLosses())
+        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossRecords().listLosses())
         .isEmpty();
   }
 }

@@ -144,7 +144,7 @@ class FalseDataLossTest {
     assertThat(replicas)
         .noneMatch(
             host ->
-                host.getNode().getRepair().getCatchUp().getLossDetector().hasLoss(partitionIndex));
+                host.getNode().getRepair().getCatchUp().getLossRecords().hasLoss(partitionIndex));
   }
 
   @Test
@@ -202,7 +202,7 @@ class FalseDataLossTest {
   private void assertNoLossIsReported() {
     assertThat(cluster.getHosts())
         .filteredOn(SimulatedHost::isRunning)
-        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossDetector().listLosses())
+        .flatMap(host -> host.getNode().getRepair().getCatchUp().getLossRecords().listLosses())
         .isEmpty();
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.context.StampClock;
 import dev.weir.core.coordinator.WriteRequest;
+import dev.weir.core.repair.catchup.DataLoss;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.protocol.WriteOutcome;
@@ -87,6 +88,12 @@ abstract class SingleKeyScenario {
 
   KeyState getState(SimulatedHost host) {
     return host.getStore().getState(fixture.getPartitionIndex(KEY), Key.of(KEY));
+  }
+
+  List<Integer> listLostPartitions(SimulatedHost host) {
+    return cluster.callNode(host, node -> node.getAdmin().getClusterStatus()).dataLosses().stream()
+        .map(DataLoss::partitionIndex)
+        .toList();
   }
 
   static StampClock getStamps(SimulatedHost host) {

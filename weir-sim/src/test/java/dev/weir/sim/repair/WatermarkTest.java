@@ -131,7 +131,7 @@ class WatermarkTest extends SingleKeyScenario {
       assertThat(cluster.getDurableValues(replica, KEY)).containsExactly("writer:1");
     }
     replicas.forEach(
-        host -> host.getNode().getRepair().getCatchUp().getLossDetector().acknowledgeLosses());
+        host -> host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses());
     waitUntilWatermarkPassesNow();
   }
 

@@ -82,7 +82,9 @@ public final class CatchUp {
   private final PartitionSync sync;
   private final DiskCheck diskCheck;
   private final PositionRegistry registry;
+  private final LossRecords lossRecords;
   private final DataLossDetector lossDetector;
+  private final LateRollbackDetector lateRollbacks;
   private final BlobWriter<Saved> blob;
 
   private final BitSet synced = new BitSet();
@@ -104,8 +106,11 @@ public final class CatchUp {
     this.loop = context.loop();
     this.sync = sync;
     this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
-    this.registry = new PositionRegistry(context.node(), context.topology());
-    this.lossDetector = new DataLossDetector(context.node(), diskCheck);
+    this.lossRecords = new LossRecords(context, diskCheck);
+    this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
+    this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
+    this.registry =
+        new PositionRegistry(context.node(), context.topology(), lateRollbacks::getStatus);
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -118,6 +123,8 @@ public final class CatchUp {
 
   public void start() {
     diskCheck.addRollbackListener(() -> lossDetector.recordRollback(synced));
+    lossRecords.start();
+    lateRollbacks.start();
     registry.start();
     diskCheck.start();
     context.store().addDataLossListener(index -> dataLossTimesNanos.put(index, loop.getNanos()));
@@ -191,8 +198,13 @@ public final class CatchUp {
     return registry.findLatestPosition(peer);
   }
 
-  public DataLossDetector getLossDetector() {
-    return lossDetector;
+  public LossRecords getLossRecords() {
+    return lossRecords;
+  }
+
+  /** Returns whether a loss is unacknowledged, or a rollback is not repaired yet. */
+  public boolean hasOpenLoss() {
+    return lossDetector.isDiskLost() || !lossRecords.listLosses().isEmpty();
   }
 
   /**
@@ -216,6 +228,7 @@ public final class CatchUp {
     if (context.topology().getView() != null
         && context.getOwnedPartitions().stream().allMatch(synced::get)) {
       lossDetector.recordRecovery();
+      lateRollbacks.recordRecovery();
     }
   }
 
@@ -411,20 +424,32 @@ public final class CatchUp {
         SyncOptions.of(WorkClass.CATCH_UP)
             .withMinPlacementEpoch(attempt.placementEpoch)
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
+    LateRollbackDetector.Status sourceStatus = diskCheck.findRollbacks(source);
     return sync.syncFrom(partitionIndex, source, options)
-        .thenApply(
+        .thenCompose(
             result -> {
               if (!isAtEpoch(result, attempt)) {
                 context.topology().onEpochMismatch(source);
-                return MAX_RETRY_DELAY_MS;
+                return CompletableFuture.completedFuture(MAX_RETRY_DELAY_MS);
               }
-              if (result.wasSourceCopyLost()
+              if (!result.wasSourceCaughtUp()
                   && !isRestored(partitionIndex)
                   && context.getPlacement(partitionIndex).isReplica(source)) {
-                lossDetector.recordLostReplica(partitionIndex, source);
+                if (result.wasSourceCopyLost()) {
+                  lossDetector.recordLostReplica(partitionIndex, source);
+                }
+                if (sourceStatus != null) {
+                  lateRollbacks.recordOverlap(
+                      partitionIndex, source, sourceStatus, result.wasSourceCopyLost());
+                }
               }
-              attempt.syncStartTimesNanos.put(source, result.startNanos());
-              return 0L;
+              return lossRecords
+                  .exchangeRecords(partitionIndex, source)
+                  .thenApply(
+                      exchanged -> {
+                        attempt.syncStartTimesNanos.put(source, result.startNanos());
+                        return 0L;
+                      });
             });
   }
 

@@ -6,25 +6,28 @@ import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.repair.sync.BlobWriter;
 import dev.weir.core.store.LogPosition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Records a {@link DataLoss} when this node restores a lost copy and finds another replica's copy
  * lost too. Of two such replicas, the first to catch up always sees the other in that state,
- * because it must sync from it. The records are durable until an operator acknowledges them.
+ * because it must sync from it.
  *
  * <p>Thread ownership: the event loop.
  */
-public final class DataLossDetector {
+final class DataLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataLossDetector.class);
 
+  /** {@code losses} are those of release 0.2.0, which had no {@link LossRecords}. */
   record Saved(
       boolean isDiskLost,
       List<DataLoss> losses,
@@ -32,8 +35,12 @@ public final class DataLossDetector {
 
   private final NodeContext context;
   private final BlobWriter<Saved> blob;
-  private final Map<Integer, DataLoss> losses = new TreeMap<>();
+  private final LossRecords records;
+  private final List<DataLoss> legacyLosses = new ArrayList<>();
   private final BitSet corruptPartitions = new BitSet();
+
+  /** By partition that is being restored: the replicas with which its loss is recorded already. */
+  private final Map<Integer, Set<NodeId>> recordedReplicas = new TreeMap<>();
 
   /** An empty disk looks like a new one until a peer remembers an earlier process. */
   private final Map<Integer, Set<NodeId>> unconfirmedLosses = new TreeMap<>();
@@ -52,7 +59,8 @@ public final class DataLossDetector {
 
   private boolean hasRecordedRollback;
 
-  DataLossDetector(NodeContext context, DiskCheck diskCheck) {
+  DataLossDetector(NodeContext context, DiskCheck diskCheck, LossRecords records) {
+    this.records = records;
     this.context = context;
     this.isDiskUnverified = diskCheck.hasStartedEmpty();
     this.isFirstProcess = diskCheck.getPositions().getLatest().equals(LogPosition.EMPTY);
@@ -61,37 +69,19 @@ public final class DataLossDetector {
             context,
             "repair-data-loss",
             Saved.class,
-            () -> new Saved(isDiskLost, listLosses(), restoredPartitions));
+            () -> new Saved(isDiskLost, legacyLosses, restoredPartitions));
     Saved saved = blob.readBlob();
     if (saved != null) {
       isDiskLost = saved.isDiskLost();
       restoredPartitions.addAll(saved.restoredPartitions());
-      saved.losses().forEach(loss -> losses.put(loss.partitionIndex(), loss));
+      legacyLosses.addAll(saved.losses());
+      legacyLosses.forEach(records::addLossWithoutPeriod);
     }
   }
 
-  /** Returns the unacknowledged losses, ordered by partition index. */
-  public List<DataLoss> listLosses() {
-    return List.copyOf(losses.values());
-  }
-
-  /** Returns whether a loss is unacknowledged, or a rollback is not repaired yet. */
-  public boolean hasOpenRecord() {
-    return isDiskLost || !losses.isEmpty();
-  }
-
-  public boolean hasLoss(int partitionIndex) {
-    return losses.containsKey(partitionIndex);
-  }
-
-  /** Deletes the records, and returns them. */
-  public List<DataLoss> acknowledgeLosses() {
-    List<DataLoss> acknowledged = listLosses();
-    if (!acknowledged.isEmpty()) {
-      losses.clear();
-      blob.requestWrite();
-    }
-    return acknowledged;
+  /** Returns whether a rollback is not repaired yet. */
+  boolean isDiskLost() {
+    return isDiskLost;
   }
 
   /** For a partition that is not caught up: returns whether data may be missing from the disk. */
@@ -99,12 +89,13 @@ public final class DataLossDetector {
     return hasLostCopy(partitionIndex) || (isDiskUnverified && isFirstProcess);
   }
 
-  private boolean hasLostCopy(int partitionIndex) {
+  boolean hasLostCopy(int partitionIndex) {
     return (isDiskLost && !restoredPartitions.contains(partitionIndex))
         || corruptPartitions.get(partitionIndex);
   }
 
   void recordRestoredCopy(int partitionIndex) {
+    recordedReplicas.remove(partitionIndex);
     if (isDiskLost && restoredPartitions.add(partitionIndex)) {
       blob.requestWrite();
     }
@@ -143,25 +134,21 @@ public final class DataLossDetector {
   /** Reports that {@code replica} has lost a copy that this node has not yet synced from it. */
   void recordLostReplica(int partitionIndex, NodeId replica) {
     if (hasLostCopy(partitionIndex)) {
-      addLoss(partitionIndex, replica);
+      if (recordedReplicas.computeIfAbsent(partitionIndex, index -> new TreeSet<>()).add(replica)) {
+        addLoss(partitionIndex, replica);
+      }
     } else if (isDiskUnverified) {
       unconfirmedLosses.computeIfAbsent(partitionIndex, index -> new TreeSet<>()).add(replica);
     }
   }
 
-  private void addLoss(int partitionIndex, NodeId replica) {
-    DataLoss known = losses.get(partitionIndex);
-    Set<NodeId> nodes = new TreeSet<>(known == null ? List.of(context.selfId()) : known.nodes());
-    if (nodes.add(replica)) {
-      LOGGER.error(
-          "nodes {} have lost their copies of partitionIndex={}; writes may be lost",
-          nodes,
-          partitionIndex);
-      long detectedAtMillis =
-          known == null ? context.clock().getMillis() : known.detectedAtMillis();
-      losses.put(
-          partitionIndex, new DataLoss(partitionIndex, List.copyOf(nodes), detectedAtMillis));
-      blob.requestWrite();
-    }
+  /** Records that this node and {@code replica} had lost their copies at the same time. */
+  void addLoss(int partitionIndex, NodeId replica) {
+    List<NodeId> nodes = Stream.of(context.selfId(), replica).sorted().toList();
+    LOGGER.error(
+        "nodes {} have lost their copies of partitionIndex={}; writes may be lost",
+        nodes,
+        partitionIndex);
+    records.addLoss(new DataLoss(partitionIndex, nodes, context.clock().getMillis()));
   }
 }

@@ -159,6 +159,12 @@ final class DiskCheck {
     return reply == null ? 0 : reply.time().incarnation();
   }
 
+  /** Returns what the last answer of {@code peer} told of its own directory. */
+  LateRollbackDetector.@Nullable Status findRollbacks(NodeId peer) {
+    Reply reply = replies.get(peer);
+    return reply == null ? null : reply.rollbacks();
+  }
+
   /** Returns whether a peer had a newer view already when it first answered this process. */
   boolean isViewOutdated() {
     return Objects.requireNonNull(context.topology().getView()).getEpoch() < maxFirstReplyViewEpoch;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class PositionRegistry {
    * @param earlierPositions those of the processes before that one; none from protocol version 4
    * @param lineagePosition the highest one that this process has received from the lineage
    * @param viewEpoch 0 without a view, and from protocol version 4
+   * @param rollbacks those of the responder's own directory; null from protocol version 4
    */
   record Reply(
       @Nullable LogPosition position,
@@ -38,7 +40,8 @@ final class PositionRegistry {
       LineageClaims.Claim claim,
       LogPosition lineagePosition,
       SuspensionDetector.PeerTime time,
-      long viewEpoch) {}
+      long viewEpoch,
+      LateRollbackDetector.@Nullable Status rollbacks) {}
 
   static final RpcMethod<Report, Reply> REPORT =
       RpcMethod.ofJson(60, "repair.position", TrafficClass.CONTROL, Report.class, Reply.class);
@@ -71,13 +74,16 @@ final class PositionRegistry {
 
   private final NodeContext context;
   private final Topology topology;
+  private final Supplier<LateRollbackDetector.Status> rollbacks;
   private final Map<String, History> histories = new TreeMap<>();
   private final BlobWriter<Saved> blob;
   private final LineageClaims claims;
   private final Map<NodeId, Report> highestReports = new TreeMap<>();
   private boolean hasUnsavedOffsets;
 
-  PositionRegistry(NodeContext context, Topology topology) {
+  PositionRegistry(
+      NodeContext context, Topology topology, Supplier<LateRollbackDetector.Status> rollbacks) {
+    this.rollbacks = rollbacks;
     this.topology = topology;
     this.context = context;
     this.claims = new LineageClaims(context.blobs());
@@ -125,7 +131,8 @@ final class PositionRegistry {
                     claim,
                     highest.durablePosition(),
                     time,
-                    view == null ? 0 : view.getEpoch()));
+                    view == null ? 0 : view.getEpoch(),
+                    rollbacks.get()));
   }
 
   private static Report selectHigherReport(Report old, Report report) {

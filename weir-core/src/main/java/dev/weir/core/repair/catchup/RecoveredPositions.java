@@ -21,7 +21,11 @@ public record RecoveredPositions(
   private static final int MAX_LIST_SIZE = 64;
 
   /** The directory has no position between {@code recovered} and {@code incarnation}. */
-  public record Start(LogPosition recovered, long incarnation) {}
+  public record Start(LogPosition recovered, long incarnation) {
+    boolean skipsPosition(LogPosition position) {
+      return position.compareTo(recovered) > 0 && position.incarnation() < incarnation;
+    }
+  }
 
   /** Keeps the first start, which shows whether the directory began empty. */
   RecoveredPositions withStart(Start start) {
@@ -53,11 +57,15 @@ public record RecoveredPositions(
       return false;
     }
     return reported.compareTo(getLatest()) > 0
-        || starts.stream()
-            .anyMatch(
-                it ->
-                    reported.compareTo(it.recovered()) > 0
-                        && reported.incarnation() < it.incarnation());
+        || starts.stream().anyMatch(it -> it.skipsPosition(reported));
+  }
+
+  /** Returns the processes that started without one of the lost positions before them. */
+  List<Long> listRolledBackIncarnations() {
+    return starts.stream()
+        .filter(start -> lostPositions.stream().anyMatch(start::skipsPosition))
+        .map(Start::incarnation)
+        .toList();
   }
 
   LogPosition getLatest() {

@@ -2,6 +2,7 @@ package dev.weir.core.repair.sync;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.context.NodeContext;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ public final class BlobWriter<T> {
   private final Supplier<T> content;
   private boolean isDirty;
   private boolean isWriting;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> nextWrite = new CompletableFuture<>();
 
   public BlobWriter(NodeContext context, String name, Class<T> type, Supplier<T> content) {
     this.context = context;
@@ -37,12 +40,20 @@ public final class BlobWriter<T> {
     }
   }
 
+  /** Completes when the requested writes are durable, and fails if one of them does. */
+  public CompletableFuture<Void> awaitDurability() {
+    return isDirty ? nextWrite : lastWrite;
+  }
+
   private void writeIfDirty() {
     isWriting = isDirty;
     if (!isDirty) {
       return;
     }
     isDirty = false;
+    CompletableFuture<Void> write = nextWrite;
+    lastWrite = write;
+    nextWrite = new CompletableFuture<>();
     context
         .blobs()
         .put(name, codec.toBytes(content.get()))
@@ -52,6 +63,11 @@ public final class BlobWriter<T> {
               context
                   .loop()
                   .scheduleMillis(failure == null ? 0 : RETRY_DELAY_MS, this::writeIfDirty);
+              if (failure == null) {
+                write.complete(null);
+              } else {
+                write.completeExceptionally(failure);
+              }
             });
   }
 }

@@ -193,7 +193,7 @@ public final class Watermarks {
     int partitionIndex = placement.partitionIndex();
     return placement.transfer() == null
         && catchUp.isCaughtUp(partitionIndex)
-        && !catchUp.getLossDetector().hasLoss(partitionIndex)
+        && !catchUp.getLossRecords().hasLoss(partitionIndex)
         && context.getOtherReplicas(partitionIndex).size() == placement.replicas().size() - 1;
   }
 
