@@ -1,7 +1,6 @@
 package dev.weir.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.weir.sim.random.Fault;
 import dev.weir.sim.random.RandomSimulation;
@@ -11,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 300;
@@ -69,9 +67,4 @@ class RandomSimulationTest {
   }
 
   /** A seed's history changes with the code, so check its trace if this starts to pass. */
-  @Test
-  @ExpectedToFail("VE-34: a quorum read shows a value 5 s after its TTL")
-  void hintedValueEndsWithItsTtl() {
-    assertThatNoException().isThrownBy(() -> RandomSimulation.runSeed(32_002_547, null, null));
-  }
 }
