@@ -87,8 +87,6 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     if (state == null) {
       expire();
     } else if (service.votes.getVote(partitionIndex) != startVote
-        || state.hasUnsettledRestart(
-            service.replica.getReadWatermarkMs(partitionIndex, startWatermarkMs))
         || !context.clock().isConfirmed()) {
       succeed(UNCOUNTED);
     } else if (reservation != null) {

@@ -121,7 +121,7 @@ final class DirectWrite extends Operation<Long> {
           succeed(
               isFallback
                   ? Vote.createReceipt(view.getClusterId(), placement.epoch())
-                  : service.votes.getWriteVote(placement.partitionIndex(), fallbackHash));
+                  : getWriteVote(result));
       case SUPERSEDED -> {
         long vote =
             result.hasHigherPosition(dot) && !result.isOutlasted()
@@ -137,6 +137,11 @@ final class DirectWrite extends Operation<Long> {
           succeed(Vote.NONE);
       case NOT_ADMITTED, FAILED -> expire();
     }
+  }
+
+  private long getWriteVote(ApplyResult result) {
+    long vote = service.votes.getWriteVote(placement.partitionIndex(), fallbackHash);
+    return result.countsForQuorum() ? vote : Vote.makeProvisional(vote);
   }
 
   @Override

@@ -291,16 +291,12 @@ final class ReadOperation extends Operation<ReadResult> {
     }
     resources.repair().repairCopies(key, merged, countedCopies);
     long watermarkMs = ReplicaCopy.getWatermarkMs(countedCopies);
-    if (!lacksClock && !merged.hasUnsettledRestart(watermarkMs)) {
+    if (!lacksClock) {
       succeedWith(merged, watermarkMs, ReadSource.QUORUM);
     } else if (allowsStale) {
       succeedWith(merged, watermarkMs, ReadSource.STALE);
     } else {
-      fail(
-          ErrorCode.UNAVAILABLE,
-          lacksClock
-              ? dispatcher.context.describeUnconfirmedClock()
-              : ReadResult.UNSETTLED_RESTART_MESSAGE);
+      fail(ErrorCode.UNAVAILABLE, dispatcher.context.describeUnconfirmedClock());
     }
   }
 

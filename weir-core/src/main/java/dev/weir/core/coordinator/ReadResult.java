@@ -18,9 +18,6 @@ import java.util.List;
  * @param siblings the live versions with their values, newest first
  */
 public record ReadResult(byte[] context, List<Version> siblings, ReadSource source) {
-  /** The error of a quorum read for which {@link KeyState#hasUnsettledRestart} holds. */
-  public static final String UNSETTLED_RESTART_MESSAGE =
-      "a writer restarted its sequence before the key had forgotten the higher one; retry when the watermark has passed it, or read with STALE";
 
   /** No budget counts error messages. */
   private static final int MAX_ERROR_CONTEXT_BYTES = 3800;

@@ -303,7 +303,8 @@ final class WriteOperation extends Operation<WriteOutcome> {
         }
       }
       case SUPERSEDED_UNTIL_WATERMARK -> {
-        supersedingNodeCount++;
+        // A copy that is not caught up may have lost its watermark, and a restart that got OK.
+        supersedingNodeCount += checkEpoch(attempt, reply.epoch()) ? 1 : 0;
         recordRefusal(reply.result());
         laggingOwnerMask |= placement.getOwnerBit(attempt.peer.getId());
       }
@@ -381,10 +382,10 @@ final class WriteOperation extends Operation<WriteOutcome> {
         delayedOwnAttempt != null
             && (!hasPendingAttempt() || nowNanos - sentNanos >= dispatcher.getHedgeDelayNanos())
             && dispatcher.ownCopies.requestClocks(placement, dispatcher.allocateRequestId());
-    // A caught-up replica stores a restarted sequence only once a watermark has passed the marker.
+    // Once an owner has stored a restarted sequence, repair spreads it and no refusal can be true.
     if (refusal != null
         && refusal.status() == ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK
-        && attempts.stream().anyMatch(attempt -> attempt.result == Attempt.Result.COUNTED)) {
+        && attempts.stream().anyMatch(attempt -> isDurable(attempt) && isOwner(attempt))) {
       refusal = null;
       resendToLaggingOwners(nowNanos);
     }
@@ -531,7 +532,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       fail(
           ErrorCode.UNAVAILABLE,
           "a node refused the write, but it may still take effect; read the key again: " + reason);
-    } else if (code == ErrorCode.SUPERSEDED && supersedingNodeCount == 1) {
+    } else if (code == ErrorCode.SUPERSEDED && supersedingNodeCount < QUORUM_SIZE) {
       fail(ErrorCode.OVERLOADED, UNCONFIRMED_REFUSAL_PREFIX + reason);
     } else {
       fail(code, reason);

@@ -120,9 +120,7 @@ final class RangeOperation {
     if (!isClockConfirmed && state.hasExpiringVersion()) {
       throw new RangeException(ErrorCode.UNAVAILABLE, context.describeUnconfirmedClock());
     }
-    if (state.hasUnsettledRestart(watermarkMs)) {
-      throw new RangeException(ErrorCode.UNAVAILABLE, ReadResult.UNSETTLED_RESTART_MESSAGE);
-    }
+
     if (time.hasLiveVersion(state.dropPassedVersions(watermarkMs)) && hasQueriedTag(key)) {
       counter.addKey(key, state);
       entries.add(

@@ -235,6 +235,7 @@ public final class Replica {
     hintWriteCount += isOwner ? 0 : 1;
     long valueBytes = delta.getValueBytes();
     long startNanos = context.loop().getNanos();
+    long completeTimeMs = getCompleteTimeMs(partitionIndex);
     context
         .store()
         .apply(
@@ -245,7 +246,7 @@ public final class Replica {
             result -> {
               scheduler.recordForegroundWrite(valueBytes, context.loop().getNanos() - startNanos);
               handoff.recordHint(partitionIndex, key, isSpare);
-              callback.accept(result);
+              callback.accept(result.withCompleteTime(completeTimeMs));
             });
   }
 
@@ -268,7 +269,8 @@ public final class Replica {
 
   private void sendWriteReply(
       NodeId coordinator, long requestId, int partitionIndex, ApplyResult result) {
-    long epoch = result.isOutlasted() ? ReplicaProtocol.NO_EPOCH : getQuorumEpoch(partitionIndex);
+    long epoch =
+        result.countsForQuorum() ? getQuorumEpoch(partitionIndex) : ReplicaProtocol.NO_EPOCH;
     var reply = new WriteReply(requestId, epoch, result, null);
     context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, reply);
   }

@@ -19,8 +19,8 @@ import java.util.function.Predicate;
 
 /**
  * Lets an owner that is being filled ask the replicas whether a write restarts its sequence before
- * the watermark has passed the higher one. If the owner stored it, repair would spread it, and
- * quorum reads of the key would fail until then. A write without an answer is stored.
+ * the watermark has passed the higher one. If the owner stored it, the write would get {@code
+ * HINTED} before it is safe. A write without an answer is stored.
  *
  * <p>Thread ownership: the event loop.
  */

@@ -1,5 +1,6 @@
 package dev.weir.core.store;
 
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.protocol.SupersededTerm;
 
@@ -11,13 +12,17 @@ import dev.weir.protocol.SupersededTerm;
  * @param term for {@link Status#SUPERSEDED}, how long the key remembers the replacing write
  * @param isOutlasted whether a copy on another node would leave a marker with a later bound. Such a
  *     refusal counts for no quorum. It is not part of the peer format.
+ * @param restartBoundMs for {@link Status#DURABLE}, the bound of the writer's higher sequence if
+ *     the store's watermark had not passed it, or else {@link Bounds#NONE}. It is not part of the
+ *     peer format.
  */
 public record ApplyResult(
     Status status,
     long currentEpoch,
     long currentSequence,
     SupersededTerm term,
-    boolean isOutlasted) {
+    boolean isOutlasted,
+    long restartBoundMs) {
   public static final ApplyResult DURABLE = new ApplyResult(Status.DURABLE);
   public static final ApplyResult TOO_MANY_SIBLINGS = new ApplyResult(Status.TOO_MANY_SIBLINGS);
   public static final ApplyResult TOO_MUCH_METADATA = new ApplyResult(Status.TOO_MUCH_METADATA);
@@ -27,7 +32,7 @@ public record ApplyResult(
   public static final ApplyResult FAILED = new ApplyResult(Status.FAILED);
 
   public ApplyResult(Status status, long currentEpoch, long currentSequence, SupersededTerm term) {
-    this(status, currentEpoch, currentSequence, term, /* isOutlasted= */ false);
+    this(status, currentEpoch, currentSequence, term, /* isOutlasted= */ false, Bounds.NONE);
   }
 
   private ApplyResult(Status status) {
@@ -40,7 +45,26 @@ public record ApplyResult(
   }
 
   ApplyResult toOutlasted() {
-    return new ApplyResult(status, currentEpoch, currentSequence, term, /* isOutlasted= */ true);
+    return new ApplyResult(
+        status, currentEpoch, currentSequence, term, /* isOutlasted= */ true, Bounds.NONE);
+  }
+
+  static ApplyResult ofRestart(long restartBoundMs) {
+    return new ApplyResult(
+        Status.DURABLE, 0, 0, SupersededTerm.PERMANENT, /* isOutlasted= */ false, restartBoundMs);
+  }
+
+  /**
+   * Invariant: a restarted sequence gets {@code OK} only when no write that the higher sequence
+   * covers can still arrive. The marker of such a write would replace it.
+   */
+  public boolean countsForQuorum() {
+    return !isOutlasted && restartBoundMs == Bounds.NONE;
+  }
+
+  /** Returns the result for a copy that held every write with a horizon below {@code timeMs}. */
+  public ApplyResult withCompleteTime(long timeMs) {
+    return status == Status.DURABLE && restartBoundMs < timeMs ? DURABLE : this;
   }
 
   /** Returns whether the replacing write follows {@code dot}, rather than having read it. */

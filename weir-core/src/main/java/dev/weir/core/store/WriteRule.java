@@ -164,20 +164,25 @@ public final class WriteRule {
     if (new LimitRule(current, merged, version, limits, readTime).hasTooManySiblings()) {
       return new Decision(ApplyResult.TOO_MANY_SIBLINGS, current, null);
     }
+    long restartBoundMs = current.getReplacingBoundMs(version.dot());
+    ApplyResult durable =
+        restartBoundMs < watermarkMs ? ApplyResult.DURABLE : ApplyResult.ofRestart(restartBoundMs);
     if (merged.countMetadataEntries() <= limits.maxEntryCount() || decision.loggedDelta() == null) {
-      return decision;
+      return new Decision(durable, merged, decision.loggedDelta());
     }
     // The answer must not depend on whether the store has collected the key yet.
     KeyState collected = merged.collect(watermarkMs);
     return new LimitRule(current.collect(watermarkMs), collected, version, limits, readTime)
             .hasTooMuchMetadata()
         ? new Decision(ApplyResult.TOO_MUCH_METADATA, current, null)
-        : new Decision(ApplyResult.DURABLE, collected, write);
+        : new Decision(durable, collected, write);
   }
 
   /**
    * A writer may restart its sequence only when the watermark has passed the old marker. Until then
-   * another node may hold an earlier attempt, whose own marker would replace this write.
+   * another node may hold an earlier attempt, whose own marker would replace this write. A writer
+   * that has a later marker has restarted already, and continues under {@link
+   * ApplyResult#countsForQuorum}.
    */
   public static @Nullable ApplyResult findRestartRefusal(
       KeyState current, Version version, long watermarkMs) {
@@ -185,11 +190,7 @@ public final class WriteRule {
     if (dot == null || current.findVersion(version.dot()) != null) {
       return null;
     }
-    boolean hasRestarted =
-        current.versions().stream()
-            .map(Version::dot)
-            .anyMatch(held -> held.actor().equals(dot.actor()) && held.comparePosition(dot) < 0);
-    return hasRestarted
+    return current.vector().hasMarkerAfter(dot.actor(), current.getReplacingBoundMs(version.dot()))
         ? null
         : new ApplyResult(
             ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK,

@@ -8,6 +8,9 @@ public final class Bounds {
   /** The bound of a value without a TTL, of which an old disk can hold a live copy for ever. */
   public static final long PERMANENT = Long.MAX_VALUE;
 
+  /** The highest bound of an empty set of writes. Every watermark has passed it. */
+  public static final long NONE = Long.MIN_VALUE;
+
   public static final long DEFAULT_GRACE_MS = 600_000;
 
   private static final int STEPS_PER_LIFETIME = 32;

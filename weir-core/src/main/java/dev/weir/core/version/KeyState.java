@@ -163,21 +163,13 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Returns whether a value restarts its writer's sequence below a marker that {@code watermarkMs}
-   * has not passed. Only a node that skipped {@code WriteRule}'s check stores one. No quorum read
-   * may show it yet: its successor can still have a horizon that the marker covers, and end both.
+   * Returns the highest bound of the markers that replace some attempt of the write with {@code
+   * dot}, or {@link Bounds#NONE}.
    */
-  public boolean hasUnsettledRestart(long watermarkMs) {
-    for (int i = 0; i < versions.size(); i++) {
-      Version version = versions.get(i);
-      Dot coveringDot = vector.findCoveringDot(version.dot(), watermarkMs);
-      if (version.kind() == Version.Kind.VALUE
-          && coveringDot != null
-          && coveringDot.comparePosition(version.dot()) > 0) {
-        return true;
-      }
-    }
-    return false;
+  public long getReplacingBoundMs(Dot dot) {
+    return vector.findCoverage(dot.actor()) instanceof WriterCoverage writer
+        ? writer.getCoveringBoundMs(dot, /* includesOwnMarker= */ !hasVersion(dot))
+        : Bounds.NONE;
   }
 
   public boolean hasExpiringVersion() {

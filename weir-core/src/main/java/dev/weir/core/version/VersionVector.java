@@ -56,6 +56,12 @@ public final class VersionVector {
         : null;
   }
 
+  /** Returns whether {@code writer} has a marker that was stamped after {@code timeMs}. */
+  public boolean hasMarkerAfter(Actor writer, long timeMs) {
+    return findCoverage(writer) instanceof WriterCoverage coverage
+        && coverage.getLatestTimeMs() > timeMs;
+  }
+
   public int getActorCount() {
     return coverages.size();
   }

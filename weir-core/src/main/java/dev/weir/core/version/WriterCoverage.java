@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * deleted a value without a TTL has two.
  */
 final class WriterCoverage implements Coverage {
-  private static final long NO_BOUND = Long.MIN_VALUE;
-  private static final long[] NO_LATER_BOUNDS = {NO_BOUND};
+
+  private static final long[] NO_LATER_BOUNDS = {Bounds.NONE};
 
   final List<Marker> markers;
 
@@ -55,7 +55,7 @@ final class WriterCoverage implements Coverage {
       return NO_LATER_BOUNDS;
     }
     long[] laterBoundsMs = new long[markers.size()];
-    long maxBoundMs = NO_BOUND;
+    long maxBoundMs = Bounds.NONE;
     for (int i = markers.size() - 1; i >= 0; i--) {
       boolean sharesPosition =
           i + 1 < markers.size()
@@ -103,6 +103,18 @@ final class WriterCoverage implements Coverage {
       }
     }
     return null;
+  }
+
+  /** Returns the highest horizon with which a version of {@code covered} is covered. */
+  long getCoveringBoundMs(Dot covered, boolean includesOwnMarker) {
+    long boundMs = Bounds.NONE;
+    for (int i = 0; i < markers.size(); i++) {
+      Dot dot = markers.get(i).dot();
+      if (dot.comparePosition(covered) > 0 || (includesOwnMarker && dot.equals(covered))) {
+        boundMs = Math.max(boundMs, markers.get(i).boundMs());
+      }
+    }
+    return boundMs;
   }
 
   /** Returns whether both have one marker, and that of {@code other} is later and lasts as long. */

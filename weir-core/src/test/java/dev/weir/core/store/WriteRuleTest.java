@@ -251,7 +251,20 @@ class WriteRuleTest {
             WriteRule.decideWrite(
                     current.merge(restart), createDelete(1, 2, laterMs), Origin.CLIENT, 0)
                 .result())
-        .isEqualTo(ApplyResult.DURABLE);
+        .isEqualTo(ApplyResult.ofRestart(laterMs - 1));
+  }
+
+  @Test
+  void secondRestartWaitsForTheWatermarkToo() {
+    KeyState high = createDelete(1, 9, TIMESTAMP_MS);
+    KeyState restart = createDelete(1, 5, high.getCollectionTimeMs() + 1);
+    KeyState secondRestart = createDelete(1, 1, restart.getCollectionTimeMs() + 1);
+
+    assertThat(
+            WriteRule.decideWrite(high.merge(restart), secondRestart, Origin.CLIENT, 0)
+                .result()
+                .status())
+        .isEqualTo(ApplyResult.Status.SUPERSEDED_UNTIL_WATERMARK);
   }
 
   private static WriteRule.Decision decideWithTinyLimits(KeyState current, KeyState write) {

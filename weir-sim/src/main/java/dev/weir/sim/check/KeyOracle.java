@@ -183,21 +183,6 @@ public final class KeyOracle {
     return false;
   }
 
-  /** Returns whether a node that lacked a higher sequence may have stored a lower one. */
-  public boolean mayHaveUncheckedRestart() {
-    List<WriteAttempt> stored = attempts.stream().filter(it -> !it.isSuperseded).toList();
-    for (WriteAttempt lower : stored) {
-      for (WriteAttempt higher : stored) {
-        if (higher.write.followsInSequence(lower.write)
-            && higher.interval.startNanos < lower.interval.endNanos
-            && (lower.outcome != WriteOutcome.OK || higher.outcome != WriteOutcome.OK)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   /** Returns whether every put has expired {@code maxTtlSeconds} after its send. */
   public boolean expiresWithin(long maxTtlSeconds) {
     return attempts.stream()

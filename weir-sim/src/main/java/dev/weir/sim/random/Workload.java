@@ -40,7 +40,6 @@ final class Workload {
   /** With this many reads in flight, a coordinator asks replicas to omit a large value. */
   private static final int READ_BURST_SIZE = 32;
 
-  private static final int WATERMARK_TIMEOUT_SECONDS = 15;
   private static final int COLLECTION_TIMEOUT_SECONDS = 120;
 
   private record TrackedKey(Key key, int partitionIndex, KeyClients clients, KeyOracle oracle) {}
@@ -124,21 +123,11 @@ final class Workload {
           tracked,
           replicas.get(0),
           "read after convergence returned ",
-          getValueNames(readSettledKey(replicas.get(0), tracked).siblings()));
-    }
-  }
-
-  /** A restarted sequence that no replica has checked waits for the watermark. */
-  private ReadResult readSettledKey(SimulatedHost host, TrackedKey tracked) {
-    for (int elapsedSeconds = 0; ; elapsedSeconds++) {
-      var read = cluster.waitForResponse(cluster.submitRead(host, tracked.key.toString(), false));
-      if (read.isSuccess()
-          || !tracked.oracle.mayHaveUncheckedRestart()
-          || elapsedSeconds == WATERMARK_TIMEOUT_SECONDS
-          || !read.getErrorMessage().endsWith(ReadResult.UNSETTLED_RESTART_MESSAGE)) {
-        return read.getResult();
-      }
-      cluster.runFor(Duration.ofSeconds(1));
+          getValueNames(
+              cluster
+                  .waitForResponse(cluster.submitRead(replicas.get(0), name, false))
+                  .getResult()
+                  .siblings()));
     }
   }
 

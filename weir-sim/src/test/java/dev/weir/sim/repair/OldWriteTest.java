@@ -4,13 +4,15 @@ import static dev.weir.sim.repair.RepairFixture.createWrite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.sim.DirectClient;
+import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk.Condition;
@@ -19,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
@@ -187,17 +188,84 @@ class OldWriteTest extends SingleKeyScenario {
     assertReplicasHold();
   }
 
-  /** Its successor could still arrive with a horizon that the delete covers, and end both. */
+  /** The first attempt of sequence 2 has a horizon that the delete covers, and ends its retry. */
   @Test
-  void quorumReadWaitsForTheWatermarkBeforeItShowsAnUncheckedRestart() {
-    restartSequenceOnFallbacks();
+  void restartGetsNoOkWhileAnEarlierAttemptCanStillReplaceIt() {
+    SimulatedHost holder = fallbacks.get(0);
+    fixture.runSeconds(1);
+    cluster.isolateHost(holder);
+    assertThat(putSequence(holder, 2, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.getNetwork().heal();
+    waitUntilHorizonPassesHighSequence(RepairFixture.HINT_OFFER_MESSAGE_ID);
+    storeUncheckedRestart(first, second, third);
 
-    assertThat(cluster.waitForResponse(cluster.submitRead(first, KEY, false)).getErrorMessage())
-        .contains(ReadResult.UNSETTLED_RESTART_MESSAGE);
+    assertThat(putSequence(first, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
-    assertReplicasHold("writer:1");
+    assertReplicasHold();
+    assertThat(putSequence(first, 3, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertReplicasHold("writer:3");
+  }
+
+  @Test
+  void restartedSequenceContinuesAfterAContextReplacesItsValue() {
+    admitRestartOnOneWatermark();
+    writeKey(second, null, 0, "merged", readContext(second), 0).getResult();
+
+    assertThat(putSequence(second, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    assertThat(cluster.readValues(second, KEY)).containsExactlyInAnyOrder("merged", "writer:2");
+  }
+
+  @Test
+  void restartedSequenceContinuesOnAReplicaThatMissedTheRestart() {
+    waitUntilHorizonPassesHighSequence(
+        RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    storeUncheckedRestart(first, second);
+    first.crash();
+
+    assertThat(putSequence(third, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:2");
+  }
+
+  @Test
+  void directWriteContinuesAnUncheckedRestartWithoutOk() {
+    waitUntilHorizonPassesHighSequence(RepairFixture.DESCRIBE_MESSAGE_ID);
+    storeUncheckedRestart(first, second, third);
+    var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
+    client.pollClocks(replicas);
+    fixture.runSeconds(0.005);
+    byte[] writer = "writer".getBytes(UTF_8);
+    var response = new Response<WriteOutcome>();
+
+    client.write(
+        replicas, null, new WriteRequest(Key.of(KEY), writer, writer, 2, null, 0), response);
+
+    assertThat(cluster.waitForResponse(response).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.readValues(first, KEY)).containsExactly("writer");
+  }
+
+  @Test
+  void rolledBackReplicaConfirmsNoRefusalOfARestart() {
+    waitUntilHorizonPassesHighSequence(
+        RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
+    DiskImage oldImage = second.getDisk().getImage().copy();
+    storeUncheckedRestart(first, second);
+    first.crash();
+    second.replaceDisk(oldImage);
+    second.start();
+    fixture.runSeconds(5);
+
+    assertThat(putSequence(third, 2, 0).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  private void storeUncheckedRestart(SimulatedHost... hosts) {
+    WriteTime time = getStamps(first).getWriteTime();
+    KeyState restart =
+        createWrite("writer", 1, time.stampMs())
+            .mapVersions(version -> version.withStamp(time.stampMs(), time.horizonMs()));
+    fixture.storeState(KEY, restart, hosts);
+    fixture.runSeconds(0.1);
   }
 
   @Test
@@ -214,6 +282,13 @@ class OldWriteTest extends SingleKeyScenario {
 
   @Test
   void restartThatOneWatermarkAdmittedIsReadableWithoutThatReplica() {
+    admitRestartOnOneWatermark();
+
+    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
+  }
+
+  /** The first replica admits sequence 1 and crashes, before the others' watermarks pass 100. */
+  private void admitRestartOnOneWatermark() {
     long boundMs = waitUntilHorizonPassesHighSequence();
     // Only the first replica learns the complete times of both others.
     cluster
@@ -231,7 +306,6 @@ class OldWriteTest extends SingleKeyScenario {
 
     assertThat(List.of(second, third))
         .allMatch(it -> it.getStore().getWatermarkMs(partitionIndex) <= boundMs);
-    assertThat(cluster.readValues(second, KEY)).containsExactly("writer:1");
   }
 
   /** Returns the bound of sequence 100. */
@@ -244,7 +318,6 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-9: no watermark passes the old marker while a member is down")
   void hintedRestartIsReadableWhileAMemberIsDown() {
     restartSequenceOnFallbacks();
     third.crash();
