@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class KeyOracleTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private final KeyOracle oracle = new KeyOracle(Duration.ofSeconds(60));
+  private final KeyOracle oracle =
+      new KeyOracle(Duration.ofSeconds(60), /* hasPermanentDeletes= */ true);
   private long nowNanos = 10 * SECOND_NANOS;
 
   @Test

@@ -118,8 +118,11 @@ final class DeltaFactory {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;
     }
-    KeyState delta =
-        KeyState.ofWrite(version, Bounds.computeNewWriteBoundMs(version, graceMs), replaced);
+    long boundMs =
+        context.keyLimits().hasPermanentDeletes()
+            ? Bounds.computeNewWriteBoundMs(version, graceMs)
+            : Bounds.computeBoundMs(version, time.stampMs(), graceMs);
+    KeyState delta = KeyState.ofWrite(version, boundMs, replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {
       throw createContextRefusal();

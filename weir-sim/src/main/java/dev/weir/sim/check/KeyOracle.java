@@ -45,6 +45,7 @@ public final class KeyOracle {
   private record ShownWrite(WriteRecord write, RequestInterval read) {}
 
   private final long graceNanos;
+  private final boolean hasPermanentDeletes;
   private final List<ShownWrite> shownWrites = new ArrayList<>();
   private final List<WriteAttempt> attempts = new ArrayList<>();
   private final Map<String, List<WriteAttempt>> attemptsByName = new HashMap<>();
@@ -52,8 +53,10 @@ public final class KeyOracle {
   /** By value, the latest start of a quorum read that returned it. */
   private final Map<String, Long> lastShownNanos = new HashMap<>();
 
-  public KeyOracle(Duration gracePeriod) {
+  /** {@code hasPermanentDeletes} is false for the deletes of release 0.2.0. */
+  public KeyOracle(Duration gracePeriod, boolean hasPermanentDeletes) {
     this.graceNanos = gracePeriod.toNanos();
+    this.hasPermanentDeletes = hasPermanentDeletes;
   }
 
   public WriteAttempt addAttempt(WriteRecord write, RequestInterval interval) {
@@ -186,7 +189,7 @@ public final class KeyOracle {
   /** Returns whether every put has expired {@code maxTtlSeconds} after its send. */
   public boolean expiresWithin(long maxTtlSeconds) {
     return attempts.stream()
-        .allMatch(it -> !it.write.isPermanent() && it.write.ttlSeconds() <= maxTtlSeconds);
+        .allMatch(it -> !isPermanent(it.write) && it.write.ttlSeconds() <= maxTtlSeconds);
   }
 
   private Optional<String> checkReflects(
@@ -233,7 +236,7 @@ public final class KeyOracle {
         violation = Optional.of("superseded value is visible: " + attempt);
       }
       // No retry brings back a value without a TTL that was stored and replaced.
-      if (violation.isPresent() && attempt.write.isPermanent() && required.contains(attempt)) {
+      if (violation.isPresent() && isPermanent(attempt.write) && required.contains(attempt)) {
         return violation;
       }
       hasLiveAttempt |= violation.isEmpty();
@@ -277,7 +280,7 @@ public final class KeyOracle {
   /** Returns whether {@code attempt} is within TTL plus grace of every attempt of {@code write}. */
   private boolean mustBeRemembered(WriteRecord write, WriteAttempt attempt, RequestInterval read) {
     long latestNanos = Math.min(attempt.interval.endNanos, read.endNanos) + CLOCK_TOLERANCE_NANOS;
-    return write.isPermanent()
+    return isPermanent(write)
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
@@ -324,10 +327,17 @@ public final class KeyOracle {
         getRetentionNanos(replacer.write) * 9 / 8
             + WATERMARK_LAG_NANOS
             + attempt.interval.maxLagNanos;
-    return replacer.write.isPermanent()
+    return isPermanent(replacer.write)
         || attempt.interval.startNanos - replacer.interval.endNanos <= maxAgeNanos
         || attempt.interval.clusterHealthySinceNanos
             > replacer.interval.startNanos - 2 * CLOCK_TOLERANCE_NANOS;
+  }
+
+  /** Returns whether Weir must remember {@code write} for ever, also after its replacement. */
+  private boolean isPermanent(WriteRecord write) {
+    return write.isDelete()
+        ? hasPermanentDeletes && write.writer() != null
+        : write.ttlSeconds() == 0;
   }
 
   private long getRetentionNanos(WriteRecord write) {

@@ -20,11 +20,6 @@ public record WriteRecord(
     Set<String> contextValues,
     long ttlSeconds) {
 
-  /** Returns whether Weir must remember this write for ever, also after its replacement. */
-  boolean isPermanent() {
-    return isDelete ? writer != null : ttlSeconds == 0;
-  }
-
   boolean followsInSequence(WriteRecord other) {
     return (epoch == other.epoch ? sequence > other.sequence : epoch > other.epoch)
         && writer != null

@@ -135,9 +135,12 @@ final class KeyClients {
     return addWrite(false, 0, ++sequences[0], null, 0);
   }
 
-  /** Returns a value with a TTL of 1 s, and a sequence that the writer's counter does not reach. */
-  Write createHighSequence() {
-    return addWrite(false, 0, Long.MAX_VALUE, null, 1);
+  /**
+   * Returns a delete or a value with a TTL of 1 s, with a sequence that the writer's counter does
+   * not reach.
+   */
+  Write createHighSequence(boolean isDelete) {
+    return addWrite(isDelete, 0, Long.MAX_VALUE, null, isDelete ? 0 : 1);
   }
 
   private Write addWrite(

@@ -55,6 +55,7 @@ public final class RandomSimulation {
             ? Duration.ofSeconds(hasLongRounds && random.nextInt(3) == 0 ? 12 : 5)
             : DEFAULT_GRACE_PERIOD;
     boolean countsDowntime = random.nextBoolean();
+    KeyLimits limits = seed >= FIRST_TINY_LIMITS_SEED ? TINY_LIMITS : KeyLimits.DEFAULT;
     cluster =
         SimulatedCluster.builder()
             .seed(random.nextLong())
@@ -65,7 +66,12 @@ public final class RandomSimulation {
             .setting("hint.spare_copy", String.valueOf(seed % 2 == 0))
             .setting("cool_down.far_behind_keys", seed % 3 == 0 ? "1" : "100000")
             .setting("ttl.count_downtime", String.valueOf(countsDowntime))
-            .keyLimits(seed >= FIRST_TINY_LIMITS_SEED ? TINY_LIMITS : KeyLimits.DEFAULT)
+            .keyLimits(
+                new KeyLimits(
+                    limits.retainedWriterCount(),
+                    limits.maxSiblingCount(),
+                    limits.maxEntryCount(),
+                    /* hasPermanentDeletes= */ seed % 5 > 1))
             .traceOutput(traceOutput)
             .build();
     cluster

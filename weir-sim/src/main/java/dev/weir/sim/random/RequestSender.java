@@ -294,7 +294,7 @@ final class RequestSender {
   /** Only keys with tiny limits can have too many metadata entries. */
   private boolean hasTooManySiblings(Response<?> response) {
     return response.getErrorMessage().contains(Limits.MAX_SIBLING_COUNT + " siblings")
-        || (!cluster.getKeyLimits().equals(KeyLimits.DEFAULT)
+        || (cluster.getKeyLimits().maxEntryCount() < KeyLimits.DEFAULT.maxEntryCount()
             && response.getErrorMessage().contains(Limits.MAX_METADATA_ENTRY_COUNT + " metadata"));
   }
 

@@ -171,7 +171,7 @@ final class Workload {
             key,
             cluster.getPlacement(name).partitionIndex(),
             new KeyClients(key, random, faults, !addsKeys),
-            new KeyOracle(gracePeriod));
+            new KeyOracle(gracePeriod, cluster.getKeyLimits().hasPermanentDeletes()));
     keys.add(tracked);
     return tracked;
   }
@@ -185,7 +185,8 @@ final class Workload {
   /** Writes a high sequence, and low ones throughout the time in which the key forgets it. */
   private void restartWriter() {
     TrackedKey added = addIdleKey();
-    sendWrite(added, added.clients.createHighSequence(), MAX_RETRY_COUNT);
+    boolean isDelete = !cluster.getKeyLimits().hasPermanentDeletes() && random.nextBoolean();
+    sendWrite(added, added.clients.createHighSequence(isDelete), MAX_RETRY_COUNT);
     long delayMs = gracePeriod.plusSeconds(1).toMillis();
     for (int i = 0; i < RESTARTED_WRITE_COUNT; i++) {
       delayMs += random.nextLong(400);
