@@ -39,6 +39,20 @@ class WriteQuorumTest {
   }
 
   @Test
+  void bothRunningReplicasSyncAWriteWithoutAWriterAtOnce() {
+    replicas.get(2).crash();
+    cluster.runFor(Duration.ofSeconds(2));
+    replicas.get(1).getDisk().setSyncLatency(Duration.ofMillis(20));
+
+    cluster.submitWrite(
+        coordinator, new WriteRequest(Key.of(KEY), new byte[] {'v'}, null, 0, null, 0));
+    cluster.runFor(Duration.ofMillis(6));
+
+    assertThat(cluster.getDurableValues(replicas.get(1), KEY)).isEmpty();
+    assertThat(cluster.getDurableValues(coordinator, KEY)).containsExactly("v");
+  }
+
+  @Test
   void writeWithTwoStalledReplicasIsHintedAndHandedOff() {
     replicas.get(1).getDisk().setCondition(Condition.STALLED);
     replicas.get(2).getDisk().setCondition(Condition.STALLED);

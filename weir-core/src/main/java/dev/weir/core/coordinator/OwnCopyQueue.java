@@ -76,7 +76,8 @@ final class OwnCopyQueue {
     return hasUsablePeer;
   }
 
-  private void requestClock(NodeId peer, long requestId) {
+  /** Keeps at most one request to {@code peer} in flight, which serves all earlier writes. */
+  void requestClock(NodeId peer, long requestId) {
     if (pendingPeers.add(peer)) {
       Futures.handleOutcome(
           context.loop(),

@@ -378,6 +378,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
       deferredOwnAttempt = null;
       sendOwnCopy(nowNanos);
     }
+    if (delayedOwnAttempt != null && !reachedAllReplicas) {
+      // The quorum needs the own copy, which would otherwise wait for the sync of another one.
+      attempts.stream()
+          .filter(Attempt::isInFlight)
+          .forEach(
+              it ->
+                  dispatcher.ownCopies.requestClock(
+                      it.peer.getId(), dispatcher.allocateRequestId()));
+    }
     boolean isAwaitingPeerClock =
         delayedOwnAttempt != null
             && (!hasPendingAttempt() || nowNanos - sentNanos >= dispatcher.getHedgeDelayNanos())
