@@ -394,8 +394,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "BK-14: the earlier backup's marker lasts until the stamp clock reaches its bound")
   void restartedSequenceIsReadableOnStampClockThatIsBehind() {
     RepairFixture target = restoreRestartedSequence(/* isConcurrent= */ false);
 
