@@ -65,6 +65,4 @@ class RandomSimulationTest {
     assertThat(replayedTrace).isEqualTo(trace);
     assertThat(RandomSimulation.runSeed(seed, null, null).traceHash()).isEqualTo(traceHash);
   }
-
-  /** A seed's history changes with the code, so check its trace if this starts to pass. */
 }
