@@ -109,7 +109,8 @@ def check_observations(log, required, observations, copy_count, deadline=math.in
 def list_late_writes(log, outages):
     """Yields (sequence, whether it is excused) for each write without an answer within the deadline.
 
-    The deadline restarts after an injected pause of the write's node, and excludes the generator's own stalls.
+    The deadline restarts after an injected pause of the write's node, and excludes the generator's own stalls,
+    up to the length of the deadline. A longer stall could hide a hang.
     """
     pauses = sorted((each.start, each.resume_time, each.address) for each in outages if each.start < each.resume_time)
     for sequence, (start, end) in enumerate(zip(log.scheduled_times, log.end_times)):
@@ -118,7 +119,7 @@ def list_late_writes(log, outages):
                 if address == log.addresses[log.nodes[sequence]] and pause_start < start + ERROR_DEADLINE_SECONDS:
                     start = max(start, resume_time)
             stall_seconds = sum(max(0, min(end, last) - max(start, first)) for first, last in log.stalls)
-            yield sequence, end - start - stall_seconds <= ERROR_DEADLINE_SECONDS
+            yield sequence, end - start - min(stall_seconds, ERROR_DEADLINE_SECONDS) <= ERROR_DEADLINE_SECONDS
 
 
 def check_deadlines(log, outages):

@@ -74,6 +74,11 @@ class FleetTest(unittest.TestCase):
             log.stalls = [stall]
             self.assertEqual(list_kinds(check_deadlines(log, [])), expected)
 
+    def test_long_generator_stall_excuses_no_hang(self):
+        log = create_log()
+        log.addresses, log.end_times[10], log.stalls = ["a"], 20, [(10.1, 20)]
+        self.assertEqual(list_kinds(check_deadlines(log, [])), ["late answer"])
+
     def test_counts_refusals_as_misses(self):
         log = create_log()
         self.assertEqual(list_kinds(check_liveness([log], (0, 100), (100, 200))), [])
