@@ -6,7 +6,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
-- After the script of [ST-17](bugs/ST-17.md), `DISK_FULL` remained with 120 of 800 MiB free.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
 - `UnavailableKeyTest` failed once at a load average of 108: a node shed 550 unordered reads that had waited 500 ms for the CPU.
 - With one node paused on a busy host, 39 to 2,299 of 28,000 late Java writes got an unknown outcome, against at most 1 on 0.2.0.

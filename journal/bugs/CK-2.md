@@ -44,5 +44,5 @@ the undeclared node, and excused the 61 of the other. The old rule excused every
 | `CatchUpTest` and `UpgradeTest` followed a constant of the product. | They have literal limits, and `UpgradeTest` also reads at its original time. |
 | `large_multi_get_fails_keys.py` had lost its 300 keys on all nodes. | They are back, as `--many-tags`. |
 | `deletes_of_tiny_values_free_nothing.py` wrote half as many keys. | The count is back, and its control is a case. |
-| The fixed jqwik seeds never try new inputs. | Unchanged, since the default tests must be deterministic. |
-| The promise check excuses its generator's stalls without a cap. | Unchanged |
+| The fixed jqwik seeds never try new inputs. | Unchanged, since the default tests must be deterministic. With the seeds removed, all 21 properties passed 5 runs on f2f81f12. |
+| The promise check excuses its generator's stalls without a cap. | It now excuses at most 2 s per write. `test_long_generator_stall_excuses_no_hang` failed before. |

@@ -27,6 +27,30 @@ Status: partly fixed
 | 15 | A node that is far behind gets no writes. | That mechanism and both statements are deleted ([TI-1](TI-1.md)). |
 | 16 | The tarball needs only a Java runtime. | False: the launcher needs Bash, GNU findutils and util-linux, as the deployment page says. The README now says so too. |
 
-**What remains.** The 31 limits were not reviewed one by one. The conditions under promises 4 and 5 and the section on clocks still narrow the original requirements.
+**The 31 limits.** The lead developer (a model) compared each with the requirements and the bugs' records. A limit that narrows a requirement must be fixed or be a known issue.
+
+| Limits | Statement of 0.2.0 | State |
+|---|---|---|
+| 1 | A superseded context can empty a key. | Fixed ([VE-1](VE-1.md), [VE-2](VE-2.md)) |
+| 2 | Memory may not be restored. | [VE-16](VE-16.md) |
+| 3, 5 | A hidden pause frees a value early, and any clock fault can do so by 4 s. | [VE-15](VE-15.md) |
+| 4 | Fast clocks at a restart hide values. | [VE-11](VE-11.md) |
+| 6 | In a fault, a sequence that a higher one replaces can be acknowledged. | Stays. Refusing it would need a read quorum for every plain write. The acknowledgement before the lookup is deleted. |
+| 7 | A value can outlast its TTL. | [VE-12](VE-12.md), [VE-20](VE-20.md). The eighth of a TTL under wrong clocks stays; the requirements have no TTL. |
+| 8 | A retry revives a value beyond 256 writers. | Fixed for new data ([VE-10](VE-10.md)) |
+| 9 | A retry's `SUPERSEDED` says nothing about an earlier request. | Stays, since a node cannot know that request's outcome. The Java client's answer is fixed ([CL-1](CL-1.md)). |
+| 10 | Two processes must not share an address. | They no longer count together ([ME-5](ME-5.md)). |
+| 11 | `DATA_LOSS` can be false. | [ME-15](ME-15.md) |
+| 12 to 15 | Errors can be late after a restart, in a flood, in a pipeline and in a pause. | [TI-5](TI-5.md). A pipeline that succeeds is still slowed; its writes can reach two nodes. |
+| 16 | A restarted sequence fails reads. | [VE-9](VE-9.md) |
+| 17 | Rare seeds refuse a write or miss 60 s. | Fixed ([CK-1](CK-1.md)) |
+| 18 to 20 | Reboots, moves and empty nodes refuse requests while another node is down. | [TI-9](TI-9.md) |
+| 21, 22 | A key's metadata is limited, and a reset tracker needs an `EPOCH`. | Stay, as explicit refusals of one key. A key can no longer lock itself ([VE-6](VE-6.md), [VE-19](VE-19.md)). |
+| 23 | A full disk can refuse deletes; the upgrade from 0.1.0 stops all nodes. | [ST-15](ST-15.md). The stop stays. |
+| 24, 29 | Convergence can miss 60 s. | [TI-3](TI-3.md), [TI-8](TI-8.md) |
+| 25 to 28 | The 50 ms need sharded clients, no burst, 4-core gateways and the cache. | [TI-7](TI-7.md) |
+| 30, 31 | Two unsafe settings, and storage limits | The defaults are safe, and no requirement is narrowed. |
+
+**What remains.** The conditions under promises 4 and 5 and the section on clocks describe those open bugs.
 
 **Tests.** None: the pages were compared with each other and with the bugs' records.

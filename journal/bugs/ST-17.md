@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Once an owner has refused offers for 5 s, a second scan looks up which hints all owners hold, and offers only those. A hint is still deleted only after every owner has confirmed it as durable.
 
-**Tests.** `HandoffTest.deletesHintsThatAllOwnersHoldWhileOneRefusesTheOthers` fails with the scan disabled. `added_nodes_do_not_free_full_cluster.py` passes: no hint remained, and 3,000 new writes got `OK`. A minute later the old nodes had 118 to 128 of 800 MiB free, for about 480 MiB of live values, and status still showed `DISK_FULL`.
+**Tests.** `HandoffTest.deletesHintsThatAllOwnersHoldWhileOneRefusesTheOthers` fails with the scan disabled. `added_nodes_do_not_free_full_cluster.py` passes: no hint remained, and 3,000 new writes got `OK`. A minute later the old nodes had 118 to 128 of 800 MiB free, for about 480 MiB of live values, and status still showed `DISK_FULL`. That is as documented: the code is raised below 1 GiB of free space.
 
 **Cost.** While an owner refuses offers, each hinted partition is scanned again 30 s after its last scan.
