@@ -5,10 +5,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 
 /**
- * Unreliable frame delivery between nodes. A frame arrives whole or not at all. The implementation
- * passes what it receives to {@link Messenger#receive}, and connection events to {@link
- * Messenger#onPeerIdentified} and {@link Messenger#onPeerUnreachable}, never from inside {@link
- * #send}.
+ * Unreliable frame delivery between nodes. A frame arrives once and whole, or not at all. The
+ * implementation passes what it receives to {@link Messenger#receive}, and connection events to
+ * {@link Messenger#onPeerIdentified} and {@link Messenger#onPeerUnreachable}, never from inside
+ * {@link #send}.
  *
  * <p>Thread ownership: the event loop.
  */

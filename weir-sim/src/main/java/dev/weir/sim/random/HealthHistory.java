@@ -137,24 +137,34 @@ final class HealthHistory {
         || host.getNode().getContext().stamps().isStarted();
   }
 
-  /**
-   * Returns whether two healthy replicas of {@code key} count for a read by {@code coordinator}.
-   */
-  boolean hasReadQuorum(SimulatedHost coordinator, Key key) {
+  /** Returns the healthy nodes that count for a read of {@code key} by {@code coordinator}. */
+  List<SimulatedHost> listReadTargets(SimulatedHost coordinator, Key key) {
+    ClusterView view = coordinator.getView();
+    if (view == null) {
+      return List.of();
+    }
+    Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
+    return listWriteTargets(coordinator, key).stream()
+        .filter(host -> !host.getDisk().hasAnomaly(Anomaly.READ_ERROR))
+        .filter(
+            host ->
+                host.getNode().getReplica().getQuorumEpoch(placement.partitionIndex())
+                    == placement.epoch())
+        .toList();
+  }
+
+  /** Returns whether those of {@code initialTargets} that still count for a read form a quorum. */
+  boolean hasReadQuorum(SimulatedHost coordinator, Key key, List<SimulatedHost> initialTargets) {
     ClusterView view = coordinator.getView();
     if (view == null) {
       return false;
     }
     Placement placement = view.getPlacement(view.getPartitionIndex(key.getSlot()));
-    int ownerMask = 0;
-    for (SimulatedHost host : listWriteTargets(coordinator, key)) {
-      if (!host.getDisk().hasAnomaly(Anomaly.READ_ERROR)
-          && host.getNode().getReplica().getQuorumEpoch(placement.partitionIndex())
-              == placement.epoch()) {
-        ownerMask |= placement.getOwnerBit(host.getId());
-      }
-    }
-    return placement.isQuorum(ownerMask);
+    return placement.isQuorum(
+        listReadTargets(coordinator, key).stream()
+            .filter(initialTargets::contains)
+            .mapToInt(host -> placement.getOwnerBit(host.getId()))
+            .reduce(0, (left, right) -> left | right));
   }
 
   static boolean isMember(SimulatedHost host, @Nullable ClusterView view) {

@@ -153,13 +153,15 @@ final class RequestSender {
       }
       List<SimulatedHost> targets = health.listWriteTargets(host, request.key());
       boolean needsCheck = request.writer() != null && request.context() != null;
-      boolean hadReadQuorum = needsCheck && health.hasReadQuorum(host, request.key());
+      List<SimulatedHost> readTargets =
+          needsCheck ? health.listReadTargets(host, request.key()) : List.of();
+      boolean hadReadQuorum = needsCheck && health.hasReadQuorum(host, request.key(), readTargets);
       Predicate<Response<?>> isValidCheckFailure =
           response ->
               needsCheck
                   && response.getErrorCode() == ErrorCode.OVERLOADED
                   && (!hadReadQuorum
-                      || !health.hasReadQuorum(host, request.key())
+                      || !health.hasReadQuorum(host, request.key(), readTargets)
                       || (response
                               .getErrorMessage()
                               .endsWith(WriteRequest.UNREPLICATED_CONTEXT_MESSAGE)

@@ -6,6 +6,7 @@ import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.net.VersionRange;
+import dev.weir.core.replica.ReplicaProtocol;
 import dev.weir.core.version.Key;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -257,7 +258,10 @@ public final class SimulatedNetwork {
         }
       } else if (connect(receiver) && !drawEvent(conditions.lossProbability())) {
         transmitFrame(receiver, route, trafficClass, frame);
-        if (drawEvent(conditions.duplicationProbability())) {
+        // No connection repeats a frame, and a coordinator relies on that when a node refuses a
+        // write.
+        if (drawEvent(conditions.duplicationProbability())
+            && messageId != ReplicaProtocol.WRITE.id()) {
           transmitFrame(receiver, route, trafficClass, frame);
         }
       }
