@@ -29,6 +29,9 @@ final class Recipient {
   /** Hides the series unless it continues, as it does on a link that fails again and again. */
   private boolean hasOutageEnded;
 
+  /** Whether offers have succeeded between the failures of the series. */
+  private boolean isSeriesIntermittent;
+
   private long seriesStartNanos;
   private @Nullable String lastError;
 
@@ -39,6 +42,12 @@ final class Recipient {
   void recordFailure(long nowNanos, Throwable failure) {
     if (lastError == null || nowNanos - failedAtNanos >= SERIES_GAP_NANOS) {
       seriesStartNanos = nowNanos;
+      isSeriesIntermittent = false;
+    } else if (!hasFailed() && !isSeriesIntermittent) {
+      isSeriesIntermittent = true;
+      if (hasOutageEnded) {
+        seriesStartNanos = nowNanos; // A single outage is no part of a link's later failures.
+      }
     }
     lastError = String.valueOf(OperationException.unwrap(failure).getMessage());
     backoffNanos = Math.max(MIN_BACKOFF_NANOS, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos));

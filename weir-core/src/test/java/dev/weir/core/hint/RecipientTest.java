@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.OperationException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecipientTest {
   private static final NodeId NODE = new NodeId("n1");
   private static final String ERROR = "connection closed";
 
   @Test
-  @ExpectedToFail("ME-15: one failure soon after an outage continues the outage's series")
   void oneFailureAfterALongOutageHasNotLastedThreeSeconds() {
     var recipient = new Recipient();
     for (int second = 0; second < 60; second++) {
@@ -40,5 +38,20 @@ class RecipientTest {
 
     assertThat(recipient.findFailure(NODE, SECONDS.toNanos(3)))
         .contains(new HandoffStatus.Failure(NODE, 3_000, ERROR));
+  }
+
+  @Test
+  void reportsRepeatedOutagesAlthoughOffersSucceedBetweenThem() {
+    var recipient = new Recipient();
+    for (int second = 0; second < 6; second += 2) {
+      recipient.finishProbe(new OperationException(ERROR), SECONDS.toNanos(second));
+      recipient.finishProbe(null, SECONDS.toNanos(second + 1));
+      recipient.recordSuccess();
+    }
+
+    recipient.recordFailure(SECONDS.toNanos(6), new OperationException(ERROR));
+
+    assertThat(recipient.findFailure(NODE, SECONDS.toNanos(6)))
+        .hasValueSatisfying(it -> assertThat(it.ageMs()).isGreaterThanOrEqualTo(3_000));
   }
 }
