@@ -106,7 +106,8 @@ public final class WeirServer implements AutoCloseable {
             directory.getDiscardedDirectory(),
             loop,
             startThreadPool(self.id() + "-archive", 1),
-            store::getCatchUpQuotaBytes);
+            store::getCatchUpQuotaBytes,
+            store::chargeBytes);
     EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
     preload.join();
 

@@ -537,6 +537,11 @@ public final class LogStore implements Store, AutoCloseable {
     return diskSpace.getQuotaBytes(SpaceUse.CATCH_UP_VALUE);
   }
 
+  /** Deducts a write outside the store from all quotas, until the disk is measured again. */
+  public void chargeBytes(long byteCount) {
+    diskSpace.chargeBytes(byteCount);
+  }
+
   @Override
   public StoreStatus getStatus() {
     return new StoreStatus(

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,7 +118,7 @@ class BackupFilesTest {
 
   @Test
   void orphanArchiveIsABackupOfItsPartitionAlsoAfterAFailedAttempt() throws IOException {
-    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run, () -> 1_000L);
+    var archive = createArchive(new AtomicLong(1_000));
     Iterator<KeyPage> pages =
         Stream.of(createPage("a", false), createPage("b", true))
             .map(page -> new KeyPage(page.entries(), page.lastKey()))
@@ -146,7 +147,7 @@ class BackupFilesTest {
 
   @Test
   void orphanArchiveWritesNothingBeyondItsDiskQuota() {
-    var archive = new FileOrphanArchive(directory, Runnable::run, Runnable::run, () -> 999L);
+    var archive = createArchive(new AtomicLong(999));
 
     assertThat(
             archive.savePages(
@@ -157,6 +158,40 @@ class BackupFilesTest {
                 () -> CompletableFuture.completedFuture(new KeyPage(List.of(), null))))
         .isCompletedExceptionally();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void orphanArchivesShareOneDiskQuota() {
+    var archive = createArchive(new AtomicLong(1_000));
+    var page =
+        CompletableFuture.completedFuture(new KeyPage(createPage("a", true).entries(), null));
+
+    assertThat(archive.savePages(10, 2, 0, 1_000, () -> page)).isCompleted();
+    assertThat(archive.savePages(10, 2, 1, 1_000, () -> page)).isCompletedExceptionally();
+  }
+
+  @Test
+  void orphanArchiveStopsWhenOtherWritesTakeItsDiskQuota() {
+    var quotaBytes = new AtomicLong(1_000);
+    var page = new KeyPage(createPage("a", true).entries(), null);
+
+    assertThat(
+            createArchive(quotaBytes)
+                .savePages(
+                    10,
+                    2,
+                    1,
+                    1_000,
+                    () -> {
+                      quotaBytes.set(0);
+                      return CompletableFuture.completedFuture(page);
+                    }))
+        .isCompletedExceptionally();
+  }
+
+  private FileOrphanArchive createArchive(AtomicLong quotaBytes) {
+    return new FileOrphanArchive(
+        directory, Runnable::run, Runnable::run, quotaBytes::get, it -> quotaBytes.addAndGet(-it));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +29,17 @@ public final class FileOrphanArchive implements OrphanArchive {
   private final Path directory;
   private final Executor loop;
   private final Executor ioThread;
-
-  /** Called on the event loop. */
   private final Supplier<Long> quotaBytes;
+  private final LongConsumer chargeBytes;
 
+  /** {@code quotaBytes} and {@code chargeBytes} are called on {@code loop}. */
   public FileOrphanArchive(
-      Path directory, Executor loop, Executor ioThread, Supplier<Long> quotaBytes) {
+      Path directory,
+      Executor loop,
+      Executor ioThread,
+      Supplier<Long> quotaBytes,
+      LongConsumer chargeBytes) {
+    this.chargeBytes = chargeBytes;
     this.quotaBytes = quotaBytes;
     this.directory = directory;
     this.loop = loop;
@@ -72,9 +78,7 @@ public final class FileOrphanArchive implements OrphanArchive {
       int partitionIndex,
       long expectedBytes,
       Supplier<CompletableFuture<KeyPage>> pages) {
-    if (expectedBytes > CompletableFuture.supplyAsync(quotaBytes, loop).join()) {
-      throw new StoreException("the disk has no space for expectedBytes=" + expectedBytes);
-    }
+    CompletableFuture.runAsync(() -> checkQuota(expectedBytes), loop).join();
     Path incomplete = directory.resolve(".incomplete-" + partitionIndex);
     Path shard = BackupManifest.getDirectory(incomplete, manifest.slots());
     Path backup = directory.resolve(UUID.randomUUID().toString());
@@ -98,6 +102,21 @@ public final class FileOrphanArchive implements OrphanArchive {
 
   private BackupPage loadPage(Supplier<CompletableFuture<KeyPage>> pages) {
     KeyPage page = CompletableFuture.supplyAsync(pages, loop).thenCompose(it -> it).join();
+    long pageBytes = KeyPage.VALUES_CODEC.toBytes(page).length;
+    // Clients and other partitions use the same space meanwhile.
+    CompletableFuture.runAsync(
+            () -> {
+              checkQuota(pageBytes);
+              chargeBytes.accept(pageBytes);
+            },
+            loop)
+        .join();
     return new BackupPage(page.entries(), page.lastKey());
+  }
+
+  private void checkQuota(long expectedBytes) {
+    if (expectedBytes > quotaBytes.get()) {
+      throw new StoreException("the disk has no space for expectedBytes=" + expectedBytes);
+    }
   }
 }
