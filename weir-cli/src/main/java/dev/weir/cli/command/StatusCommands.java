@@ -28,6 +28,7 @@ public final class StatusCommands {
   @Command(name = "status", description = "Show the cluster's health and one row per node.")
   public static final class Status implements Runnable {
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration COPY_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     @Option(
@@ -44,8 +45,28 @@ public final class StatusCommands {
       if (waitsUntilHealthy) {
         pollStatus();
       } else {
-        host.printReply(host.createQueryClient().get("/v1/status"), Status::printStatus);
+        queryStatus();
       }
+    }
+
+    /** Repeats the query while only the copies of earlier writes are unconfirmed. */
+    private void queryStatus() {
+      AdminClient client = host.createQueryClient();
+      long timeoutMs = Math.min(COPY_TIMEOUT.toMillis(), host.getTimeout(COPY_TIMEOUT).toMillis());
+      long startNanos = System.nanoTime();
+      while (true) {
+        long elapsedMs = getElapsedMs(startNanos);
+        JsonNode status = client.get("/v1/status");
+        if (!isBlockedOnlyByLag(status, elapsedMs) || getElapsedMs(startNanos) >= timeoutMs) {
+          printWithLagCheck(status, elapsedMs);
+          return;
+        }
+        Polling.sleep(POLL_INTERVAL);
+      }
+    }
+
+    private static long getElapsedMs(long startNanos) {
+      return Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     }
 
     /**
@@ -64,6 +85,25 @@ public final class StatusCommands {
       return codes;
     }
 
+    private static boolean isBlockedOnlyByLag(JsonNode status, long elapsedMs) {
+      return !listBlockingCodes(status, elapsedMs)
+          .equals(listBlockingCodes(status, Long.MAX_VALUE));
+    }
+
+    private void printWithLagCheck(JsonNode status, long elapsedMs) {
+      if (isBlockedOnlyByLag(status, elapsedMs)) {
+        status
+            .withArrayProperty("health")
+            .insertObject(0)
+            .put("code", HealthCode.COPIES_MISSING.name())
+            .put(
+                "message",
+                "the replicas have not yet confirmed 3 copies of every write from before this"
+                    + " command. Next: stop no node until `weir status --wait` exits with 0");
+      }
+      host.printReply(status, Status::printStatus);
+    }
+
     /** Prints the first healthy status, or the last one. The node at --host may be restarting. */
     private void pollStatus() {
       Duration timeout = host.getTimeout(WAIT_TIMEOUT);
@@ -72,11 +112,11 @@ public final class StatusCommands {
       AdminClient client = host.createPollingClient(timeout);
       while (true) {
         try {
-          long elapsedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+          long elapsedMs = getElapsedMs(startNanos);
           JsonNode status = client.get("/v1/status");
           Set<String> codes = listBlockingCodes(status, elapsedMs);
           if (codes.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
-            host.printReply(status, Status::printStatus);
+            printWithLagCheck(status, elapsedMs);
             if (codes.isEmpty()) {
               return;
             }
