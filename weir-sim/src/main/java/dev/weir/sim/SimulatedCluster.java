@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private long seed = 1;
     private int nodeCount = 5;
     private int partitionCount = 8;
+    private int zoneCount;
     private KeyLimits keyLimits = KeyLimits.DEFAULT;
     private @Nullable Consumer<String> traceOutput;
 
@@ -60,6 +61,12 @@ public final class SimulatedCluster {
 
     public Builder partitionCount(int value) {
       partitionCount = value;
+      return this;
+    }
+
+    /** Puts node {@code i} into zone {@code i % value}. */
+    public Builder zoneCount(int value) {
+      zoneCount = value;
       return this;
     }
 
@@ -81,6 +88,7 @@ public final class SimulatedCluster {
     /** Returns started nodes that have not formed a cluster. */
     public SimulatedCluster buildUninitialized() {
       var cluster = new SimulatedCluster(seed, new Settings(settings), keyLimits);
+      cluster.zoneCount = zoneCount;
       if (traceOutput != null) {
         cluster.simulator.setTraceOutput(traceOutput);
       }
@@ -117,6 +125,7 @@ public final class SimulatedCluster {
   private final List<Consumer<ClusterView>> viewListeners = new ArrayList<>();
   private @Nullable ClusterView latestView;
   private long nextSequence;
+  private int zoneCount;
 
   private SimulatedCluster(long seed, Settings settings, KeyLimits keyLimits) {
     this.keyLimits = keyLimits;
@@ -186,8 +195,9 @@ public final class SimulatedCluster {
   }
 
   private SimulatedHost createHost() {
+    String zone = zoneCount == 0 ? "" : "z" + hosts.size() % zoneCount;
     var descriptor =
-        new NodeDescriptor(new NodeId("n" + hosts.size()), "h" + hosts.size(), 7400, "");
+        new NodeDescriptor(new NodeId("n" + hosts.size()), "h" + hosts.size(), 7400, zone);
     var host = new SimulatedHost(this, descriptor, settings);
     hosts.add(host);
     return host;

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,9 @@ final class VoterSelector {
 
   /** Longer than a restart, so that routine maintenance moves no voter. */
   private static final long REPLACE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** One shared host outweighs the shared zones of all voters. */
+  private static final int SHARED_HOST_WEIGHT = 100;
 
   private final NodeContext context;
   private final MetadataLog log;
@@ -66,21 +70,57 @@ final class VoterSelector {
   /** Returns the active non-voter that shares a host, and then a zone, with the fewest voters. */
   private static Optional<NodeId> findCandidate(
       MemberList memberList, List<Voter> voters, Set<NodeId> excluded) {
-    List<NodeDescriptor> taken =
-        voters.stream()
-            .map(it -> memberList.getMember(it.node()))
-            .filter(Objects::nonNull)
-            .map(Member::descriptor)
-            .toList();
+    List<NodeDescriptor> taken = listDescriptors(memberList, voters);
+    return listCandidates(memberList, taken, excluded)
+        .min(Comparator.comparingInt(node -> computeOverlap(node, taken)))
+        .map(NodeDescriptor::id);
+  }
+
+  /** Returns an active non-voter that would have less overlap than a voter that it replaces. */
+  private static Optional<NodeId> findBetterCandidate(
+      MemberList memberList, List<Voter> voters, Set<NodeId> excluded) {
+    List<NodeDescriptor> taken = listDescriptors(memberList, voters);
+    return listCandidates(memberList, taken, excluded)
+        .filter(
+            node -> {
+              List<NodeDescriptor> all = Stream.concat(taken.stream(), Stream.of(node)).toList();
+              int overlap = computeOverlap(node, all);
+              return taken.stream().anyMatch(voter -> computeOverlap(voter, all) > overlap);
+            })
+        .min(Comparator.comparingInt(node -> computeOverlap(node, taken)))
+        .map(NodeDescriptor::id);
+  }
+
+  private static Stream<NodeDescriptor> listCandidates(
+      MemberList memberList, List<NodeDescriptor> voters, Set<NodeId> excluded) {
     return memberList.getMembers(MemberState.ACTIVE).stream()
         .map(Member::descriptor)
-        .filter(node -> !taken.contains(node) && !excluded.contains(node.id()))
-        .min(
-            Comparator.<NodeDescriptor>comparingLong(
-                    node -> taken.stream().filter(it -> it.host().equals(node.host())).count())
-                .thenComparingLong(
-                    node -> taken.stream().filter(it -> it.zone().equals(node.zone())).count()))
-        .map(NodeDescriptor::id);
+        .filter(node -> !voters.contains(node) && !excluded.contains(node.id()));
+  }
+
+  private static List<NodeDescriptor> listDescriptors(MemberList memberList, List<Voter> voters) {
+    return voters.stream()
+        .map(it -> memberList.getMember(it.node()))
+        .filter(Objects::nonNull)
+        .map(Member::descriptor)
+        .toList();
+  }
+
+  /** Weighs the {@code voters} that fail together with {@code node}. */
+  private static int computeOverlap(NodeDescriptor node, List<NodeDescriptor> voters) {
+    return voters.stream()
+        .mapToInt(
+            it ->
+                (it.host().equals(node.host()) ? SHARED_HOST_WEIGHT : 0)
+                    + (it.zone().equals(node.zone()) ? 1 : 0))
+        .sum();
+  }
+
+  private static int computeVoterOverlap(MemberList memberList, Voter voter, List<Voter> voters) {
+    Member member = memberList.getMember(voter.node());
+    return member == null
+        ? 0
+        : computeOverlap(member.descriptor(), listDescriptors(memberList, voters));
   }
 
   /** Returns the committed members of the log, learners included. */
@@ -127,6 +167,7 @@ final class VoterSelector {
             voters,
             Comparator.<Voter, Boolean>comparing(absentSinceNanos::containsKey)
                 .thenComparing(voter -> needsReplacement(memberList, voter))
+                .thenComparingInt(voter -> computeVoterOverlap(memberList, voter, voters))
                 .thenComparing(voter -> !voter.equals(log.getSelf())));
     int requiredCount = getRequiredCount(memberList);
     if (voters.size() > requiredCount) {
@@ -135,7 +176,13 @@ final class VoterSelector {
     boolean needsLearner =
         voters.size() < requiredCount
             || voters.stream().anyMatch(it -> needsReplacement(memberList, it));
-    return needsLearner ? addLearner(view, voters) : CompletableFuture.completedFuture(null);
+    if (needsLearner) {
+      return addLearner(view, findCandidate(memberList, voters, unreachableCandidates));
+    }
+    // An absent voter would be the one to leave, which may not improve the spread.
+    return absentSinceNanos.isEmpty()
+        ? addLearner(view, findBetterCandidate(memberList, voters, unreachableCandidates))
+        : CompletableFuture.completedFuture(null);
   }
 
   private boolean needsReplacement(MemberList memberList, Voter voter) {
@@ -144,8 +191,7 @@ final class VoterSelector {
         || now - absentSinceNanos.getOrDefault(voter, now) > REPLACE_AFTER_NANOS;
   }
 
-  private CompletableFuture<?> addLearner(ClusterView view, List<Voter> voters) {
-    Optional<NodeId> candidate = findCandidate(view.getMemberList(), voters, unreachableCandidates);
+  private CompletableFuture<?> addLearner(ClusterView view, Optional<NodeId> candidate) {
     if (candidate.isEmpty()) {
       unreachableCandidates.clear();
       return CompletableFuture.completedFuture(null);
