@@ -5,6 +5,8 @@ No client has seen the backed-up value since its loss, so it must become a sibli
 restore must not revive it.
 
 --data-loss erases three of eight nodes instead of forming a new cluster. --control rewrites through one node.
+With --data-loss, --acknowledge runs `acknowledge-loss` before the rewrites. A standby then also restores the backups from before and
+after the loss, and must keep the lost value.
 """
 import json
 import shutil
@@ -19,6 +21,7 @@ from operator_tools import IS_CONTROL, ReleaseCluster, read_contexts, read_value
 
 SETTINGS = ["tombstone.grace_ms=5000"]
 HAS_DATA_LOSS = "--data-loss" in sys.argv
+IS_ACKNOWLEDGED = "--acknowledge" in sys.argv
 
 
 def rewrite_keys(cluster, keys, value):
@@ -44,6 +47,15 @@ def erase_replicas(cluster, keys):
     return lost_keys
 
 
+def check_standby(source, standby, keys):
+    source.require_cli("n0", "backup", "--dir", source.directory / "later")
+    standby.form_cluster(3)
+    for name in ("backup", "later"):
+        standby.require_cli("n0", "restore", "--dir", source.directory / name)
+    lost_count = sum(set(it) != {b"before", b"lost"} for it in read_values(standby.ports["n0"], keys))
+    return [f"{lost_count} of {len(keys)} keys of the standby lack a value"] if lost_count else []
+
+
 def run_scenario():
     with ReleaseCluster(SETTINGS) as source, ReleaseCluster(SETTINGS, port_offset=20) as new_cluster:
         names = source.form_cluster(8 if HAS_DATA_LOSS else 3)
@@ -58,9 +70,14 @@ def run_scenario():
             source.stop_nodes(names)
             target = new_cluster
             target.form_cluster(3)
+        if IS_ACKNOWLEDGED:
+            wait_until(lambda: "CATCHING_UP" not in str(target.get_failed_checks("n0")), 60)
+            target.require_cli("n0", "repair", "acknowledge-loss")
         failures = []
         for value, expected in (("before", [b"before", b"lost"]), ("after", [b"after"])):
             rewrite_keys(target, keys, value)
+            if IS_ACKNOWLEDGED and value == "before":
+                failures += check_standby(source, new_cluster, keys)
             target.require_cli("n0", "restore", "--dir", backup_directory)
             mismatches = [it for it in read_values(target.ports["n0"], keys) if set(it) != set(expected)]
             if mismatches:

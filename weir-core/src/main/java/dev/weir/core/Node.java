@@ -20,6 +20,7 @@ import dev.weir.core.metadata.Membership;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeReplica;
 import dev.weir.core.repair.Repair;
+import dev.weir.core.repair.catchup.LossRecords;
 import dev.weir.core.replica.CopyGuard;
 import dev.weir.core.replica.Replica;
 import dev.weir.core.replica.ReplicaProtocol;
@@ -110,8 +111,10 @@ public final class Node {
     coordinator = new Coordinator(context, topology, health);
     direct = new DirectService(coordinator, replica);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
-    backupReplica = new BackupReplica(context, topology, scheduler, replica, handoff);
-    backup = new BackupCoordinator(context, topology, health::isUsable);
+    LossRecords losses = repair.getCatchUp().getLossRecords();
+    backupReplica =
+        new BackupReplica(context, topology, scheduler, replica, handoff, losses::listLossPeriods);
+    backup = new BackupCoordinator(context, topology, health::isUsable, losses::listLossPeriods);
     activity = new ActivityMonitor(context, coordinator, scheduler, health);
     admin =
         new ClusterAdmin(

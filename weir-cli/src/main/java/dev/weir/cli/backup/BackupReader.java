@@ -1,12 +1,6 @@
 package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
-import dev.weir.core.backup.BackupPage;
-import dev.weir.core.backup.RestorePage;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ValueBudget;
-import dev.weir.core.version.BackupSource;
-import dev.weir.core.version.KeyTransfer;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
@@ -18,19 +12,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** The files that cover a range of slots in a backup directory; checks and restores them. */
 public final class BackupReader {
-  /** One append batch of a node's store. */
-  private static final long MAX_REQUEST_BYTES = 256 << 10;
-
-  /** Keeps requests large when one file feeds many partitions. */
-  private static final long MAX_BUFFERED_BYTES = 4 << 20;
-
   private final List<PartitionFile> files = new ArrayList<>();
   private final Instant startedAt;
 
@@ -76,7 +61,12 @@ public final class BackupReader {
     try {
       return new BackupResult(
           startedAt,
-          pass.run("restored", files, (file, counter) -> restoreFile(file, cluster, counter)));
+          pass.run(
+              "restored",
+              files,
+              (file, counter) ->
+                  new FileRestore(file, cluster.getPartitionCount(), cluster::restorePage)
+                      .restorePages(counter)));
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
@@ -112,54 +102,5 @@ public final class BackupReader {
               .formatted(backupDirectory, BackupManifest.DIRECTORY_PREFIX, slots));
     }
     return shards;
-  }
-
-  private static void restoreFile(
-      PartitionFile file, PageClient cluster, Consumer<BackupPage> counter) {
-    List<BackupPage> pages = new ArrayList<>();
-    file.readPagesWithSource(
-        body -> {
-          BackupPage page = body.page();
-          pages.add(page);
-          if (page.lastKey() == null
-              || pages.stream().mapToLong(BackupPage::getCostBytes).sum() >= MAX_BUFFERED_BYTES) {
-            restorePages(pages, body.source(), cluster, counter);
-            pages.clear();
-          }
-        });
-  }
-
-  private static void restorePages(
-      List<BackupPage> pages,
-      BackupSource source,
-      PageClient cluster,
-      Consumer<BackupPage> counter) {
-    Map<Integer, List<KeyEntry>> partitions = new TreeMap<>();
-    for (BackupPage page : pages) {
-      for (KeyEntry entry : page.entries()) {
-        int index = SlotRange.getPartitionIndex(entry.key().getSlot(), cluster.getPartitionCount());
-        partitions.computeIfAbsent(index, unused -> new ArrayList<>()).addAll(splitEntry(entry));
-      }
-    }
-    partitions.forEach(
-        (partitionIndex, entries) -> {
-          for (int sentCount = 0; sentCount < entries.size(); ) {
-            BackupPage request =
-                new BackupPage(entries.subList(sentCount, entries.size()), null)
-                    .truncate(MAX_REQUEST_BYTES);
-            cluster.restorePage(partitionIndex, new RestorePage(request, source));
-            counter.accept(request);
-            sentCount += request.entries().size();
-          }
-        });
-  }
-
-  /** A backup of release 0.2.0 has all values of a key in one entry. */
-  private static List<KeyEntry> splitEntry(KeyEntry entry) {
-    return entry.state().getValueBytes() <= ValueBudget.MAX_PART_BYTES
-        ? List.of(entry)
-        : KeyTransfer.splitState(entry.key(), entry.state(), ValueBudget.MAX_PART_BYTES).stream()
-            .map(part -> new KeyEntry(entry.key(), part))
-            .toList();
   }
 }

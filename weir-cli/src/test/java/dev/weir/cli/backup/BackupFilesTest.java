@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.server.backup.BackupManifest;
@@ -25,6 +28,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +37,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupFilesTest {
   private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
@@ -158,6 +164,43 @@ class BackupFilesTest {
                 () -> CompletableFuture.completedFuture(new KeyPage(List.of(), null))))
         .isCompletedExceptionally();
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, ValueBudget.MAX_PART_BYTES, Long.MAX_VALUE})
+  void everyRequestForALargeKeyHasItsWholeMetadata(long filePartBytes) throws IOException {
+    Key key = Key.of("large");
+    KeyState large = KeyState.EMPTY;
+    for (int counter = 0; counter < 5; counter++) {
+      var dot = new Dot(new Actor(false, new byte[1]), counter, 0);
+      Version version = Version.ofValue(dot, 1, Version.NEVER_EXPIRES, new byte[800_000]);
+      large = large.merge(KeyState.ofWrite(version, VersionVector.EMPTY));
+    }
+    Iterator<BackupPage> pages =
+        Stream.concat(
+                KeyTransfer.splitState(key, large, filePartBytes).stream()
+                    .map(part -> new BackupPage(List.of(new KeyEntry(key, part)), key)),
+                Stream.of(new BackupPage(List.of(), null)))
+            .iterator();
+    PartitionFile file = writeShard(ALL_SLOTS, "a").getFile(0);
+    file.writePages(afterKey -> pages.next());
+    List<KeyState> requests = new ArrayList<>();
+
+    new FileRestore(
+            file,
+            PARTITION_COUNT,
+            (partitionIndex, body) ->
+                requests.add(RestorePage.fromBytes(body.toBytes()).page().entries().get(0).state()))
+        .restorePages(page -> {});
+
+    assertThat(requests).containsOnly(large);
+    List<Long> loadedBytes =
+        requests.stream().map(state -> state.getValueBytes(it -> it.value() != null)).toList();
+    assertThat(loadedBytes)
+        .allMatch(it -> it <= ValueBudget.MAX_PART_BYTES)
+        .containsOnlyOnce(0L)
+        .endsWith(0L);
+    assertThat(loadedBytes.stream().reduce(0L, Long::sum)).isEqualTo(large.getValueBytes());
   }
 
   @Test

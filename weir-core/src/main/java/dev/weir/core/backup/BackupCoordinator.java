@@ -10,6 +10,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.WriteTime;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +33,18 @@ public final class BackupCoordinator {
   private final NodeContext context;
   private final Topology topology;
   private final Predicate<NodeId> isUsable;
+  private final IntFunction<List<LossPeriod>> lossPeriods;
   private final Map<Integer, CompletableFuture<Void>> latestRestores = new HashMap<>();
 
-  public BackupCoordinator(NodeContext context, Topology topology, Predicate<NodeId> isUsable) {
+  public BackupCoordinator(
+      NodeContext context,
+      Topology topology,
+      Predicate<NodeId> isUsable,
+      IntFunction<List<LossPeriod>> lossPeriods) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
+    this.lossPeriods = lossPeriods;
   }
 
   /** Returns {@link BackupSource#stampOffsetMs} for a backup that starts now. */
@@ -114,7 +122,15 @@ public final class BackupCoordinator {
    */
   public CompletableFuture<Void> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {
-    var restore = new PageRestore(context, topology, isUsable, view, partitionIndex, body);
+    var restore =
+        new PageRestore(
+            context,
+            topology,
+            isUsable,
+            view,
+            partitionIndex,
+            body,
+            lossPeriods.apply(partitionIndex));
     CompletableFuture<Void> result =
         latestRestores
             .getOrDefault(partitionIndex, CompletableFuture.completedFuture(null))

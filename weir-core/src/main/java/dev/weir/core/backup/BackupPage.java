@@ -71,18 +71,29 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   static BackupPage decodeChecked(ByteBuf input) {
     int entryCount = Wire.readCount(input);
     checkCount("entryCount", entryCount, MAX_ENTRY_COUNT);
-    long[] metadataCount = {0};
-    IntConsumer counter =
-        count ->
-            checkCount("metadataEntryCount", metadataCount[0] += count, MAX_METADATA_ENTRY_COUNT);
+    IntConsumer counter = createMetadataCounter();
     List<KeyEntry> entries = new ArrayList<>();
     for (int i = 0; i < entryCount; i++) {
-      var entry =
-          new KeyEntry(Key.CODEC.decode(input), KeyStateCodec.WITH_VALUES.decode(input, counter));
-      checkLimits(entry);
-      entries.add(entry);
+      entries.add(decodeEntry(KeyStateCodec.WITH_VALUES, input, counter));
     }
     return new BackupPage(entries, KeyPage.readOptionalKey(input));
+  }
+
+  /** As {@link #decodeChecked}, for {@link KeyEntry#METADATA_CODEC}. */
+  static KeyEntry decodeMetadataChecked(ByteBuf input) {
+    return decodeEntry(KeyStateCodec.METADATA, input, createMetadataCounter());
+  }
+
+  private static KeyEntry decodeEntry(KeyStateCodec codec, ByteBuf input, IntConsumer counter) {
+    var entry = new KeyEntry(Key.CODEC.decode(input), codec.decode(input, counter));
+    checkLimits(entry);
+    return entry;
+  }
+
+  private static IntConsumer createMetadataCounter() {
+    long[] metadataCount = {0};
+    return count ->
+        checkCount("metadataEntryCount", metadataCount[0] += count, MAX_METADATA_ENTRY_COUNT);
   }
 
   /** Returns whether an intact page has states of release 0.1.0. No page mixes the formats. */
@@ -125,6 +136,14 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
   /** Returns the scheduler's cost of reading or writing the entries, which is about their size. */
   public long getCostBytes() {
     return entries.stream().mapToLong(BackupPage::computeCostBytes).sum();
+  }
+
+  /** As {@link #getCostBytes}, without the values that are not loaded. */
+  long getLoadedCostBytes() {
+    return getCostBytes()
+        - entries.stream()
+            .mapToLong(entry -> entry.state().getValueBytes(it -> it.value() == null))
+            .sum();
   }
 
   /** Returns the longest prefix that costs at most {@code maxBytes}, or else the first entry. */

@@ -21,6 +21,8 @@ import dev.weir.core.store.Store;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LossEntry;
+import dev.weir.core.version.LossPeriod;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class BackupReplica {
   private final Scheduler scheduler;
   private final Replica replica;
   private final Handoff handoff;
+  private final IntFunction<List<LossPeriod>> lossPeriods;
 
   /** A write that queues for longer may be refused for its horizon, after using up budget. */
   private final long writeTimeoutMs;
@@ -62,13 +66,15 @@ public final class BackupReplica {
       Topology topology,
       Scheduler scheduler,
       Replica replica,
-      Handoff handoff) {
+      Handoff handoff,
+      IntFunction<List<LossPeriod>> lossPeriods) {
     this.context = context;
     this.store = context.store();
     this.guard = new CopyGuard(context.selfId(), topology, replica);
     this.scheduler = scheduler;
     this.replica = replica;
     this.handoff = handoff;
+    this.lossPeriods = lossPeriods;
     this.writeTimeoutMs =
         Math.min(BackupProtocol.TIMEOUT_MS, context.settings().get(StampClock.GRACE) / 2);
   }
@@ -101,7 +107,7 @@ public final class BackupReplica {
             BackupProtocol.RESTORE,
             (sender, request) ->
                 submitStep(
-                    request.page().getCostBytes(),
+                    request.page().getLoadedCostBytes(),
                     writeTimeoutMs,
                     () -> restorePage(sender, request)));
   }
@@ -110,10 +116,15 @@ public final class BackupReplica {
     var partition =
         new ReadRequest(request.partitionIndex(), request.placementEpoch(), null, null, List.of());
     return submitRead(
-        sender,
-        partition,
-        ValueBudget.MAX_PART_BYTES,
-        () -> store.readPart(request.partitionIndex(), request.part()));
+            sender,
+            partition,
+            ValueBudget.MAX_PART_BYTES,
+            () -> store.readPart(request.partitionIndex(), request.part()))
+        .thenApply(part -> addLossPeriods(request.partitionIndex(), part));
+  }
+
+  private KeyState addLossPeriods(int partitionIndex, KeyState state) {
+    return LossEntry.addPeriods(state, lossPeriods.apply(partitionIndex));
   }
 
   /** Omits a key whose values exceed {@code maxKeyBytes}. */
@@ -184,7 +195,9 @@ public final class BackupReplica {
               }
               List<KeyEntry> entries = new ArrayList<>();
               for (int i = 0; i < states.size(); i++) {
-                entries.add(new KeyEntry(keys.get(i), states.get(i)));
+                entries.add(
+                    new KeyEntry(
+                        keys.get(i), addLossPeriods(request.partitionIndex(), states.get(i))));
               }
               Key lastKey =
                   states.size() == keys.size() ? listed.lastKey() : keys.get(states.size() - 1);
@@ -249,7 +262,11 @@ public final class BackupReplica {
                       keys,
                       (state, index) -> states.set(index, states.get(index).merge(state)));
                 })
-            .thenCompose(visited -> writeEntries(sender, request.createDeltas(context, states)));
+            .thenCompose(
+                visited ->
+                    writeEntries(
+                        sender,
+                        request.createDeltas(context, states, lossPeriods.apply(partitionIndex))));
     latestRestores.put(partitionIndex, restore.exceptionally(failure -> null));
     return restore;
   }

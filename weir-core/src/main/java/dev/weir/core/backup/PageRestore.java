@@ -13,6 +13,7 @@ import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LossPeriod;
 import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class PageRestore {
   private final ClusterView view;
   private final Placement placement;
   private final RestorePage body;
+  private final List<LossPeriod> lossPeriods;
   private final Set<NodeId> failedNodes = new HashSet<>();
   private List<KeyEntry> remainingEntries;
 
@@ -46,13 +48,15 @@ final class PageRestore {
       Predicate<NodeId> isUsable,
       ClusterView view,
       int partitionIndex,
-      RestorePage body) {
+      RestorePage body,
+      List<LossPeriod> lossPeriods) {
     this.context = context;
     this.topology = topology;
     this.isUsable = isUsable;
     this.view = view;
     this.placement = view.getPlacement(partitionIndex);
     this.body = body;
+    this.lossPeriods = lossPeriods;
     this.remainingEntries = body.page().entries();
   }
 
@@ -109,7 +113,7 @@ final class PageRestore {
     if (context.messenger().getProtocolVersion(node) >= RestoreRequest.MIN_PROTOCOL_VERSION) {
       return context.rpc().call(node, BackupProtocol.RESTORE, request, BackupProtocol.TIMEOUT_MS);
     }
-    WriteRequest deltas = request.createDeltas(context, request.quorumStates());
+    WriteRequest deltas = request.createDeltas(context, request.quorumStates(), lossPeriods);
     return context.rpc().call(node, BackupProtocol.WRITE, deltas, BackupProtocol.TIMEOUT_MS);
   }
 

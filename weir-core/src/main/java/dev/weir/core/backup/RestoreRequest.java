@@ -7,8 +7,11 @@ import dev.weir.core.health.Format1Guard;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.BackupSource;
 import dev.weir.core.version.Format1Conversion;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.LossPeriod;
+import dev.weir.core.version.RestoreTarget;
 import dev.weir.core.version.RestoredState;
 import dev.weir.core.version.WriteTime;
 import java.util.ArrayList;
@@ -33,6 +36,17 @@ record RestoreRequest(
 
   static final Codec<List<KeyState>> STATES = Codec.listOf(KeyStateCodec.METADATA);
 
+  private static final Codec<List<KeyEntry>> ENTRIES =
+      Codec.listOf(
+          Codec.of(
+              (entry, output) -> {
+                Key.CODEC.encode(entry.key(), output);
+                KeyStateCodec.WITH_LOADED_VALUES.encode(entry.state(), output);
+              },
+              input ->
+                  new KeyEntry(
+                      Key.CODEC.decode(input), KeyStateCodec.WITH_LOADED_VALUES.decode(input))));
+
   static final Codec<RestoreRequest> CODEC =
       Codec.of(
           (request, output) -> {
@@ -43,7 +57,7 @@ record RestoreRequest(
                 .writeLong(request.clusterId);
             output.writeLong(time.stampMs()).writeLong(time.horizonMs()).writeLong(time.wallMs());
             BackupSource.CODEC.encode(request.source, output);
-            BackupPage.CODEC.encode(request.page, output);
+            ENTRIES.encode(request.page.entries(), output);
             STATES.encode(request.quorumStates, output);
           },
           input ->
@@ -53,7 +67,7 @@ record RestoreRequest(
                   input.readLong(),
                   new WriteTime(input.readLong(), input.readLong(), input.readLong()),
                   BackupSource.CODEC.decode(input),
-                  BackupPage.CODEC.decode(input),
+                  new BackupPage(ENTRIES.decode(input), null),
                   STATES.decode(input)));
 
   RestoreRequest {
@@ -65,7 +79,9 @@ record RestoreRequest(
   }
 
   /** {@code currentStates} has the metadata for each entry of the page. */
-  BackupProtocol.WriteRequest createDeltas(NodeContext context, List<KeyState> currentStates) {
+  BackupProtocol.WriteRequest createDeltas(
+      NodeContext context, List<KeyState> currentStates, List<LossPeriod> lossPeriods) {
+    var target = new RestoreTarget(clusterId, time, lossPeriods);
     var conversion =
         new Format1Conversion(
             source.clusterId() == clusterId
@@ -80,7 +96,7 @@ record RestoreRequest(
       deltas.add(
           new KeyEntry(
               entry.key(),
-              RestoredState.createDelta(backup, currentStates.get(i), source, clusterId, time)));
+              RestoredState.createDelta(backup, currentStates.get(i), source, target)));
     }
     return new BackupProtocol.WriteRequest(
         partitionIndex, time.horizonMs(), new BackupPage(deltas, null));

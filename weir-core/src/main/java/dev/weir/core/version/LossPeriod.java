@@ -14,4 +14,11 @@ public record LossPeriod(long fromMs, long untilMs) {
       Codec.of(
           (period, output) -> output.writeLong(period.fromMs).writeLong(period.untilMs),
           input -> new LossPeriod(input.readLong(), input.readLong()));
+
+  /**
+   * Returns whether a write that the partition held at {@code heldAtMs} may have been lost since.
+   */
+  boolean includesWrite(long horizonMs, long heldAtMs) {
+    return horizonMs >= fromMs && heldAtMs < untilMs;
+  }
 }

@@ -1,14 +1,16 @@
 package dev.weir.core.version;
 
+import dev.weir.core.version.SourceEntries.FloorEntry;
+import dev.weir.core.version.SourceEntries.FloorKind;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BinaryOperator;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the delta that merges one state of a backup into a replica's current state.
@@ -17,37 +19,49 @@ import java.util.stream.Stream;
  * Dots, the times of markers and the order of horizons and bounds therefore stay. Timestamps become
  * the present, so that repair spreads the versions like new writes.
  *
- * <p>Invariant: a floor covers no write of another cluster that its read has not seen. Such a write
- * gets the time of its first restore as the time that floors compare.
+ * <p>Invariant: a floor covers no write that its read has not seen. A write of another cluster, or
+ * one that this cluster may have lost, gets the time of its first restore as the time that floors
+ * compare. {@link KeyProvenance} tells whether a floor has replaced it since.
+ *
+ * <p>Invariant: every decision depends on the key's whole metadata, and none on which values are
+ * loaded. A key that is restored in parts therefore gets the same result.
  */
 public final class RestoredState {
   /** A multiple of this is the same in most repetitions, and absorbs the skew of two clusters. */
   private static final long SHIFT_STEP_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
 
   private final KeyState wholeBackup;
+
+  /** Without the markers that the source has dropped under a writer floor. */
   private final KeyState sourceFlooredBackup;
 
-  /** Without what a known floor covers. */
+  /** The versions of the backup that the current state is known to have replaced. */
+  private final Set<Dot> replacedDots;
+
+  /** Without those versions, and without the markers that must not enter. */
   private final KeyState backup;
 
   private final KeyState current;
   private final BackupSource source;
   private final SourceEntries sourceEntries;
 
-  /** What the source has recorded of this cluster's backups. */
-  private final SourceEntries ownEntries;
-
+  private final KeyProvenance backupProvenance;
+  private final KeyProvenance currentProvenance;
   private final SourceEntries.Import sourceImport;
+
+  /** What the source has recorded of this cluster's backups. */
   private final SourceEntries.Import ownImport;
-  private final SourceEntries.Import allImports;
+
   private final boolean isSameCluster;
+
+  /** Whether this cluster's floors may not have seen the backup's writes. */
+  private final boolean isImport;
+
   private final WriteTime time;
+  private final List<LossPeriod> lossPeriods;
 
-  /** An unknown source may be this cluster, whose floors have seen its writes. */
-  private final boolean restampsHorizons;
-
-  /** The highest floors of this backup and of those restored before it. */
-  private final Floors sourceFloors;
+  /** The highest writer floor of this backup and of those restored before it. */
+  private final long sourceWriterFloorMs;
 
   /** The source's stamp clock minus wall time. */
   private final long sourceOffsetMs;
@@ -59,42 +73,63 @@ public final class RestoredState {
   private final long shiftMs;
 
   private RestoredState(
-      KeyState backup, KeyState current, BackupSource source, long clusterId, WriteTime time) {
+      KeyState backup, KeyState current, BackupSource source, RestoreTarget target) {
     this.wholeBackup = backup;
     this.current = current;
     this.source = source;
-    this.sourceEntries = new SourceEntries(source.clusterId());
-    this.ownEntries = new SourceEntries(clusterId);
-    this.sourceImport = sourceEntries.decodeImport(current.vector());
-    this.ownImport = ownEntries.decodeImport(backup.vector());
-    this.allImports = SourceEntries.decodeAllImports(current.vector());
-    this.isSameCluster = source.clusterId() == clusterId;
-    this.time = time;
-    this.sourceFloors =
-        backup.vector().floors.merge(sourceEntries.decodeFloors(current.vector(), backup));
-    this.restampsHorizons = !isSameCluster && !source.equals(BackupSource.UNKNOWN);
-    this.sourceFlooredBackup = backup.applyFloors(sourceFloors);
-    Floors ownFloors = current.vector().floors;
-    KeyState floored =
-        restampUnseenWriters(omitEndedMarkers(sourceFlooredBackup))
-            .applyFloors(
-                sourceFloors.merge(
-                    restampsHorizons ? new Floors(0, ownFloors.writerMs(), 0) : ownFloors));
-    this.backup =
-        new KeyState(
-            new VersionVector(floored.vector().coverages, backup.vector().floors),
-            floored.versions());
+    this.time = target.time();
+    this.lossPeriods = target.lossPeriods();
+    this.isSameCluster = source.clusterId() == target.clusterId();
     this.sourceOffsetMs = computeSourceOffsetMs();
     this.sourceStampMs =
         backup.versions().stream()
             .mapToLong(Version::timestampMs)
             .reduce(source.startedAtMs() + sourceOffsetMs, Math::max);
     this.shiftMs = isSameCluster ? 0 : computeShiftMs();
+    long clusterId = target.clusterId();
+    long sourceId = isSameCluster ? target.deriveSourceId(sourceStampMs) : source.clusterId();
+    this.isImport = sourceId != clusterId;
+    this.sourceEntries = new SourceEntries(sourceId);
+    this.backupProvenance =
+        new KeyProvenance(
+            backup,
+            sourceId,
+            isSameCluster ? clusterId : sourceId,
+            isSourceUnknown() ? Long.MAX_VALUE : getLatestWallTimeMs());
+    this.currentProvenance =
+        new KeyProvenance(current, clusterId, isSameCluster ? sourceId : clusterId, Long.MAX_VALUE);
+    this.sourceImport = currentProvenance.getImport(sourceId);
+    this.ownImport = backupProvenance.getImport(clusterId);
+    this.sourceWriterFloorMs =
+        Math.max(
+            backup.vector().floors.writerMs(),
+            sourceEntries.decodeWriterFloorMs(current.vector(), backup));
+    this.sourceFlooredBackup = applyWriterFloor(backup, sourceWriterFloorMs);
+    this.replacedDots =
+        backup.versions().stream()
+            .filter(
+                it ->
+                    !sourceFlooredBackup.hasVersion(it.dot())
+                        || currentProvenance.hasReplaced(
+                            it, backupProvenance, this::mayBeLostInTarget))
+            .map(Version::dot)
+            .collect(Collectors.toSet());
+    this.backup =
+        applyWriterFloor(
+            raiseMarkers(
+                omitEndedMarkers(sourceFlooredBackup)
+                    .retainVersions(it -> !replacedDots.contains(it.dot()))),
+            current.vector().floors.writerMs());
   }
 
-  /** Returns what a replica of the cluster {@code clusterId} merges into {@code current}. */
+  /**
+   * Returns what a replica of {@code target} merges into {@code current}.
+   *
+   * @param backup a key's whole state. A large key is restored with some of its values loaded at a
+   *     time, and last with none that has bytes.
+   */
   public static KeyState createDelta(
-      KeyState backup, KeyState current, BackupSource source, long clusterId, WriteTime time) {
+      KeyState backup, KeyState current, BackupSource source, RestoreTarget target) {
     var entries = new SourceEntries(source.clusterId());
     KeyState remembered =
         source.isFormat1()
@@ -103,22 +138,52 @@ public final class RestoredState {
                     backup,
                     current,
                     it ->
-                        source.clusterId() == clusterId
+                        source.clusterId() == target.clusterId()
                             || entries.hasOriginDot(current.vector(), it.dot()))
             : backup;
-    KeyState floor =
-        new RestoredState(remembered, current, source, clusterId, time).createRestartFloor();
-    return new RestoredState(remembered, current.merge(floor), source, clusterId, time)
-        .createDelta()
-        .merge(floor);
+    var restore = new RestoredState(remembered, current, source, target);
+    RestartFloor floor = restore.findRestartFloor();
+    if (floor == null) {
+      return restore.addRepairTombstone(restore.selectPart(restore.createDelta(), backup));
+    }
+    KeyState delta =
+        new RestoredState(remembered, floor.applyFloor(), source, target).createDelta();
+    return restore.addRepairTombstone(restore.selectPart(delta, backup).merge(floor.createDelta()));
+  }
+
+  /** An unknown source may be this cluster, whose floors have seen its writes. */
+  private boolean isSourceUnknown() {
+    return source.equals(BackupSource.UNKNOWN);
+  }
+
+  private boolean mayBeLostInTarget(KeyProvenance.Observation observation) {
+    long stampMs =
+        isSameCluster ? sourceStampMs : observation.wallMs() + time.stampMs() - time.wallMs();
+    return lossPeriods.stream()
+        .anyMatch(it -> it.includesWrite(observation.floorTimeMs(), stampMs));
+  }
+
+  private boolean mayBeLostInSource(KeyProvenance.Observation observation) {
+    return !isSameCluster
+        && LossEntry.decodePeriods(wholeBackup).stream()
+            .anyMatch(
+                it ->
+                    it.includesWrite(
+                        observation.floorTimeMs(), observation.wallMs() + sourceOffsetMs));
+  }
+
+  /** Keeps the floors of {@code state}. */
+  private static KeyState applyWriterFloor(KeyState state, long floorMs) {
+    KeyState floored = state.applyFloors(new Floors(0, floorMs, 0));
+    return new KeyState(
+        new VersionVector(floored.vector().coverages, state.vector().floors), floored.versions());
   }
 
   /**
-   * Returns a floor that drops the permanent markers of earlier backups below which the source has
-   * restarted a sequence, as releases 0.1.0 and 0.2.0 could. Returns the empty state if there are
-   * none, or if that floor would cover another write.
+   * Returns null if the source has forgotten no permanent marker of an earlier backup, or if the
+   * floor would drop a value that the backup cannot supply again.
    */
-  private KeyState createRestartFloor() {
+  private @Nullable RestartFloor findRestartFloor() {
     List<Marker> forgotten = new ArrayList<>();
     for (Version version : backup.versions()) {
       if (current.vector().findCoverage(version.dot().actor()) instanceof WriterCoverage writer) {
@@ -127,32 +192,36 @@ public final class RestoredState {
             .forEach(forgotten::add);
       }
     }
-    long floorMs = forgotten.stream().mapToLong(it -> it.timestampMs() + 1).max().orElse(0);
-    if (floorMs == 0 || floorMs > time.stampMs() - SHIFT_STEP_MS) {
-      return KeyState.EMPTY;
+    if (forgotten.isEmpty()) {
+      return null;
     }
-    var floor =
-        new KeyState(
-            new VersionVector(List.of(), new Floors(0, floorMs, Bounds.PERMANENT)), List.of());
-    KeyState floored = current.merge(floor);
-    return current.versions().stream()
-            .filter(version -> !floored.hasVersion(version.dot()) && !isReplacedInSource(version))
-            .allMatch(
-                version ->
-                    isFromSource(version)
-                        && forgotten.stream().anyMatch(it -> it.dot().equals(version.dot())))
+    var floor = new RestartFloor(current, forgotten);
+    KeyState floored = current.merge(floor.createDelta());
+    return floor.getFloorMs() <= time.stampMs() - SHIFT_STEP_MS
+            && current.versions().stream()
+                .filter(version -> !floored.hasVersion(version.dot()))
+                .filter(version -> !isLoaded(backup.findVersion(version.dot())))
+                .filter(version -> !isReplacedInSource(version))
+                .allMatch(
+                    version ->
+                        isFromSource(version)
+                            && forgotten.stream().anyMatch(it -> it.dot().equals(version.dot())))
         ? floor
-        : KeyState.EMPTY;
+        : null;
+  }
+
+  private static boolean isLoaded(@Nullable Version version) {
+    return version != null && (version.kind() != Version.Kind.VALUE || version.value() != null);
   }
 
   private boolean wasForgottenBefore(Marker currentMarker, Version version) {
     return currentMarker.dot().comparePosition(version.dot()) > 0
         && currentMarker.boundMs() == Bounds.PERMANENT
         && currentMarker.timestampMs() < version.horizonMs()
-        && !isSameCluster
+        && isImport
         && sourceImport.timeMs() > 0
         && isFirstImport(version)
-        && (currentMarker.timestampMs() < sourceFloors.writerMs()
+        && (currentMarker.timestampMs() < sourceWriterFloorMs
             || sourceEntries.hasOriginDot(current.vector(), currentMarker.dot()));
   }
 
@@ -163,7 +232,7 @@ public final class RestoredState {
   private boolean isFirstImport(Version version) {
     long importTimeMs = sourceImport.timeMs();
     return (source.startedAtMs() >= importTimeMs || version.writtenAtMs() > importTimeMs)
-        && !allImports.contains(version.dot())
+        && !currentProvenance.hasImported(version.dot())
         && !ownImport.contains(version.dot());
   }
 
@@ -172,21 +241,21 @@ public final class RestoredState {
    * sequence which has restarted, in either cluster.
    */
   private KeyState omitEndedMarkers(KeyState state) {
-    Map<Actor, Version> lowestVersions =
+    Map<Actor, List<Version>> versionsByActor =
         Stream.concat(
                 state.versions().stream(),
                 current.versions().stream().filter(this::isUnknownToBackup))
-            .collect(
-                Collectors.toMap(
-                    it -> it.dot().actor(),
-                    it -> it,
-                    BinaryOperator.minBy(Comparator.comparing(Version::dot))));
+            .collect(Collectors.groupingBy(it -> it.dot().actor()));
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
         List<Marker> markers = new ArrayList<>(writer.markers);
-        Version lowest = lowestVersions.get(writer.actor());
-        markers.removeIf(it -> lowest != null && hadEndedBefore(it, lowest));
+        List<Version> versions = versionsByActor.getOrDefault(writer.actor(), List.of());
+        markers.removeIf(
+            marker ->
+                versions.stream().anyMatch(it -> hadEndedBefore(marker, it))
+                    || precedesLowerMarker(marker, state)
+                    || precedesLowerMarker(marker, current));
         if (!markers.isEmpty()) {
           coverages.add(WriterCoverage.of(markers));
         }
@@ -198,13 +267,30 @@ public final class RestoredState {
     return new KeyState(vector, state.versions()).retainVersions(vector::hasEntry);
   }
 
+  /** The prolonged {@code marker} would prune the only record that a restart was replaced. */
+  private boolean precedesLowerMarker(Marker marker, KeyState state) {
+    Version version = wholeBackup.findVersion(marker.dot());
+    return marker.boundMs() != Bounds.PERMANENT
+        && marker.timestampMs() < SourceEntries.ABOVE_ALL_FLOORS_MS
+        && (version == null || !version.isLive(time.wallMs()))
+        && state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer
+        && writer.markers.stream()
+            .anyMatch(
+                it ->
+                    it.dot().comparePosition(marker.dot()) < 0
+                        && it.timestampMs() > marker.timestampMs()
+                        && !state.hasVersion(it.dot()));
+  }
+
   private boolean isUnknownToBackup(Version currentVersion) {
     boolean isFromEarlierState =
         isFromSource(currentVersion)
             && (isSameCluster || source.startedAtMs() >= sourceImport.timeMs());
     return !wholeBackup.vector().hasEntry(currentVersion)
         && (currentVersion.writtenAtMs() > source.startedAtMs()
-            || (!isFromEarlierState && !ownImport.contains(currentVersion.dot())));
+            || !(isFromEarlierState
+                || backupProvenance.hasImported(currentVersion.dot())
+                || backupProvenance.hasLaterImport(currentVersion, currentProvenance)));
   }
 
   private boolean hadEndedBefore(Marker marker, Version lower) {
@@ -225,22 +311,23 @@ public final class RestoredState {
     List<Version> sameOrLaterVersions = version == null ? wholeBackup.versions() : List.of(version);
     return marker.timestampMs() < lower.horizonMs()
         || wholeBackup.hasVersion(lower.dot())
-        || allImports.contains(lower.dot())
-        || marker.timestampMs() - computeSourceOffsetMs() <= lower.writtenAtMs()
+        || (currentProvenance.hasImported(lower.dot())
+            && marker.timestampMs() < currentProvenance.getFloorTimeMs(lower))
+        || marker.timestampMs() - sourceOffsetMs <= lower.writtenAtMs()
         || sameOrLaterVersions.stream().allMatch(it -> it.writtenAtMs() <= lower.writtenAtMs());
   }
 
-  /** This cluster's floor cannot have seen a write of another cluster before its first restore. */
-  private KeyState restampUnseenWriters(KeyState state) {
+  /** Raises the markers of the versions that this cluster's writer floor does not stand for. */
+  private KeyState raiseMarkers(KeyState state) {
     List<Coverage> coverages = new ArrayList<>(state.vector().coverages);
     for (Version version : state.versions()) {
       Dot dot = version.dot();
       int index = state.vector().findIndex(dot.actor());
-      if (!isSameCluster
+      if (isImport
           && coverages.get(index) instanceof WriterCoverage writer
-          && current.vector().floors.covers(copyEntry(state, dot, dot, 0))
-          && isFirstImport(version)
-          && !ownEntries.hasOriginDot(state.vector(), dot)) {
+          && current.vector().floors.covers(copyEntry(state, dot, dot, 0))) {
+        long timeMs =
+            current.hasVersion(dot) ? currentProvenance.getFloorTimeMs(version) : time.stampMs();
         coverages.set(
             index,
             WriterCoverage.of(
@@ -248,7 +335,7 @@ public final class RestoredState {
                     .map(
                         it ->
                             it.dot().equals(dot) || !state.hasVersion(it.dot())
-                                ? new Marker(it.dot(), time.stampMs(), it.boundMs())
+                                ? new Marker(it.dot(), timeMs, it.boundMs())
                                 : it)
                     .toList()));
       }
@@ -267,18 +354,19 @@ public final class RestoredState {
     KeyState remembered =
         shiftBounds(StateCollector.dropPassedVersions(backup, passedMs).collect(passedMs));
     KeyState restored = remembered.mapVersions(this::restampVersion);
-    VersionVector vector = convertFloors(restored.vector());
+    VersionVector vector = convertFloors(LossEntry.removeEntry(restored.vector()));
     if (source.isFormat1()) {
       vector = vector.merge(new Format1Deletes(source.clusterId()).encodeDeletes(wholeBackup));
     }
-    if (!isSameCluster && !vector.isEmpty()) {
+    vector = vector.merge(encodePassedBound(passedMs));
+    if (isImport && !vector.isEmpty()) {
       vector = vector.merge(createImportEntry(vector, passedMs));
     }
     List<VersionVector> entries = new ArrayList<>(List.of(vector));
     for (Version version : restored.versions()) {
       Dot dot = version.dot();
       entries.add(VersionVector.of(copyEntry(restored, dot, dot, version.horizonMs())));
-      if (!isSameCluster && dot.actor().isWriter()) {
+      if (isImport && dot.actor().isWriter()) {
         Dot originDot = sourceEntries.deriveOriginDot(dot);
         entries.add(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
       }
@@ -291,16 +379,91 @@ public final class RestoredState {
     // A replica that missed the later backup stores these versions, and must learn of their end.
     for (Version version : wholeBackup.versions()) {
       Dot dot = version.dot();
-      if (sourceFloors.covers(copyEntry(wholeBackup, dot, dot, 0)) && !hasRestartBelow(dot)) {
+      if (replacedDots.contains(dot) && !hasRestartBelow(dot)) {
         entries.add(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
       }
     }
     vector = VersionVector.mergeAll(entries);
-    if (!isSameCluster) {
+    if (isImport) {
       vector = restampRanges(vector, restored);
     }
-    return addRepairTombstone(
-        new KeyState(vector, restored.versions()).retainVersions(vector::hasEntry));
+    return new KeyState(vector, restored.versions()).retainVersions(vector::hasEntry);
+  }
+
+  /**
+   * Returns the loaded values of {@code delta} with the entries that name their source, or else the
+   * rest of it. A restore that is interrupted then removes no value without its successor.
+   */
+  private KeyState selectPart(KeyState delta, KeyState request) {
+    if (request.isLoaded()) {
+      return delta;
+    }
+    if (request.getValueBytes(RestoredState::isLoaded) == 0) {
+      return StateParts.omitValues(delta);
+    }
+    List<Version> values = delta.versions().stream().filter(it -> it.value() != null).toList();
+    KeyState part = StateParts.isolateVersions(delta, values);
+    // A writer floor drops the markers above a restarted sequence.
+    Floors floors = delta.vector().floors;
+    List<VersionVector> entries = new ArrayList<>(List.of(part.vector()));
+    entries.add(new VersionVector(List.of(), new Floors(0, floors.writerMs(), floors.boundMs())));
+    List<Version> firstImports = new ArrayList<>();
+    for (Version version : isImport ? values : List.<Version>of()) {
+      Dot dot = version.dot();
+      if (dot.actor().isWriter()) {
+        Dot originDot = sourceEntries.deriveOriginDot(dot);
+        if (sourceEntries.hasOriginDot(delta.vector(), dot)) {
+          entries.add(VersionVector.of(copyEntry(delta, originDot, originDot, 0)));
+        }
+      }
+      if (isFirstImport(version)) {
+        firstImports.add(Objects.requireNonNull(wholeBackup.findVersion(dot)));
+      }
+    }
+    if (!firstImports.isEmpty()) {
+      // A later time would claim that the source lacked the values of the other parts.
+      entries.add(
+          sourceEntries.encodeImport(
+              part.vector(),
+              firstImports,
+              backupProvenance::getFloorTimeMs,
+              sourceImport.timeMs()));
+    }
+    return new KeyState(VersionVector.mergeAll(entries), part.versions());
+  }
+
+  /**
+   * A backup without its stamp offset may overstate the source's clock, and so drop the entry of a
+   * deleted value that an earlier backup has. Records that bound for as long as it may really last.
+   */
+  private VersionVector encodePassedBound(long passedMs) {
+    if (isSameCluster || source.isFormat1() || source.stampOffsetMs() != BackupSource.NO_OFFSET) {
+      return VersionVector.EMPTY;
+    }
+    List<Coverage> coverages = new ArrayList<>();
+    for (Coverage coverage : wholeBackup.vector().coverages) {
+      if (coverage instanceof WriterCoverage writer) {
+        writer.markers.forEach(marker -> coverages.add(WriterCoverage.of(marker)));
+      } else {
+        coverages.add(coverage);
+      }
+    }
+    coverages.removeIf(it -> it.getLatestTimeMs() >= SourceEntries.ABOVE_ALL_FLOORS_MS);
+    long boundMs =
+        coverages.stream()
+            .mapToLong(Coverage::getBoundMs)
+            .filter(it -> it < passedMs)
+            .reduce(0, Math::max);
+    long minSourceStampMs =
+        coverages.stream().mapToLong(Coverage::getLatestTimeMs).reduce(0, Math::max)
+            + (time.wallMs() - getStartTimeMs());
+    return boundMs < minSourceStampMs
+        ? VersionVector.EMPTY
+        : sourceEntries.encodeFloor(
+            FloorKind.PASSED_BOUND,
+            boundMs + 1,
+            getStartTimeMs(),
+            time.stampMs() + boundMs - minSourceStampMs);
   }
 
   /** Lists the versions that this cluster has replaced too, so that they stay replaced. */
@@ -314,12 +477,19 @@ public final class RestoredState {
     if (versions.stream().anyMatch(this::isFirstImport)) {
       timeMs = Math.max(timeMs, sourceImport.timeMs());
     }
-    return sourceEntries.encodeImport(vector, versions, this::computeGeneratedHorizonMs, timeMs);
+    return sourceEntries.encodeImport(vector, versions, backupProvenance::getFloorTimeMs, timeMs);
   }
 
   /** The host that took the backup may have had a wrong clock. */
   private long getStartTimeMs() {
     return Math.max(0, Math.min(source.startedAtMs(), time.wallMs()));
+  }
+
+  /** Returns a wall time at which the source had the backup's floors. */
+  private long getLatestWallTimeMs() {
+    return wholeBackup.versions().stream()
+        .mapToLong(Version::writtenAtMs)
+        .reduce(getStartTimeMs(), Math::max);
   }
 
   /** Raises the ranges above this cluster's floors. */
@@ -378,7 +548,10 @@ public final class RestoredState {
     for (Version version : backup.versions()) {
       passedMs = Math.max(passedMs, Math.min(version.horizonMs(), version.timestampMs()));
     }
-    return passedMs;
+    FloorEntry recorded = sourceEntries.decodeFloor(current.vector(), FloorKind.PASSED_BOUND);
+    return source.startedAtMs() < recorded.wallMs()
+        ? Math.max(passedMs, recorded.floorMs())
+        : passedMs;
   }
 
   private boolean hasRestartBelow(Dot dot) {
@@ -395,9 +568,11 @@ public final class RestoredState {
     if (backup.findVersion(dot) != null) {
       return false;
     }
+    if (backupProvenance.hasReplaced(currentVersion, currentProvenance, this::mayBeLostInSource)) {
+      return true;
+    }
     if (!dot.actor().isWriter()) {
-      return !wholeBackup.hasVersion(dot)
-          && (wholeBackup.vector().hasEntry(currentVersion) || isBelowSourceFloor(currentVersion));
+      return false;
     }
     boolean isFromSource = isFromSource(currentVersion);
     VersionVector vector =
@@ -409,9 +584,7 @@ public final class RestoredState {
                 : backup)
             .vector();
     return vector.findCoveringDot(dot, currentVersion.horizonMs() - shiftMs) != null
-        || (isFromSource && wasReplacedSinceImport(dot))
-        || (isFromSource && sourceFloors.covers(copyEntry(current, dot, dot, 0)))
-        || (ownImport.contains(dot) && sourceFloors.covers(currentVersion));
+        || (isFromSource && wasReplacedSinceImport(dot));
   }
 
   /** Needs no estimate of the source's clock, which a backup of release 0.2.0 does not record. */
@@ -420,16 +593,6 @@ public final class RestoredState {
         && source.startedAtMs() > sourceImport.timeMs()
         && !wholeBackup.hasVersion(dot)
         && wholeBackup.vector().hasEntry(Version.ofTombstone(dot, 0));
-  }
-
-  /** {@code currentVersion} has a generated dot, and may have had another horizon in the source. */
-  private boolean isBelowSourceFloor(Version currentVersion) {
-    Dot dot = currentVersion.dot();
-    if (isSameCluster) {
-      return isFromSource(currentVersion) && sourceFloors.covers(copyEntry(current, dot, dot, 0));
-    }
-    return ownImport.getHorizonMs(dot) < wholeBackup.vector().floors.generatedMs()
-        || sourceImport.getSourceHorizonMs(dot) < sourceFloors.generatedMs();
   }
 
   /**
@@ -441,21 +604,19 @@ public final class RestoredState {
         : sourceEntries.hasOriginDot(current.vector(), currentVersion.dot());
   }
 
-  /** Keeps the floors if they cover only the source's writes, and otherwise just records them. */
+  /** Keeps the floors if they cover only what they had replaced, and records those of an import. */
   private VersionVector convertFloors(VersionVector vector) {
     Floors floors = vector.floors;
     boolean areValid =
         isSameCluster
             && Math.max(floors.generatedMs(), floors.writerMs()) <= time.horizonMs()
-            && current.versions().stream().filter(floors::covers).allMatch(this::isFromSource);
-    long timeMs =
-        wholeBackup.versions().stream()
-            .mapToLong(Version::writtenAtMs)
-            .reduce(getStartTimeMs(), Math::max);
-    return areValid || floors.isEmpty()
-        ? vector
-        : new VersionVector(vector.coverages, Floors.NONE)
-            .merge(sourceEntries.encodeFloors(floors, timeMs));
+            && current.versions().stream()
+                .filter(floors::covers)
+                .allMatch(this::isReplacedInSource);
+    VersionVector converted = areValid ? vector : new VersionVector(vector.coverages, Floors.NONE);
+    return areValid && !isImport
+        ? converted
+        : converted.merge(sourceEntries.encodeFloors(floors, getLatestWallTimeMs()));
   }
 
   private Version restampVersion(Version version) {
@@ -468,16 +629,10 @@ public final class RestoredState {
         version.horizonMs() > time.stampMs()
             ? time.horizonMs()
             : Math.min(version.horizonMs() + shiftMs, time.stampMs());
-    if (current.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer) {
+    if (current.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer
+        && writer.markers.stream().noneMatch(it -> isSuccessor(it, version))) {
       for (Marker marker : writer.markers) {
-        // The source had forgotten this write of an earlier backup when the sequence restarted.
-        if (marker.dot().comparePosition(dot) > 0
-            && marker.boundMs() != Bounds.PERMANENT
-            && marker.timestampMs() < version.horizonMs()
-            && (sourceEntries.hasOriginDot(current.vector(), marker.dot())
-                || (sourceImport.timeMs() > 0
-                    && isFirstImport(version)
-                    && !current.hasVersion(marker.dot())))) {
+        if (isRestartBelow(marker, version)) {
           horizonMs = Math.max(horizonMs, marker.boundMs() + 1);
         }
       }
@@ -491,18 +646,36 @@ public final class RestoredState {
             : horizonMs);
   }
 
+  /**
+   * Returns whether an earlier restore brought {@code currentMarker} from a cluster that had
+   * forgotten it when it accepted {@code version}. A restore may have changed that horizon.
+   */
+  private boolean isRestartBelow(Marker currentMarker, Version version) {
+    Dot dot = currentMarker.dot();
+    Version held = current.findVersion(dot);
+    return dot.comparePosition(version.dot()) > 0
+        && currentMarker.boundMs() != Bounds.PERMANENT
+        && currentMarker.timestampMs()
+            < (backupProvenance.hasImported(version.dot())
+                ? backupProvenance.getFloorTimeMs(version)
+                : version.horizonMs())
+        && isFirstImport(version)
+        && !currentProvenance.hasLaterImport(version, backupProvenance)
+        && (sourceImport.timeMs() > 0 || currentProvenance.sharesSource(version, backupProvenance))
+        && (held == null || !held.isLive(version.writtenAtMs()));
+  }
+
+  private boolean isSuccessor(Marker marker, Version version) {
+    return marker.dot().comparePosition(version.dot()) > 0
+        && marker.timestampMs() >= backupProvenance.getFloorTimeMs(version);
+  }
+
   private long computeGeneratedHorizonMs(Version version) {
     Version held = current.findVersion(version.dot());
     if (held != null) {
       return held.horizonMs();
     }
-    if (!restampsHorizons) {
-      return version.horizonMs();
-    }
-    if (!isFirstImport(version) && !ownImport.contains(version.dot())) {
-      return 0; // It has been replaced, so every floor must cover it.
-    }
-    return Math.min(time.horizonMs(), ownImport.getSourceHorizonMs(version.dot()));
+    return isImport && !isSourceUnknown() ? time.horizonMs() : version.horizonMs();
   }
 
   /** Repair finds a change only through a version above the watermark. */
@@ -540,22 +713,19 @@ public final class RestoredState {
     return WriterCoverage.of(
         ((WriterCoverage) coverage)
             .markers.stream()
-                .map(
-                    marker ->
-                        new Marker(
-                            marker.dot(),
-                            marker.timestampMs(),
-                            hasEndedOnAnotherClock(marker)
-                                ? marker.boundMs()
-                                : shiftBound(marker.boundMs())))
+                .map(marker -> new Marker(marker.dot(), marker.timestampMs(), shiftBound(marker)))
                 .toList());
   }
 
-  /** The source has restored a marker in its own future, and has not moved its bound back. */
-  private boolean hasEndedOnAnotherClock(Marker marker) {
+  /** A source that has restored a marker in its own future has not moved its bound back. */
+  private long shiftBound(Marker marker) {
     Version version = wholeBackup.findVersion(marker.dot());
-    return marker.timestampMs() > sourceStampMs
-        && (version == null || version.expiresAtMs() <= source.startedAtMs());
+    boolean hasEnded =
+        marker.boundMs() != Bounds.PERMANENT
+            && marker.timestampMs() < SourceEntries.ABOVE_ALL_FLOORS_MS
+            && (version == null || version.expiresAtMs() <= source.startedAtMs());
+    long leadMs = hasEnded ? Math.max(0, marker.timestampMs() - sourceStampMs) : 0;
+    return shiftBound(marker.boundMs()) - Math.min(leadMs, shiftMs);
   }
 
   private long shiftBound(long boundMs) {

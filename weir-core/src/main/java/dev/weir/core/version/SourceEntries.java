@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *   <li>An <em>origin dot</em> marks a writer's version as one of that cluster's.
  *   <li>A <em>floor entry</em> has one of that cluster's floors, and its time. No floor drops it.
  *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
- *       held, with the horizons that the generated ones had there and got here. No floor drops it.
+ *       held, with the times that floors compared there. No floor drops it.
  * </ul>
  *
  * <p>None is the dot of any write. They therefore cover no further version, and are merged,
@@ -30,24 +30,41 @@ record SourceEntries(long clusterId) {
 
   static final long ABOVE_ALL_FLOORS_MS = 1L << 48;
 
+  private static final int IMPORT_ACTOR_BYTES = Long.BYTES + 1;
+  private static final int FLOOR_ACTOR_BYTES = Long.BYTES + 2;
+
+  /** The ordinal is stored. */
+  enum FloorKind {
+    GENERATED,
+    WRITER,
+    /** A restore has taken the bounds below it for passed, by an estimate of the source's clock. */
+    PASSED_BOUND;
+
+    static FloorKind of(Version version) {
+      return version.dot().actor().isWriter() ? WRITER : GENERATED;
+    }
+  }
+
+  /** A floor that the cluster {@code clusterId} had at {@code wallMs}. */
+  record FloorEntry(long clusterId, FloorKind kind, long floorMs, long wallMs) {}
+
   /**
-   * A decoded import entry.
+   * A decoded import entry. A dot's digest is the complement of its hash. Earlier builds of 0.3.0
+   * used the hash itself, without a time, for a writer's dot.
    *
    * @param timeMs a wall time, or 0 without an entry
    */
-  record Import(long timeMs, Map<Long, Long> horizonsByDigest) {
+  record Import(long timeMs, Map<Long, Long> floorTimesByDigest) {
+    static final Import NONE = new Import(0, Map.of());
+
     boolean contains(Dot dot) {
-      return horizonsByDigest.containsKey(hashDot(dot));
+      long hash = hashDot(dot);
+      return floorTimesByDigest.containsKey(~hash) || floorTimesByDigest.containsKey(hash);
     }
 
-    /** Returns the horizon that the generated {@code dot} got, or {@link Long#MAX_VALUE}. */
-    long getHorizonMs(Dot dot) {
-      return horizonsByDigest.getOrDefault(hashDot(dot), Long.MAX_VALUE);
-    }
-
-    /** As {@link #getHorizonMs}, for its horizon in the backup. */
-    long getSourceHorizonMs(Dot dot) {
-      return horizonsByDigest.getOrDefault(~hashDot(dot), Long.MAX_VALUE);
+    /** Returns {@link KeyProvenance#getFloorTimeMs} of {@code dot} in the backup. */
+    long getFloorTimeMs(Dot dot, long defaultMs) {
+      return floorTimesByDigest.getOrDefault(~hashDot(dot), defaultMs);
     }
   }
 
@@ -68,23 +85,17 @@ record SourceEntries(long clusterId) {
   VersionVector encodeImport(
       VersionVector vector,
       List<Version> versions,
-      ToLongFunction<Version> newHorizonMs,
+      ToLongFunction<Version> floorTimeMs,
       long timeMs) {
     long boundMs = vector.coverages.stream().mapToLong(Coverage::getBoundMs).max().orElseThrow();
-    Map<Long, Long> horizonsByDigest =
+    Map<Long, Long> floorTimesByDigest =
         new TreeMap<>(versions.isEmpty() ? Map.of(0L, 0L) : Map.of());
     for (Version version : versions) {
-      long digest = hashDot(version.dot());
-      if (version.dot().actor().isWriter()) {
-        horizonsByDigest.put(digest, 0L);
-      } else {
-        horizonsByDigest.put(digest, newHorizonMs.applyAsLong(version));
-        horizonsByDigest.put(~digest, version.horizonMs());
-      }
+      floorTimesByDigest.put(~hashDot(version.dot()), floorTimeMs.applyAsLong(version));
     }
     return VersionVector.of(
         WriterCoverage.of(
-            horizonsByDigest.entrySet().stream()
+            floorTimesByDigest.entrySet().stream()
                 .map(
                     it ->
                         new Marker(
@@ -94,22 +105,33 @@ record SourceEntries(long clusterId) {
                 .toList()));
   }
 
-  Import decodeImport(VersionVector vector) {
-    return decodeImports(Stream.ofNullable(vector.findCoverage(deriveImportActor())));
+  /** Returns the import entries by cluster id. */
+  static Map<Long, Import> decodeImports(VersionVector vector) {
+    return selectEntries(vector, IMPORT_ACTOR_BYTES)
+        .collect(Collectors.toMap(SourceEntries::decodeClusterId, it -> decodeImport(it.markers)));
   }
 
-  /** Merges the import entries of all clusters. */
-  static Import decodeAllImports(VersionVector vector) {
-    return decodeImports(vector.coverages.stream());
+  static List<FloorEntry> decodeFloorEntries(VersionVector vector) {
+    return selectEntries(vector, FLOOR_ACTOR_BYTES)
+        .map(entry -> new SourceEntries(decodeClusterId(entry)))
+        .distinct()
+        .flatMap(it -> Stream.of(FloorKind.values()).map(kind -> it.decodeFloor(vector, kind)))
+        .filter(it -> it.floorMs() > 0)
+        .toList();
   }
 
-  private static Import decodeImports(Stream<Coverage> coverages) {
-    List<Marker> markers =
-        coverages
-            .flatMap(
-                it -> it instanceof WriterCoverage entry ? entry.markers.stream() : Stream.empty())
-            .filter(marker -> marker.timestampMs() >= ABOVE_ALL_FLOORS_MS)
-            .toList();
+  private static Stream<WriterCoverage> selectEntries(VersionVector vector, int actorBytes) {
+    return vector.coverages.stream()
+        .filter(it -> it.actor().isWriter() && it.actor().id().length == actorBytes)
+        .filter(it -> it.getLatestTimeMs() >= ABOVE_ALL_FLOORS_MS)
+        .map(WriterCoverage.class::cast);
+  }
+
+  private static long decodeClusterId(WriterCoverage entry) {
+    return ByteBuffer.wrap(entry.actor().id()).getLong();
+  }
+
+  private static Import decodeImport(List<Marker> markers) {
     return new Import(
         markers.stream().mapToLong(marker -> marker.dot().sequence()).max().orElse(0),
         markers.stream()
@@ -125,50 +147,53 @@ record SourceEntries(long clusterId) {
   }
 
   private Actor deriveImportActor() {
-    return new Actor(true, ByteBuffer.allocate(Long.BYTES + 1).putLong(clusterId).array());
+    return new Actor(true, ByteBuffer.allocate(IMPORT_ACTOR_BYTES).putLong(clusterId).array());
   }
 
   /** {@code floors} existed at the wall time {@code timeMs}. */
   VersionVector encodeFloors(Floors floors, long timeMs) {
-    return encodeFloor(/* isWriter= */ false, floors.generatedMs(), timeMs, floors.boundMs())
-        .merge(encodeFloor(/* isWriter= */ true, floors.writerMs(), timeMs, floors.boundMs()));
+    return encodeFloor(FloorKind.GENERATED, floors.generatedMs(), timeMs, floors.boundMs())
+        .merge(encodeFloor(FloorKind.WRITER, floors.writerMs(), timeMs, floors.boundMs()));
+  }
+
+  /** Returns the floor 0 if none is recorded. */
+  FloorEntry decodeFloor(VersionVector vector, FloorKind kind) {
+    if (!(vector.findCoverage(deriveFloorActor(kind)) instanceof WriterCoverage entry)) {
+      return new FloorEntry(clusterId, kind, 0, 0);
+    }
+    Marker marker = entry.markers.get(entry.markers.size() - 1);
+    return new FloorEntry(
+        clusterId, kind, marker.dot().sequence(), marker.timestampMs() - ABOVE_ALL_FLOORS_MS);
   }
 
   /**
-   * Returns the recorded floors, without a bound. One that covers a later write of {@code backup}
-   * is left out: that cluster has returned to older disks, and to their stamp clock.
+   * Returns the recorded writer floor, or 0 if it covers a later write of {@code backup}: that
+   * cluster has returned to older disks, and to their stamp clock.
    */
-  Floors decodeFloors(VersionVector vector, KeyState backup) {
-    Floors result = Floors.NONE;
-    for (boolean isWriter : List.of(false, true)) {
-      if (vector.findCoverage(deriveFloorActor(isWriter)) instanceof WriterCoverage entry) {
-        Marker marker = entry.markers.get(entry.markers.size() - 1);
-        long floorMs = marker.dot().sequence();
-        long timeMs = marker.timestampMs() - ABOVE_ALL_FLOORS_MS;
-        Floors floors = isWriter ? new Floors(0, floorMs, 0) : new Floors(floorMs, 0, 0);
-        if (backup.versions().stream()
-            .noneMatch(it -> it.writtenAtMs() > timeMs && floors.covers(it))) {
-          result = result.merge(floors);
-        }
-      }
-    }
-    return result;
+  long decodeWriterFloorMs(VersionVector vector, KeyState backup) {
+    FloorEntry entry = decodeFloor(vector, FloorKind.WRITER);
+    var floors = new Floors(0, entry.floorMs(), 0);
+    return backup.versions().stream()
+            .anyMatch(it -> it.writtenAtMs() > entry.wallMs() && floors.covers(it))
+        ? 0
+        : entry.floorMs();
   }
 
-  private VersionVector encodeFloor(boolean isWriter, long floorMs, long timeMs, long boundMs) {
-    var dot = new Dot(deriveFloorActor(isWriter), floorMs, 0);
+  VersionVector encodeFloor(FloorKind kind, long floorMs, long timeMs, long boundMs) {
+    var dot = new Dot(deriveFloorActor(kind), floorMs, 0);
     return floorMs == 0
         ? VersionVector.EMPTY
         : VersionVector.of(
             WriterCoverage.of(new Marker(dot, ABOVE_ALL_FLOORS_MS + timeMs, boundMs)));
   }
 
-  private Actor deriveFloorActor(boolean isWriter) {
+  @SuppressWarnings("EnumOrdinal") // The ordinal is part of the format.
+  private Actor deriveFloorActor(FloorKind kind) {
     return new Actor(
         true,
-        ByteBuffer.allocate(Long.BYTES + 2)
+        ByteBuffer.allocate(FLOOR_ACTOR_BYTES)
             .putLong(clusterId)
-            .put((byte) (isWriter ? 1 : 0))
+            .put((byte) kind.ordinal())
             .array());
   }
 }

@@ -32,6 +32,13 @@ public final class StateParts {
         });
   }
 
+  /** Returns the loaded values that have bytes, or else all of {@code state} but such values. */
+  public static KeyState selectLoaded(KeyState state) {
+    List<Version> values =
+        state.versions().stream().filter(it -> it.value() != null && it.valueLength() > 0).toList();
+    return values.isEmpty() ? omitValues(state) : isolateVersions(state, values);
+  }
+
   /** Merges halves, because merging one state at a time takes quadratic time. */
   private static KeyState mergeStates(List<KeyState> states) {
     int middle = states.size() / 2;

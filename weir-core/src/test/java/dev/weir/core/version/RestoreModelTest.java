@@ -14,10 +14,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs one key through random histories with backups. Whatever the order and number of restores, a
@@ -81,36 +81,62 @@ class RestoreModelTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {613, 2_698, 1_000_013, 1_002_505, 1_003_209, 1_005_284, 1_006_851, 1_009_748})
+      longs = {
+        613, 2_698, 1_000_013, 1_002_505, 1_003_209, 1_005_284, 1_006_851, 1_009_748, 1_000_083,
+        1_006_768
+      })
   void failbackFromStampClockThatIsBehindKeepsRestartedSequences(long seed) {
     exchangeBackups(new Model(seed));
   }
 
   @Test
-  @ExpectedToFail("BK-14: a failback from a stamp clock that is behind can revive a writer's value")
-  void failbackKeepsRestartedSequenceReplaced() {
-    exchangeBackups(new Model(1_006_768));
+  void threeClustersRestoreTheBackupsOfAll() {
+    runSeeds(model -> exchangeBackups(model, 3));
   }
 
   @Test
-  @ExpectedToFail("BK-14: a failback between clusters with outages can lose a writer's value")
-  void failbackKeepsWriterValueAcrossOutages() {
-    exchangeBackups(new Model(1_000_083));
+  void lostValuesReturnAfterTheKeyHasBeenRewritten() {
+    runSeeds(
+        model -> {
+          Model.Cluster cluster = model.source;
+          cluster.limits = KeyLimits.DEFAULT;
+          for (int step = 0; step < STEP_COUNT; step++) {
+            model.advanceSource();
+          }
+          cluster.loseData(model.random.nextBoolean() ? null : model.selectBackup());
+          // Other writers continue, since the model does not compare lost and new sequences.
+          model.source = model.new Cluster(2, 0);
+          for (int step = 0; step < 2 * STEP_COUNT; step++) {
+            model.advanceCluster(cluster);
+            if (model.random.nextInt(6) == 0) {
+              cluster.restoreBackups(model.selectBackup(), model.selectBackup());
+            }
+          }
+        });
   }
 
   private static void exchangeBackups(Model model) {
+    exchangeBackups(model, 2);
+  }
+
+  private static void exchangeBackups(Model model, int clusterCount) {
     model.source.limits = KeyLimits.DEFAULT;
     model.hasOneCoordinator = true;
-    var clusters = List.of(model.source, model.new Cluster(2, model.selectOffsetMs()));
+    List<Model.Cluster> clusters = new ArrayList<>(List.of(model.source));
+    for (int id = 2; id <= clusterCount; id++) {
+      clusters.add(model.new Cluster(id, model.selectOffsetMs()));
+    }
     for (int step = 0; step < 2 * STEP_COUNT; step++) {
-      Model.Cluster cluster = clusters.get(model.random.nextInt(2));
+      Model.Cluster cluster = clusters.get(model.random.nextInt(clusterCount));
       long outageMs = model.random.nextInt(20) == 0 ? model.random.nextInt(400_000) : 0;
       model.wallMs += outageMs;
       cluster.offsetMs -= outageMs;
       model.advanceCluster(cluster);
       if (model.random.nextInt(3) == 0) {
         Backup recent = model.backups.get(Math.max(0, step - model.random.nextInt(4)));
-        clusters.get(model.random.nextInt(2)).restoreBackups(recent, model.selectBackup());
+        clusters
+            .get(model.random.nextInt(clusterCount))
+            .restoreBackups(recent, model.selectBackup());
       }
     }
   }
@@ -181,9 +207,11 @@ class RestoreModelTest {
     long wallMs = 1_800_000_000_000L;
     long writeCount;
     boolean hasOneCoordinator;
+    final boolean restoresParts;
 
     Model(long seed) {
       random = new Random(seed);
+      restoresParts = seed % 2 == 0;
       source = new Cluster(1, selectOffsetMs());
       source.limits = LIMITS;
     }
@@ -237,6 +265,7 @@ class RestoreModelTest {
       long offsetMs;
       final Map<Dot, Version> receivedVersions = new HashMap<>();
       final Set<Dot> replacedDots = new HashSet<>();
+      final List<LossPeriod> lossPeriods = new ArrayList<>();
       KeyState state = KeyState.EMPTY;
       boolean hasHorizon = true;
       boolean hasHadWriterFloor;
@@ -251,6 +280,28 @@ class RestoreModelTest {
       Cluster(long id, long offsetMs) {
         this.id = id;
         this.offsetMs = offsetMs;
+      }
+
+      String getActorPrefix() {
+        if (equals(source)) {
+          return "source:";
+        }
+        return id == 3 ? "third:" : "target:";
+      }
+
+      /** Returns to the state of {@code survivor}, or to the empty state if it is null. */
+      void loseData(@Nullable Backup survivor) {
+        state = survivor == null ? KeyState.EMPTY : survivor.state();
+        receivedVersions.clear();
+        state.versions().forEach(it -> receivedVersions.put(it.dot(), it));
+        replacedDots.retainAll(survivor == null ? Set.of() : survivor.replacedDots());
+        wallMs++;
+        lossPeriods.add(
+            new LossPeriod(
+                survivor == null
+                    ? 0
+                    : survivor.source().startedAtMs() + offsetMs - HORIZON_LAG_MS + 1,
+                getTime().stampMs()));
       }
 
       WriteTime getTime() {
@@ -269,9 +320,7 @@ class RestoreModelTest {
           state = state.collect(time.horizonMs());
         }
         var actor =
-            new Actor(
-                random.nextBoolean(),
-                ((equals(source) ? "source:" : "target:") + random.nextInt(4)).getBytes(UTF_8));
+            new Actor(random.nextBoolean(), (getActorPrefix() + random.nextInt(4)).getBytes(UTF_8));
         writeCount++;
         hasHadWriterFloor |= state.vector().hasWriterFloor();
         long sequence =
@@ -334,9 +383,32 @@ class RestoreModelTest {
                     .toList());
       }
 
+      /** Restores the key whole or one value at a time, which must leave the same values. */
       KeyState mergeBackup(KeyState current, Backup backup) {
+        KeyState whole = mergePart(current, backup, backup.state());
+        if (!restoresParts) {
+          return whole;
+        }
+        KeyState metadata = backup.state().toMetadata();
+        KeyState merged = current;
+        for (Version version : backup.state().versions()) {
+          if (version.valueLength() > 0) {
+            KeyState value = StateParts.isolateVersions(backup.state(), List.of(version));
+            merged =
+                mergePart(merged, backup, StateParts.attachValues(metadata, value::findVersion));
+          }
+        }
+        merged = mergePart(merged, backup, metadata);
+        assertThat(listLiveDots(merged))
+            .as("in parts")
+            .containsExactlyElementsOf(listLiveDots(whole));
+        return merged;
+      }
+
+      KeyState mergePart(KeyState current, Backup backup, KeyState part) {
         KeyState delta =
-            RestoredState.createDelta(backup.state(), current, backup.source(), id, getTime());
+            RestoredState.createDelta(
+                part, current, backup.source(), new RestoreTarget(id, getTime(), lossPeriods));
         KeyState merged = WriteRule.mergeUnchecked(current, copyThroughCodec(delta));
         if (!merged.equals(current)) {
           assertThat(merged.versions())

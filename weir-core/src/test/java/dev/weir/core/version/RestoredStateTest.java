@@ -24,9 +24,16 @@ class RestoredStateTest {
   private static final Actor WRITER = new Actor(true, new byte[] {'w'});
   private static final Actor FIRST_NODE = new Actor(false, new byte[] {1});
   private static final Actor SECOND_NODE = new Actor(false, new byte[] {2});
+  private static final Cluster PRIMARY = new Cluster(1, 0);
+  private static final Cluster BEHIND = new Cluster(2, -24 * HOUR_MS);
+  private static final LossPeriod LOSS = new LossPeriod(START_MS, START_MS + 1_000);
+
+  /** {@code offsetMs} is its stamp clock minus wall time. */
+  private record Cluster(long id, long offsetMs) {}
 
   private BackupSource source = new BackupSource(1, START_MS + 2 * HOUR_MS, false);
   private long clusterId = 2;
+  private List<LossPeriod> lossPeriods = List.of();
   private WriteTime time = new WriteTime(NOW_MS, NOW_MS - 3_000, NOW_MS);
 
   @ParameterizedTest
@@ -278,7 +285,7 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-13: after acknowledge-loss, a floor covers older values that it never saw")
+  @ExpectedToFail("BK-13: after an undetected loss, a floor covers older values that it never saw")
   void floorOfItsOwnClusterSparesLostValue() {
     clusterId = source.clusterId();
     floorOfRewrittenKeySparesRestoredValue();
@@ -320,7 +327,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-20: a backup of 0.2.0 does not record its stamp clock")
   void deleteInBackupWithoutOffsetReplacesValueThatIsRestoredLater() {
     deleteAfterOutageOfSourceReplacesValueOfEarlierBackup(
         /* isNewestFirst= */ true, /* hasOffset= */ false);
@@ -349,7 +355,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-14: a floor that drops the old marker would cover the older sibling")
   void restartBetweenBackupsOfFormat1StaysBesideOlderSibling() {
     KeyState sibling =
         createWrite(createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER));
@@ -359,7 +364,7 @@ class RestoredStateTest {
     assertThat(
             restoreFormat1Backups(
                 earlier, sibling.merge(createWrite(restarted)), /* isNewestFirst= */ false))
-        .contains(restarted.dot());
+        .containsExactly(sibling.versions().get(0).dot(), restarted.dot());
   }
 
   @Test
@@ -375,7 +380,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @ExpectedToFail("BK-25: a restore applies only the floors of the backup's own cluster")
   void floorPassesThroughAThirdCluster() {
     Version replaced = createValue(FIRST_NODE, 0, START_MS, NEVER);
     KeyState imported = restoreState(KeyState.EMPTY, createWrite(replaced));
@@ -387,6 +391,221 @@ class RestoredStateTest {
     assertThat(listLiveDots(restoreLater(3, 1, createWrite(replaced), forwarded)))
         .as("through cluster 3")
         .doesNotContain(replaced.dot());
+  }
+
+  @Test
+  void endedMarkerSparesRestartBesideExpiredLowerSequence() {
+    KeyState lowest = createWrite(createValue(WRITER, 1, START_MS, START_MS + 1));
+    KeyState highest = createWrite(createValue(WRITER, 3, START_MS + 10, START_MS + 60_000));
+    Version restarted =
+        Version.ofValue(new Dot(WRITER, 1, 1), START_MS + HOUR_MS, NEVER, new byte[1]);
+
+    KeyState state = restoreBackup(PRIMARY, START_MS, lowest, BEHIND, KeyState.EMPTY);
+    state = restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), BEHIND, state);
+    state = restoreBackup(PRIMARY, START_MS + 10, highest, BEHIND, state);
+
+    assertThat(listLiveDots(state)).containsExactly(restarted.dot());
+  }
+
+  @Test
+  void markerThatAFailbackProlongsKeepsRestartedSequenceDeleted() {
+    KeyState ended = createWrite(createValue(WRITER, 4, START_MS, START_MS + HOUR_MS));
+    KeyState standby = restoreBackup(PRIMARY, START_MS, ended, BEHIND, KeyState.EMPTY);
+    KeyState restarted = createWrite(createValue(WRITER, 2, NOW_MS - 10, NOW_MS + 1));
+    // An outage of the standby after its restore leaves the marker in its past.
+    var afterOutage = new Cluster(BEHIND.id(), START_MS - NOW_MS);
+
+    KeyState state =
+        restoreBackup(afterOutage, NOW_MS, deleteValues(standby), PRIMARY, deleteValues(restarted));
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS - 5, restarted, PRIMARY, state)))
+        .isEmpty();
+  }
+
+  @Test
+  void ownBackupKeepsImportedLowerSequenceReplaced() {
+    KeyState lower = createWrite(BEHIND, createValue(WRITER, 2, NOW_MS - 20, NOW_MS + 1));
+    KeyState higher = createWrite(BEHIND, createValue(WRITER, 3, NOW_MS - 10, NOW_MS + HOUR_MS));
+    KeyState deleted = deleteValues(createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER)));
+    KeyState standby = restoreBackup(PRIMARY, START_MS, deleted, BEHIND, lower);
+    KeyState backup = restoreBackup(BEHIND, NOW_MS - 20, standby, PRIMARY, KeyState.EMPTY);
+    KeyState state = restoreBackup(BEHIND, NOW_MS - 10, standby.merge(higher), PRIMARY, backup);
+
+    assertThat(listLiveDots(restoreBackup(PRIMARY, NOW_MS, backup, PRIMARY, state)))
+        .containsExactly(new Dot(WRITER, 3, 0));
+  }
+
+  @Test
+  void restartedSequencePassesThroughClusterThatIsBehind() {
+    KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+    var third = new Cluster(3, BEHIND.offsetMs());
+    KeyState forwarded =
+        restoreBackup(PRIMARY, NOW_MS, createWrite(restarted), BEHIND, KeyState.EMPTY);
+    KeyState state = restoreBackup(PRIMARY, START_MS, ended, third, KeyState.EMPTY);
+
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, forwarded, third, state)))
+        .containsExactly(restarted.dot());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void deletePassesThroughClusterThatIsBehind(long heldSequence) {
+    var origin = new Cluster(1, -2 * HOUR_MS);
+    var third = new Cluster(3, 0);
+    long expiryMs = NOW_MS + HOUR_MS;
+    KeyState held =
+        createWrite(
+            origin, createValue(WRITER, heldSequence, NOW_MS - 10 + heldSequence, expiryMs));
+    KeyState deleted = createWrite(origin, createValue(WRITER, 2, NOW_MS - 8, expiryMs));
+    KeyState forwarded =
+        deleteValues(restoreBackup(origin, NOW_MS, deleted, BEHIND, KeyState.EMPTY));
+    KeyState state = restoreBackup(BEHIND, NOW_MS, forwarded, third, KeyState.EMPTY);
+    KeyState reversed = restoreBackup(origin, NOW_MS - 5, held, third, KeyState.EMPTY);
+
+    assertThat(listLiveDots(restoreBackup(origin, NOW_MS - 5, held, third, state))).isEmpty();
+    assertThat(listLiveDots(restoreBackup(BEHIND, NOW_MS, forwarded, third, reversed))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostValueReturnsOnceAfterRecordedLoss(boolean isFromStandby) {
+    Version lost = createValue(FIRST_NODE, 0, START_MS, NEVER);
+    var supplier = new Cluster(isFromStandby ? 2 : 1, 0);
+    KeyState backup =
+        isFromStandby
+            ? restoreBackup(PRIMARY, START_MS, createWrite(lost), supplier, KeyState.EMPTY)
+            : createWrite(lost);
+    lossPeriods = List.of(LOSS);
+
+    KeyState state = restoreBackup(supplier, START_MS, backup, PRIMARY, createWriteWithFloors());
+    KeyState replaced = state.merge(createWriteWithFloors(NOW_MS));
+
+    assertThat(listLiveDots(state)).contains(lost.dot());
+    assertThat(
+            listLiveDots(
+                restoreBackup(supplier, START_MS, backup, new Cluster(1, HOUR_MS), replaced)))
+        .doesNotContain(lost.dot());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, 1000"})
+  void floorCoversValueThatSurvivedRecordedLoss(long writeOffsetMs, long backupOffsetMs) {
+    Version replaced = createValue(FIRST_NODE, 0, START_MS + writeOffsetMs, NEVER);
+    lossPeriods = List.of(LOSS);
+
+    KeyState state =
+        restoreBackup(
+            PRIMARY,
+            START_MS + backupOffsetMs,
+            createWrite(replaced),
+            PRIMARY,
+            createWriteWithFloors());
+
+    assertThat(listLiveDots(state)).doesNotContain(replaced.dot());
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: a value that survived its loss period looks like a lost one")
+  void floorCoversValueThatSurvivedWithinLossPeriod() {
+    floorCoversValueThatSurvivedRecordedLoss(0, 0);
+  }
+
+  @Test
+  void standbyKeepsValueThatPrimaryHasLost() {
+    assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ false)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("BK-13: another cluster records a floor without the source's loss periods")
+  void lostValueFollowsLaterBackupIntoAnotherCluster() {
+    assertThat(restoreBackupsAroundLoss(/* isNewestFirst= */ true)).hasSize(2);
+  }
+
+  private List<Dot> restoreBackupsAroundLoss(boolean isNewestFirst) {
+    KeyState earlier = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState later = LossEntry.addPeriods(createWriteWithFloors(), List.of(LOSS));
+    KeyState state = KeyState.EMPTY;
+    for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
+      state =
+          restoreBackup(
+              PRIMARY,
+              isLater ? NOW_MS : START_MS,
+              isLater ? later : earlier,
+              new Cluster(2, 0),
+              state);
+    }
+    return listLiveDots(state);
+  }
+
+  @Test
+  void restartBetweenBackupsOfFormat1StaysInItsOwnClusterAfterRecordedLoss() {
+    lossPeriods = List.of(new LossPeriod(0, NOW_MS));
+    restartBetweenBackupsOfFormat1StaysInItsOwnCluster();
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: without a recorded loss, a restored marker looks like a late write's")
+  void restartBetweenBackupsOfFormat1StaysInItsOwnCluster() {
+    clusterId = 1;
+    sequenceThatRestartedBetweenTwoBackupsOfFormat1Stays(/* isNewestFirst= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("BK-14: the floor would drop a value that the request cannot supply again")
+  void restartBetweenBackupsOfFormat1StaysBesideOlderValueOfTarget() {
+    Version sibling = createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER);
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+    source = new BackupSource(1, START_MS, true);
+    KeyState state =
+        restoreState(createWrite(sibling), createWrite(createValue(WRITER, 100, START_MS, NEVER)));
+    source = new BackupSource(1, NOW_MS, true);
+
+    assertThat(listLiveDots(restoreState(state, createWrite(restarted))))
+        .containsExactly(sibling.dot(), restarted.dot());
+  }
+
+  @Test
+  void writerFloorOfSourceCoversMarkerThatWasRaised() {
+    Version value = createValue(WRITER, 1, START_MS, NEVER);
+    KeyState raised = restoreState(createWriteWithFloors(), createWrite(value));
+    source = new BackupSource(1, NOW_MS, false);
+
+    assertThat(listLiveDots(restoreState(raised, createWriteWithFloors())))
+        .doesNotContain(value.dot());
+  }
+
+  @Test
+  void interruptedRestoreOfLargeKeyRemovesNothingAndCanBeRepeated() {
+    KeyState replaced = createWrite(createValue(WRITER, 1, START_MS, NEVER));
+    KeyState first = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
+    KeyState second = createWrite(createValue(FIRST_NODE, 1, START_MS, NEVER));
+    KeyState metadata = deleteValues(replaced).merge(first).merge(second).toMetadata();
+
+    KeyState state = restoreState(replaced, StateParts.attachValues(metadata, first::findVersion));
+    assertThat(listLiveDots(state))
+        .containsExactly(new Dot(FIRST_NODE, 0, 0), new Dot(WRITER, 1, 0));
+
+    state = deleteValues(state.merge(createWriteWithFloors(NOW_MS)));
+    time = new WriteTime(NOW_MS + 1, NOW_MS + 1, NOW_MS + 1);
+    for (KeyState part : List.of(first, second, KeyState.EMPTY)) {
+      state = restoreState(state, StateParts.attachValues(metadata, part::findVersion));
+    }
+    assertThat(listLiveDots(state)).containsExactly(new Dot(FIRST_NODE, 1, 0));
+  }
+
+  /** Restores at {@link #NOW_MS} what {@code supplier} backed up at {@code startedAtMs}. */
+  private KeyState restoreBackup(
+      Cluster supplier, long startedAtMs, KeyState backup, Cluster target, KeyState current) {
+    long stampMs = NOW_MS + target.offsetMs();
+    time = new WriteTime(stampMs, stampMs - 3_000, NOW_MS);
+    source = new BackupSource(supplier.id(), startedAtMs, false, supplier.offsetMs());
+    clusterId = target.id();
+    return restoreState(current, backup);
+  }
+
+  private static KeyState deleteValues(KeyState state) {
+    return state.retainVersions(version -> false);
   }
 
   private KeyState restoreLater(long sourceId, long targetId, KeyState current, KeyState backup) {
@@ -411,7 +630,9 @@ class RestoredStateTest {
   }
 
   private KeyState restoreState(KeyState current, KeyState backup) {
-    return current.merge(RestoredState.createDelta(backup, current, source, clusterId, time));
+    return current.merge(
+        RestoredState.createDelta(
+            backup, current, source, new RestoreTarget(clusterId, time, lossPeriods)));
   }
 
   private static List<Dot> listLiveDots(KeyState state) {
@@ -430,6 +651,11 @@ class RestoredStateTest {
 
   private static KeyState createWrite(Version version) {
     return KeyState.ofWrite(version, VersionVector.EMPTY);
+  }
+
+  private static KeyState createWrite(Cluster cluster, Version version) {
+    long stampMs = version.writtenAtMs() + cluster.offsetMs();
+    return createWrite(version.withStamp(stampMs, stampMs));
   }
 
   private static Version createValue(Actor actor, long sequence, long timeMs, long expiresAtMs) {

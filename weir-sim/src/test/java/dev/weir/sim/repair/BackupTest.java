@@ -38,6 +38,7 @@ import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -431,8 +432,8 @@ class BackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lostValueJoinsKeyThatThreeNodesHaveRewritten(boolean isSameCluster) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void lostValueJoinsKeyThatThreeNodesHaveRewritten(boolean isSameCluster, boolean isAcknowledged) {
     var source =
         new RepairFixture(
             SimulatedCluster.builder()
@@ -448,18 +449,25 @@ class BackupTest {
     source.cluster.getHosts().forEach(SimulatedHost::start);
     RepairFixture target = isSameCluster ? source : createTargetWithWatermark(2, source.getNowMs());
     target.waitUntilCaughtUp();
+    if (isAcknowledged) {
+      acknowledgeLosses(target);
+    }
     rewriteThroughAllNodes(target, "before");
 
     restoreBackup(target, backup, () -> {});
 
     assertThat(target.cluster.readValues(target.first, "key")).containsExactly("before", "lost");
-    for (SimulatedHost host : target.cluster.getHosts()) {
-      host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses();
-    }
-    waitForWatermark(target, target.getNowMs());
+    acknowledgeLosses(target);
     rewriteThroughAllNodes(target, "after");
     restoreBackup(target, backup, () -> {});
     assertThat(target.cluster.readValues(target.first, "key")).containsExactly("after");
+  }
+
+  private static void acknowledgeLosses(RepairFixture fixture) {
+    for (SimulatedHost host : fixture.cluster.getHosts()) {
+      host.getNode().getRepair().getCatchUp().getLossRecords().acknowledgeLosses();
+    }
+    waitForWatermark(fixture, fixture.getNowMs());
   }
 
   private static void rewriteThroughAllNodes(RepairFixture fixture, String value) {

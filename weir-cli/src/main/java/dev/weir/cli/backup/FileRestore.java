@@ -1,0 +1,145 @@
+package dev.weir.cli.backup;
+
+import dev.weir.core.backup.BackupPage;
+import dev.weir.core.backup.RestorePage;
+import dev.weir.core.store.KeyEntry;
+import dev.weir.core.store.ValueBudget;
+import dev.weir.core.version.BackupSource;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyTransfer;
+import dev.weir.core.version.StateParts;
+import dev.weir.server.backup.SlotRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one file into restore requests.
+ *
+ * <p>Invariant: every request has the whole metadata of its keys. A large key takes one request for
+ * each part of its values, and then one without values.
+ */
+final class FileRestore {
+  /** One append batch of a node's store. */
+  private static final long MAX_REQUEST_BYTES = 256 << 10;
+
+  /** Keeps requests large when one file feeds many partitions. */
+  private static final long MAX_BUFFERED_BYTES = 4 << 20;
+
+  private final PartitionFile file;
+  private final int partitionCount;
+  private final BiConsumer<Integer, RestorePage> sender;
+  private final Map<Integer, List<KeyEntry>> bufferedEntries = new TreeMap<>();
+  private long bufferedBytes;
+
+  /** The metadata of the keys that the file has in parts; null until a page may be one. */
+  private @Nullable Map<Key, KeyState> splitKeys;
+
+  /** The metadata of the large key whose last request is outstanding. */
+  private @Nullable KeyEntry largeKey;
+
+  /** {@code sender} gets each request with the index of its partition in the target. */
+  FileRestore(PartitionFile file, int partitionCount, BiConsumer<Integer, RestorePage> sender) {
+    this.file = file;
+    this.partitionCount = partitionCount;
+    this.sender = sender;
+  }
+
+  void restorePages(Consumer<BackupPage> counter) {
+    file.readPagesWithSource(
+        body -> {
+          BackupPage page = body.page();
+          if (splitKeys == null && page.entries().size() == 1 && page.lastKey() != null) {
+            splitKeys = readSplitKeys();
+          }
+          page.entries().forEach(entry -> restoreEntry(entry, body.source()));
+          if (page.lastKey() == null) {
+            finishLargeKey(body.source());
+          }
+          if (page.lastKey() == null || bufferedBytes >= MAX_BUFFERED_BYTES) {
+            flushEntries(body.source());
+          }
+          counter.accept(page);
+        });
+  }
+
+  private Map<Key, KeyState> readSplitKeys() {
+    Map<Key, KeyState> states = new HashMap<>();
+    var latest = new AtomicReference<KeyEntry>();
+    file.readPages(
+        page -> {
+          for (KeyEntry entry : page.entries()) {
+            KeyEntry previous = latest.getAndSet(entry);
+            if (previous != null && previous.key().equals(entry.key())) {
+              states.putIfAbsent(entry.key(), previous.state().toMetadata());
+              states.merge(entry.key(), entry.state().toMetadata(), KeyState::merge);
+            }
+          }
+        });
+    return states;
+  }
+
+  private void restoreEntry(KeyEntry entry, BackupSource source) {
+    Key key = entry.key();
+    if (largeKey != null && !largeKey.key().equals(key)) {
+      finishLargeKey(source);
+    }
+    KeyState metadata = splitKeys == null ? null : splitKeys.get(key);
+    if (metadata == null && entry.state().getValueBytes() <= ValueBudget.MAX_PART_BYTES) {
+      bufferedEntries
+          .computeIfAbsent(getPartitionIndex(key), unused -> new ArrayList<>())
+          .add(entry);
+      bufferedBytes += new BackupPage(List.of(entry), null).getCostBytes();
+      return;
+    }
+    // A backup of release 0.2.0 has all values of a key in one entry.
+    KeyState whole = metadata == null ? entry.state().toMetadata() : metadata;
+    largeKey = new KeyEntry(key, whole);
+    for (KeyState values : KeyTransfer.splitState(key, entry.state(), ValueBudget.MAX_PART_BYTES)) {
+      KeyState part = StateParts.attachValues(whole, values::findVersion);
+      // The source may have replaced a value while the backup read the later parts.
+      if (part.getValueBytes(it -> it.value() != null) > 0) {
+        sendEntry(new KeyEntry(key, part), source);
+      }
+    }
+  }
+
+  private void finishLargeKey(BackupSource source) {
+    if (largeKey != null) {
+      sendEntry(largeKey, source);
+      largeKey = null;
+    }
+  }
+
+  private void sendEntry(KeyEntry entry, BackupSource source) {
+    sender.accept(
+        getPartitionIndex(entry.key()),
+        new RestorePage(new BackupPage(List.of(entry), null), source));
+  }
+
+  private void flushEntries(BackupSource source) {
+    bufferedEntries.forEach(
+        (partitionIndex, entries) -> {
+          for (int sentCount = 0; sentCount < entries.size(); ) {
+            BackupPage request =
+                new BackupPage(entries.subList(sentCount, entries.size()), null)
+                    .truncate(MAX_REQUEST_BYTES);
+            sender.accept(partitionIndex, new RestorePage(request, source));
+            sentCount += request.entries().size();
+          }
+        });
+    bufferedEntries.clear();
+    bufferedBytes = 0;
+  }
+
+  private int getPartitionIndex(Key key) {
+    return SlotRange.getPartitionIndex(key.getSlot(), partitionCount);
+  }
+}
