@@ -191,7 +191,12 @@ class KeyOracleTest {
   void excusesMissingValueOnlyIfWrongClocksMeasuredAnOutage() {
     acknowledgeWrite(sendPut("a", null, 0, Set.of(), 20), WriteOutcome.OK);
     RequestInterval skewedRead = RequestInterval.ofInstant(++nowNanos);
-    skewedRead.recordClockFault(RequestInterval.ClockFault.EARLIER_WRONG_WALL_TIME);
+    skewedRead.recordWallError(Duration.ofSeconds(20).toNanos());
+    RequestInterval slightlySkewedRead = RequestInterval.ofInstant(nowNanos);
+    slightlySkewedRead.recordWallError(Duration.ofSeconds(10).toNanos());
+    slightlySkewedRead.recordDowntime(nowNanos);
+
+    assertThat(oracle.checkQuorumRead(Set.of(), slightlySkewedRead)).isPresent();
     assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isPresent();
     skewedRead.recordDowntime(nowNanos);
     assertThat(oracle.checkQuorumRead(Set.of(), skewedRead)).isEmpty();

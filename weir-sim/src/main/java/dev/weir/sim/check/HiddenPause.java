@@ -6,7 +6,15 @@ package dev.weir.sim.check;
  */
 public final class HiddenPause {
   long resolutionNanos = Long.MAX_VALUE;
+
+  /** The total length of the period's hidden suspensions. */
+  long lengthNanos;
+
   private boolean isAmbiguous;
+
+  public void addSuspension(long suspensionNanos) {
+    lengthNanos += suspensionNanos;
+  }
 
   /** Records a later stop or forward step, which explains the lag as well as the pause does. */
   public void markAmbiguous() {

@@ -284,7 +284,7 @@ public final class KeyOracle {
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
-                    latestNanos - (it.interval.hasUnknownLag(read) ? 0 : it.interval.startNanos)
+                    latestNanos - it.interval.startNanos + it.interval.getUnknownLagNanos(read)
                         <= getRetentionNanos(write));
   }
 
@@ -363,11 +363,11 @@ public final class KeyOracle {
   /** Wrong wall time ends no TTL early, unless it measured an outage of all nodes. */
   private static boolean mayHaveExpired(WriteAttempt attempt, RequestInterval read) {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
-    return ttlNanos > 0
-        && (read.endNanos - attempt.interval.startNanos >= ttlNanos - EXPIRY_TOLERANCE_NANOS
-            || attempt.interval.hasUnknownLag(read)
-            || (read.hasClockFault(EARLIER_WRONG_WALL_TIME)
-                && attempt.interval.startNanos <= read.downtimeEndNanos));
+    long maxErrorNanos =
+        EXPIRY_TOLERANCE_NANOS
+            + attempt.interval.getUnknownLagNanos(read)
+            + attempt.interval.getDowntimeErrorNanos(read);
+    return ttlNanos > 0 && read.endNanos - attempt.interval.startNanos >= ttlNanos - maxErrorNanos;
   }
 
   private static boolean isSameWrite(WriteAttempt left, WriteAttempt right) {

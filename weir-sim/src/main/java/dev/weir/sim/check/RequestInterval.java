@@ -36,6 +36,11 @@ public final class RequestInterval {
 
   private @Nullable HiddenPause hiddenPause;
 
+  /** The range of errors that the coordinator's wall time may have. */
+  private long minWallErrorNanos;
+
+  private long maxWallErrorNanos;
+
   private final Set<ClockFault> clockFaults = EnumSet.noneOf(ClockFault.class);
 
   public RequestInterval(long startNanos, long clusterHealthySinceNanos) {
@@ -76,9 +81,24 @@ public final class RequestInterval {
     hiddenPause = pause;
   }
 
-  /** Returns whether this write's stamp may have a lag that no node knows during {@code read}. */
-  boolean hasUnknownLag(RequestInterval read) {
-    return hiddenPause != null && read.startNanos < hiddenPause.resolutionNanos;
+  public void recordWallError(long errorNanos) {
+    minWallErrorNanos = Math.min(minWallErrorNanos, errorNanos);
+    maxWallErrorNanos = Math.max(maxWallErrorNanos, errorNanos);
+  }
+
+  /** VE-15: returns the lag that this write's stamp may have, unknown to {@code read}. */
+  long getUnknownLagNanos(RequestInterval read) {
+    return hiddenPause != null && read.startNanos < hiddenPause.resolutionNanos
+        ? hiddenPause.lengthNanos
+        : 0;
+  }
+
+  /**
+   * VE-11: returns how early {@code read} may hide this write's value. After an outage of all
+   * hosts, that is the growth of the wall-clock error since the write.
+   */
+  long getDowntimeErrorNanos(RequestInterval read) {
+    return startNanos <= read.downtimeEndNanos ? read.maxWallErrorNanos - minWallErrorNanos : 0;
   }
 
   boolean hasClockFault(ClockFault fault) {

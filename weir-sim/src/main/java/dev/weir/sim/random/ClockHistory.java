@@ -44,8 +44,8 @@ final class ClockHistory {
   /** Until when each host's stamp clock may have missed time. An absent host has missed none. */
   private final Map<SimulatedHost, Long> stopEndNanos = new LinkedHashMap<>();
 
-  /** When each of those hosts has measured that time by wall clocks, at the latest. */
-  private final Map<SimulatedHost, Long> measurementNanos = new LinkedHashMap<>();
+  /** When each wall-clock error, in milliseconds, was corrected. */
+  private final Map<Long, Long> errorEndNanos = new LinkedHashMap<>();
 
   /** Set from a suspension that a wall clock hid until all members have met again. */
   private @Nullable HiddenPause hiddenPause;
@@ -89,11 +89,13 @@ final class ClockHistory {
     cluster.getHostsAndClones().stream()
         .filter(host -> host.isRunning() && (knownHosts.add(host) || !hosts.contains(host)))
         .forEach(this::recordResumption);
+    errorEndNanos.replaceAll((errorMs, endNanos) -> Math.min(endNanos, simulator.getNanos()));
     for (SimulatedHost host : hosts) {
       recordAmbiguity(host);
       recordInterruption(host);
       if (Math.abs(host.getClockSkewMs()) >= MIN_ERROR_MS) {
         correctionNanos.put(host, UNCORRECTED);
+        errorEndNanos.put(host.getClockSkewMs(), UNCORRECTED);
         hadWallClockError = true;
       } else {
         correctionNanos.replace(host, UNCORRECTED, simulator.getNanos());
@@ -122,21 +124,15 @@ final class ClockHistory {
   private void recordResumption(SimulatedHost host) {
     resumedHosts.add(host);
     stopEndNanos.put(host, simulator.getNanos());
-    measurementNanos.put(host, Long.MAX_VALUE);
   }
 
-  /** A host has the stamp clock, and the measured downtime, of the members that it has reached. */
+  /** A host has the stamp clock of the members that it has reached. */
   private void adoptPeerClocks(SimulatedHost host) {
     if (stopEndNanos.getOrDefault(host, -1L) < 0) {
       return;
     }
-    List<SimulatedHost> members = health.listConnectedMembers(host);
-    for (SimulatedHost member : members) {
+    for (SimulatedHost member : health.listConnectedMembers(host)) {
       stopEndNanos.merge(host, stopEndNanos.getOrDefault(member, -1L), Math::min);
-      measurementNanos.merge(host, measurementNanos.getOrDefault(member, -1L), Math::min);
-    }
-    if (members.size() >= 3) {
-      measurementNanos.merge(host, simulator.getNanos(), Math::min);
     }
   }
 
@@ -147,10 +143,9 @@ final class ClockHistory {
     if (isSuspended || hasLostClock || (!host.isRunning() && interruptedHosts.contains(host))) {
       uninterruptedHosts.remove(host);
       interruptedHosts.add(host);
-      // A suspended host later reads the frames that were sent meanwhile.
+
       hadRepeatedInterruption |=
-          (isSuspended || resumedHosts.contains(host))
-              && resumedHosts.stream().anyMatch(other -> other != host);
+          resumedHosts.contains(host) && resumedHosts.stream().anyMatch(other -> other != host);
     }
     if (host.isRunning() && !isSuspended && interruptedHosts.remove(host)) {
       recordResumption(host);
@@ -158,8 +153,9 @@ final class ClockHistory {
   }
 
   /** Records that the wall clock of a host did not step forward at its resumption. */
-  void recordHiddenSuspension() {
+  void recordHiddenSuspension(long lengthNanos) {
     hiddenPause = Objects.requireNonNullElseGet(hiddenPause, HiddenPause::new);
+    hiddenPause.addSuspension(lengthNanos);
     openIntervals.forEach(this::recordAllClockFaults);
   }
 
@@ -168,10 +164,12 @@ final class ClockHistory {
   }
 
   private int countWrongClocks() {
-    correctionNanos
-        .values()
-        .removeIf(nanos -> simulator.getNanos() - nanos > SAMPLE_LIFETIME_NANOS);
+    correctionNanos.values().removeIf(this::haveSamplesExpired);
     return correctionNanos.size();
+  }
+
+  private boolean haveSamplesExpired(long endNanos) {
+    return simulator.getNanos() - endNanos > SAMPLE_LIFETIME_NANOS;
   }
 
   RequestInterval openInterval(SimulatedHost coordinator) {
@@ -223,6 +221,10 @@ final class ClockHistory {
     }
     if (hadWrongWallTime) {
       interval.recordClockFault(ClockFault.EARLIER_WRONG_WALL_TIME);
+      errorEndNanos.values().removeIf(this::haveSamplesExpired);
+      errorEndNanos
+          .keySet()
+          .forEach(errorMs -> interval.recordWallError(TimeUnit.MILLISECONDS.toNanos(errorMs)));
     }
     int interruptedCount = cluster.getHosts().size() - uninterruptedHosts.size();
     // A node takes a forward step of its wall clock for a suspension.
@@ -234,7 +236,7 @@ final class ClockHistory {
     if (hadRepeatedInterruption) {
       interval.recordClockFault(ClockFault.REPEATED_INTERRUPTION);
     }
-    if (hiddenPause != null && resumedHosts.size() > 1) {
+    if (hiddenPause != null && interruptedCount > 1 && resumedHosts.size() > 1) {
       interval.recordHiddenPause(hiddenPause);
     }
     // Only a peer that kept running can tell how long the coordinator's clock has stopped.
@@ -243,11 +245,10 @@ final class ClockHistory {
     if (endNanos >= 0) {
       boolean isOutageMeasured = countsDowntime && !hadWrongWallTime;
       interval.recordStandstill(
-          isOutageMeasured ? Math.min(suspensionEndNanos, endNanos) : endNanos);
+          Math.min(endNanos, isOutageMeasured ? suspensionEndNanos : interruptionEndNanos));
       if (countsDowntime && outageEndNanos >= 0) {
         interval.recordDowntime(
-            Math.min(measurementNanos.getOrDefault(coordinator, -1L), simulator.getNanos())
-                + DOWNTIME_MARGIN_NANOS);
+            Math.min(outageEndNanos, simulator.getNanos()) + DOWNTIME_MARGIN_NANOS);
       }
     }
   }

@@ -94,6 +94,7 @@ final class HostFaults {
   private Runnable startSuspension(SimulatedHost host) {
     SimulatedLoop loop = host.getLoop();
     long wallClockMs = loop.getWallClockMillis();
+    long startNanos = simulator.getNanos();
     loop.suspend();
     hostsWithoutEvidence.add(host);
     return () -> {
@@ -105,7 +106,7 @@ final class HostFaults {
           0,
           () -> {
             if (loop.getWallClockMillis() - wallClockMs < ClockHistory.MIN_ERROR_MS) {
-              clocks.recordHiddenSuspension();
+              clocks.recordHiddenSuspension(simulator.getNanos() - startNanos);
             }
           });
     };
