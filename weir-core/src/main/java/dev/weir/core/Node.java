@@ -17,6 +17,7 @@ import dev.weir.core.hint.Handoff;
 import dev.weir.core.hint.HintReceiver;
 import dev.weir.core.metadata.ClusterOperations;
 import dev.weir.core.metadata.Membership;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.range.RangeCoordinator;
 import dev.weir.core.range.RangeReplica;
 import dev.weir.core.repair.Repair;
@@ -122,7 +123,13 @@ public final class Node {
   }
 
   public void start() {
-    new StampTrailer(context, Set.of(ReplicaProtocol.WRITE.id(), ReplicaProtocol.WRITE_REPLY.id()))
+    new StampTrailer(
+            context,
+            Set.of(
+                ReplicaProtocol.WRITE.id(),
+                ReplicaProtocol.WRITE_REPLY.id(),
+                ClockSampler.REQUEST_ID,
+                ClockSampler.REQUEST_ID + Rpc.RESPONSE_ID_OFFSET))
         .start();
     topology.start();
     operations.start();

@@ -9,6 +9,9 @@ import dev.weir.core.version.RestorePeriod;
  * reported. Until then its first measurement is saved and shared, so that no later start measures
  * it again by other wall clocks.
  *
+ * <p>Invariant: the outage covers every stamp that a rebooted node held at its start, in whatever
+ * order the nodes stop and start.
+ *
  * <p>Thread ownership: the event loop.
  */
 final class DowntimeTracker {
@@ -16,8 +19,11 @@ final class DowntimeTracker {
   private Downtime recorded;
   private boolean mayHaveStopped;
 
-  /** The assumed outage, once a confirmed wall clock has measured it. */
+  /** The stamp and offset at which a confirmed wall clock first measured the assumed outage. */
   private Downtime outage;
+
+  /** The versions from before the assumed outage have lower stamps. */
+  private long outageEndStampMs;
 
   private RestorePeriod restores;
 
@@ -26,6 +32,7 @@ final class DowntimeTracker {
     recorded = start.downtime();
     mayHaveStopped = start.mayHaveStopped();
     outage = start.extension().assumedOutage();
+    outageEndStampMs = start.extension().outageEndStampMs();
     restores = start.extension().restores();
   }
 
@@ -41,6 +48,10 @@ final class DowntimeTracker {
     return mayHaveStopped ? outage : Downtime.NONE;
   }
 
+  long getOutageEndStampMs() {
+    return mayHaveStopped ? outageEndStampMs : 0;
+  }
+
   RestorePeriod getRestores() {
     return restores;
   }
@@ -54,7 +65,12 @@ final class DowntimeTracker {
     if (!mayHaveStopped) {
       return recorded;
     }
-    return isOutageMeasured() ? recorded.merge(outage) : assumeOutage(stampMs);
+    return isOutageMeasured() ? addMeasuredOutage() : assumeOutage(stampMs);
+  }
+
+  private Downtime addMeasuredOutage() {
+    return recorded.merge(
+        new Downtime(Math.max(outageEndStampMs, recorded.endStampMs()), outage.offsetMs(), 0));
   }
 
   /** Returns a downtime that makes up the whole difference from wall time. */
@@ -62,10 +78,14 @@ final class DowntimeTracker {
     return recorded.merge(new Downtime(Long.MAX_VALUE, computeOffsetMs(stampMs), 0));
   }
 
-  /** {@code stampMs} has just been compared with a peer's. */
-  void measureOutage(long stampMs) {
+  /** {@code stampMs} has just been compared with the clock of {@code peer}. */
+  void recordSample(StampState peer, long stampMs) {
+    // Peer protocol 4 does not say at which stamp a node started.
+    if (peer.mayHaveStopped() && peer.extension().outageEndStampMs() == 0) {
+      outageEndStampMs = Math.max(outageEndStampMs, peer.stampMs() + SavedClock.MAX_UNSAVED_MS);
+    }
     if (mayHaveStopped && !isOutageMeasured() && wallClock.isConfirmed()) {
-      outage = new Downtime(stampMs + SavedClock.MAX_UNSAVED_MS, computeOffsetMs(stampMs), 0);
+      outage = new Downtime(stampMs, computeOffsetMs(stampMs), 0);
     }
   }
 
@@ -84,13 +104,14 @@ final class DowntimeTracker {
   void adoptState(StampState peer) {
     recorded = recorded.merge(peer.downtime());
     restores = restores.merge(peer.extension().restores());
+    outageEndStampMs = Math.max(outageEndStampMs, peer.extension().outageEndStampMs());
     mayHaveStopped &= peer.mayHaveStopped();
   }
 
   /** No member's clock is ahead, so none kept running. */
   void confirmOutage() {
     if (mayHaveStopped && isOutageMeasured()) {
-      recorded = recorded.merge(outage);
+      recorded = addMeasuredOutage();
       mayHaveStopped = false;
     }
   }

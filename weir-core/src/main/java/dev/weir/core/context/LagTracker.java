@@ -118,9 +118,11 @@ final class LagTracker {
   /**
    * Merges what a peer knows, whose clock appears to be {@code peerLagMs} behind.
    *
+   * @param mayBeOutdated whether {@code peer} may have waited in a connection during a suspension
+   *     of this host, whose jump is no lag of its writes
    * @return false if the peer may hold writes whose lag it has not recorded yet
    */
-  boolean mergeTimeline(Timeline peer, long peerLagMs, long horizonMs) {
+  boolean mergeTimeline(Timeline peer, long peerLagMs, boolean mayBeOutdated, long horizonMs) {
     lag = lag.merge(peer.lag().dropIfPassed(horizonMs));
     Unconfirmed other = peer.unconfirmed();
     if (other != null) {
@@ -129,7 +131,8 @@ final class LagTracker {
     if (other == null || !other.hasWrites()) {
       return true;
     }
-    if (peerLagMs > TOLERANCE_MS && other.timelineId() != timelineId) {
+    if ((peerLagMs > TOLERANCE_MS || (mayBeOutdated && !isConfirmed()))
+        && other.timelineId() != timelineId) {
       return false;
     }
     addUnconfirmed(other);

@@ -24,6 +24,7 @@ public record SavedClock(
     Downtime downtime,
     boolean mayHaveStopped,
     Downtime assumedOutage,
+    long outageEndStampMs,
     RestorePeriod restores,
     BackwardStep backwardStep,
     @Nullable HostTime hostTime) {
@@ -65,6 +66,7 @@ public record SavedClock(
         state.downtime(),
         state.mayHaveStopped(),
         state.extension().assumedOutage(),
+        state.extension().outageEndStampMs(),
         state.extension().restores(),
         backwardStep,
         hostTime);
@@ -103,10 +105,12 @@ public record SavedClock(
       startMs += elapsedMs;
       isMeasured = monotonicMs >= 0 && monotonicMs - elapsedMs <= LagTracker.TOLERANCE_MS;
     }
+
     // With unconfirmed writes, a higher stored stamp may follow a jump whose lag was not saved.
     if (!isMeasured && !saved.timeline().hasUnconfirmedWrites()) {
       startMs = Math.max(startMs, Math.min(storedEndMs, stampMs + MAX_UNSAVED_MS));
     }
+    long endStampMs = Math.max(startMs, Math.min(storedEndMs, startMs + MAX_UNSAVED_MS));
     boolean mayHaveJumped =
         !isMeasured && startMs - stampMs > SAVE_INTERVAL_MS + LagTracker.TOLERANCE_MS;
     return new StampState(
@@ -118,6 +122,7 @@ public record SavedClock(
         mayHaveStopped || !isMeasured,
         new StampExtension(
             isMeasured ? assumedOutage : Downtime.NONE,
+            isMeasured && outageEndStampMs != 0 ? outageEndStampMs : endStampMs,
             restores,
             HiddenPauseTracker.Report.NONE,
             mayHaveJumped ? 0 : saved.timeline().id()));

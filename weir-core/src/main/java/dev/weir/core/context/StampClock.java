@@ -101,6 +101,9 @@ public final class StampClock {
   /** The nodes whose clocks have been sampled since then. */
   private final Set<NodeId> sampledNodes = new HashSet<>();
 
+  /** The coordinators that have answered a request since the last detected suspension. */
+  private final Set<NodeId> checkedCoordinators = new HashSet<>();
+
   private Timeline savedTimeline;
   private CompletableFuture<?> periodicSave = CompletableFuture.completedFuture(null);
 
@@ -150,6 +153,7 @@ public final class StampClock {
 
   private void handleSuspension() {
     hasSteppedForward = true;
+    checkedCoordinators.clear();
     wasConfirmed |= lags.isConfirmed();
     lags.startTimeline(createTimelineId());
     checkedUntilMs = hasHeardFromPeer ? getMillis() : checkedUntilMs;
@@ -197,6 +201,12 @@ public final class StampClock {
    */
   public void addSuspensionListener(Runnable listener) {
     suspensionListeners.add(listener);
+  }
+
+  /** Records that a peer has shown a standstill or a rollback of this process. */
+  public void recordSuspension() {
+    suspensionCount++;
+    suspensionListeners.forEach(Runnable::run);
   }
 
   /** Counts the runs of the suspension listeners. */
@@ -262,6 +272,7 @@ public final class StampClock {
         downtimes.mayHaveStopped(),
         new StampExtension(
             downtimes.getAssumedOutage(),
+            downtimes.getOutageEndStampMs(),
             downtimes.getRestores(),
             hiddenPauses.getReport(),
             lags.getPreviousTimelineId()));
@@ -299,6 +310,23 @@ public final class StampClock {
   /** Returns whether this node may store a write that it has stamped itself. */
   public boolean tryAcceptOwnStamp(long stampMs) {
     return hasHeardFromPeer || stampMs < checkedUntilMs;
+  }
+
+  /**
+   * Returns whether a write may have waited in its connection during a suspension of this host. The
+   * next jump would count as its lag, and as that of all writes with similar stamps.
+   */
+  public boolean mayPrecedeResumption(NodeId coordinator, Version version) {
+    return lags.tracksWrites()
+        && wallClock.getMillis() - version.writtenAtMs() > LagTracker.TOLERANCE_MS
+        && hasSteppedForward
+        && !checkedCoordinators.contains(coordinator)
+        && Bounds.computeBoundMs(version, version.timestampMs(), graceMs) != Bounds.PERMANENT;
+  }
+
+  /** Records a response of {@code coordinator} on the connection that carries its writes. */
+  public void recordRoundTrip(NodeId coordinator) {
+    checkedCoordinators.add(coordinator);
   }
 
   /** Returns what must complete before an accepted write is stored, or null. */
@@ -341,7 +369,8 @@ public final class StampClock {
     raiseHorizon(state.horizonMs());
     raiseHorizonFloor(state.horizonFloorMs());
     downtimes.adoptState(state);
-    boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, horizonMs);
+    boolean mayBeOutdated = hasSteppedForward && sampledNodes.isEmpty();
+    boolean isLagKnown = lags.mergeTimeline(state.timeline(), -leadMs, mayBeOutdated, horizonMs);
     lags.addLag(
         hiddenPauses.computeSharedLag(state.extension().pauseReport()).dropIfPassed(horizonMs));
     reportLagChange(previousLag);
@@ -374,7 +403,7 @@ public final class StampClock {
     if (state.stampMs() == 0 || !state.isPlausible()) {
       return;
     }
-    downtimes.measureOutage(getMillis());
+    downtimes.recordSample(state, getMillis());
     if (getMillis() - state.stampMs() <= LagTracker.TOLERANCE_MS) {
       lags.joinTimeline(state.timeline());
       joinedTimelineId = lags.getTimeline().id();
@@ -487,8 +516,7 @@ public final class StampClock {
       wallClock.suspectSuspension();
       if (wasConfirmed || lags.isConfirmed() || peerTimelineId == joinedTimelineId) {
         wasConfirmed = false;
-        suspensionCount++;
-        suspensionListeners.forEach(Runnable::run);
+        recordSuspension();
       }
     }
   }

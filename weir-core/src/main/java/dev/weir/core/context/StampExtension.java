@@ -8,20 +8,23 @@ import dev.weir.core.version.RestorePeriod;
  * The parts of a {@link StampState} that peer protocol 4 lacks.
  *
  * @param assumedOutage the outage of all nodes that the sender has measured but not confirmed
+ * @param outageEndStampMs the versions from before that outage have lower stamps; 0 if unknown
  * @param previousTimelineId a timeline whose clock the sender is not ahead of, or 0
  */
 record StampExtension(
     Downtime assumedOutage,
+    long outageEndStampMs,
     RestorePeriod restores,
     HiddenPauseTracker.Report pauseReport,
     long previousTimelineId) {
   static final StampExtension NONE =
-      new StampExtension(Downtime.NONE, RestorePeriod.NONE, HiddenPauseTracker.Report.NONE, 0);
+      new StampExtension(Downtime.NONE, 0, RestorePeriod.NONE, HiddenPauseTracker.Report.NONE, 0);
 
   static final Codec<StampExtension> CODEC =
       Codec.of(
           (extension, output) -> {
             Downtime.CODEC.encode(extension.assumedOutage, output);
+            output.writeLong(extension.outageEndStampMs);
             RestorePeriod.CODEC.encode(extension.restores, output);
             HiddenPauseTracker.Report.CODEC.encode(extension.pauseReport, output);
             output.writeLong(extension.previousTimelineId);
@@ -29,6 +32,7 @@ record StampExtension(
           input ->
               new StampExtension(
                   Downtime.CODEC.decode(input),
+                  input.readLong(),
                   RestorePeriod.CODEC.decode(input),
                   HiddenPauseTracker.Report.CODEC.decode(input),
                   input.readLong()));

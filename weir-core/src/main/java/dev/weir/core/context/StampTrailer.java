@@ -62,7 +62,9 @@ public final class StampTrailer implements FrameTrailer {
     boolean isOutdated =
         messenger.getTrailerMode(messageId) == Mode.QUORUM
             && stamps.getMillis() - state.stampMs() > StampClock.FLOOR_LAG_MS;
-    if ((stamps.adoptState(state) && !isOutdated) || safeMessageIds.contains(messageId)) {
+    if ((stamps.adoptState(state) && !isOutdated)
+        || safeMessageIds.contains(messageId)
+        || messageId == STATE.id()) {
       return true;
     }
     messenger.send(sender, STATE, stamps.getState());

@@ -48,10 +48,12 @@ public final class ClockSampler {
       long format1TimeMs,
       Format1Guard.@Nullable PartitionWatermarks format1Partitions) {}
 
+  public static final int REQUEST_ID = 19;
+
   /** The request says whether it needs {@link Sample#format1Partitions}. */
   private static final RpcMethod<Boolean, Sample> GET_TIME =
       new RpcMethod<>(
-          19, "get time", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.json(Sample.class));
+          REQUEST_ID, "get time", TrafficClass.FOREGROUND, Codec.BOOLEAN, Codec.json(Sample.class));
 
   private static final long TICK_MS = 100;
   private static final int VERIFIED_INTERVAL_TICKS = 20;

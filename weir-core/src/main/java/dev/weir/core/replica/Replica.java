@@ -1,6 +1,7 @@
 package dev.weir.core.replica;
 
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.health.ClockSampler;
 import dev.weir.core.hint.Handoff;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
@@ -142,7 +143,8 @@ public final class Replica {
       sendWriteReply(coordinator, requestId, partitionIndex, ApplyResult.NOT_ADMITTED);
       return;
     }
-    if (!context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
+    if (!tryCheckWriteAge(coordinator, version)
+        || !context.stamps().tryAcceptWrite(version.timestampMs(), version.horizonMs())) {
       var reply =
           new WriteReply(
               requestId, ReplicaProtocol.NO_EPOCH, ApplyResult.FAILED, context.stamps().getState());
@@ -155,6 +157,19 @@ public final class Replica {
         write.delta(),
         write.isSpare(),
         result -> sendWriteReply(coordinator, requestId, partitionIndex, result));
+  }
+
+  /** A connection keeps its order, so the response precedes the restamped write. */
+  private boolean tryCheckWriteAge(NodeId coordinator, Version version) {
+    if (!context.stamps().mayPrecedeResumption(coordinator, version)) {
+      return true;
+    }
+    Futures.handleOutcome(
+        context.loop(),
+        ClockSampler.fetchStampState(context, coordinator),
+        state -> context.stamps().recordRoundTrip(coordinator),
+        failure -> {});
+    return false;
   }
 
   /** Stores a client's write whose times the stamp clock has accepted. */

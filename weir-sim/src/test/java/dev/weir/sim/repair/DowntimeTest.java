@@ -167,6 +167,53 @@ class DowntimeTest {
   }
 
   @Test
+  void outageCountsIfTheHostsThatStoppedFirstStartFirst() {
+    startCluster(true, 600_000);
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(20));
+    writeValue(cluster.getReplicas(KEY).get(0)).getResult();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getFallbacks(KEY).forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(25));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).isEmpty();
+  }
+
+  @Test
+  void outageShortensNoTtlOfALaterWriteUnderSlowClocks() {
+    writeValueUnderSlowClocksAfterAnOutage();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  @Test
+  @ExpectedToFail("VE-11: this equals a short outage under fast clocks, and then a long one")
+  void secondOutageShortensNoTtlOfAWriteUnderSlowClocks() {
+    writeValueUnderSlowClocksAfterAnOutage();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(readValues()).containsExactly("a");
+  }
+
+  private void writeValueUnderSlowClocksAfterAnOutage() {
+    startCluster(true, 600_000);
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+    cluster.runFor(Duration.ofSeconds(3));
+    writeValue();
+    setClockSkews(0);
+  }
+
+  @Test
   void retryAfterPowerLossOfAllHostsRevivesNoExpiredValue() {
     // One of these delays puts the write long after the last save of the stamp clocks.
     for (int delaySeconds = 1; delaySeconds < 12; delaySeconds += 2) {

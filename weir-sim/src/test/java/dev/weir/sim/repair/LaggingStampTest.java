@@ -210,6 +210,49 @@ class LaggingStampTest extends SingleKeyScenario {
     assertReplicasHold("writer:1");
   }
 
+  /** The first node later reads a frame of the second, then unconfirmed, and then the write. */
+  @Test
+  void writeThatWasSentDuringASuspensionProlongsNoValue() {
+    second.getLoop().suspend();
+    fixture.runSeconds(1);
+    first.getLoop().suspend();
+    second.getLoop().resume();
+    fixture.runSeconds(0.1);
+    putSequence(third, 1, 11).getResult();
+    fixture.runSeconds(10);
+    first.getLoop().resume();
+    fixture.runSeconds(2);
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  /** The third node later reads the frames that name the pair's unconfirmed writes. */
+  @Test
+  void suspensionOfAThirdNodeProlongsNoValueOfThePair() {
+    restartInIsolation(pair, 0);
+    putSequence(first, 1, 11).getResult();
+    third.getLoop().suspend();
+    cluster.getNetwork().heal();
+    separateFallbacks();
+    fixture.runSeconds(3);
+    cluster.getNetwork().heal();
+    fixture.runSeconds(7);
+    third.getLoop().resume();
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
+  void nodesWhoseClocksStepApartAcceptEachOthersWrites() {
+    separateHosts(pair);
+    first.setClockSkewMs(HOUR_MS);
+    second.setClockSkewMs(HOUR_MS + 1_500);
+    fixture.runSeconds(3);
+
+    assertThat(putSequence(first, 1, TTL_SECONDS).getResult()).isEqualTo(WriteOutcome.OK);
+  }
+
   @Test
   void resumedNodeStoresNoOwnWriteWhileItIsCutOff() {
     first.getLoop().suspend();
