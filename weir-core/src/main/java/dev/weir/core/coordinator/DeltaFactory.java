@@ -36,6 +36,7 @@ final class DeltaFactory {
     this.context = context;
     this.graceMs = context.settings().get(StampClock.GRACE);
     this.dotGenerator = new DotGenerator(context.loop().getRandom());
+    context.stamps().addSuspensionListener(dotGenerator::dropActors);
   }
 
   /**

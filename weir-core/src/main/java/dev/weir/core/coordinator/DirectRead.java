@@ -25,6 +25,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
   private final DirectRole role;
   private final int partitionIndex;
   private final long startVote;
+  private final long replyVote;
   private final long startWatermarkMs;
   private ReadBudget.@Nullable Reservation reservation;
 
@@ -35,6 +36,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
     context = dispatcher.context;
     partitionIndex = placement.partitionIndex();
     startVote = service.votes.getVote(partitionIndex);
+    replyVote = service.votes.getReadVote(placement);
     startWatermarkMs = service.replica.getCompleteTimeMs(partitionIndex);
   }
 
@@ -94,7 +96,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
       ReadResult result = createResult(state);
       succeed(
           result.isLoaded()
-              ? new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result)
+              ? new DirectReply<>(replyVote, StateSummaries.summarizeState(key, state), result)
               : UNCOUNTED);
     } else if (state.getCostBytes() > maxValueBytes && role == DirectRole.PRIMARY) {
       reservation =
@@ -104,7 +106,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
               () -> fail(ErrorCode.OVERLOADED, ReadBudget.OVERLOAD_MESSAGE));
     } else {
       ReadResult result = state.getCostBytes() > maxValueBytes ? null : createResult(state);
-      succeed(new DirectReply<>(startVote, StateSummaries.summarizeState(key, state), result));
+      succeed(new DirectReply<>(replyVote, StateSummaries.summarizeState(key, state), result));
     }
   }
 

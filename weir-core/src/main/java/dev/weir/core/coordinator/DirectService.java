@@ -51,7 +51,7 @@ public final class DirectService {
     this.replica = replica;
     context = coordinator.dispatcher.context;
     selfHash = VoteIssuer.hashNode(context.self());
-    votes = new VoteIssuer(context.selfId(), coordinator.dispatcher.topology, replica);
+    votes = new VoteIssuer(context, coordinator.dispatcher.topology, replica);
     int maxCount = context.settings().get(Coordinator.MAX_REQUEST_COUNT);
     long maxBytes = context.settings().get(Coordinator.MAX_WRITE_BYTES);
     writeAdmission = new Admission("direct writes", maxCount, maxBytes);

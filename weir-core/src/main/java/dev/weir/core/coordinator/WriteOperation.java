@@ -66,6 +66,9 @@ final class WriteOperation extends Operation<WriteOutcome> {
   /** The requests sent, with any stamp, that no node has refused. */
   private int possibleCopyCount;
 
+  /** A node may hold the dot of {@link #delta} with an earlier stamp of this write. */
+  private boolean mayHaveEarlierCopy;
+
   /**
    * Another node has accepted the write's horizon. This node's own can be old, after a rollback,
    * and then lets a marker that has ended refuse the write.
@@ -182,20 +185,24 @@ final class WriteOperation extends Operation<WriteOutcome> {
   }
 
   /** Starts again with the current times. No reply to an earlier stamp counts. */
-  private void restampWrite(long nowNanos) {
+  private void restampWrite(boolean isDotReused, long nowNanos) {
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // The horizon decides what replaces the write, so its copies keep the same one if they can.
     long horizonMs = delta.versions().get(0).horizonMs();
     // A node that stored the old stamp lags too, and its copy has the dot already.
     boolean renewsDot =
-        Objects.requireNonNull(request).writer() == null
-            && suspensionCount != dispatcher.context.stamps().getSuspensionCount()
-            && countDurableCopies() == 0;
+        isDotReused
+            || (Objects.requireNonNull(request).writer() == null
+                && suspensionCount != dispatcher.context.stamps().getSuspensionCount()
+                && countDurableCopies() == 0);
+    mayHaveEarlierCopy = possibleCopyCount > 0 && !renewsDot;
     if (possibleCopyCount > 0
         && !renewsDot
         && horizonMs >= dispatcher.context.stamps().getState().horizonFloorMs()) {
       time = new WriteTime(time.stampMs(), horizonMs, time.wallMs());
-    } else if (possibleCopyCount > 0 && Objects.requireNonNull(request).writer() == null) {
+    } else if (possibleCopyCount > 0
+        && !isDotReused
+        && Objects.requireNonNull(request).writer() == null) {
       // It would need a new dot, which a context that saw a stored copy does not replace.
       if (!hasPendingAttempt()) {
         expire();
@@ -262,6 +269,13 @@ final class WriteOperation extends Operation<WriteOutcome> {
         deltaFactory.finishWrite(key, delta, DotGenerator.Outcome.REFUSED);
       }
     }
+    if (reply.result().equals(ApplyResult.DOT_EXISTS)
+        && !mayHaveEarlierCopy
+        && isActive()
+        && attempts.contains(attempt)) {
+      handleReusedDot(nowNanos);
+      return;
+    }
     boolean isStampAccepted =
         status != ApplyResult.Status.FAILED
             && status != ApplyResult.Status.NOT_ADMITTED
@@ -273,7 +287,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
       return;
     }
     if (stamps != null) {
-      restampWrite(nowNanos);
+      restampWrite(/* isDotReused= */ false, nowNanos);
       return;
     }
     if (isStampAccepted) {
@@ -328,6 +342,14 @@ final class WriteOperation extends Operation<WriteOutcome> {
     advanceIfActive(nowNanos);
   }
 
+  /** Another write has the dot, so this process has resumed from a memory snapshot. */
+  private void handleReusedDot(long nowNanos) {
+    if (suspensionCount == dispatcher.context.stamps().getSuspensionCount()) {
+      dispatcher.context.stamps().recordSuspension();
+    }
+    restampWrite(/* isDotReused= */ true, nowNanos);
+  }
+
   private static String describeLimit(ApplyResult.Status status) {
     if (status == ApplyResult.Status.METADATA_BUDGET_EXCEEDED) {
       return "keys with more than "
@@ -369,7 +391,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
           dispatcher.context.clock().isAwaitingSamples()
               && !isOverdue(nowNanos + (nowNanos - startNanos));
       if (!isAwaitingWallClock) {
-        restampWrite(nowNanos);
+        restampWrite(/* isDotReused= */ false, nowNanos);
       }
       return;
     }

@@ -31,6 +31,13 @@ public record ApplyResult(
   public static final ApplyResult NOT_ADMITTED = new ApplyResult(Status.NOT_ADMITTED);
   public static final ApplyResult FAILED = new ApplyResult(Status.FAILED);
 
+  /**
+   * The store holds the write's generated dot with other times. Release 0.2.0 reads it as {@link
+   * #DURABLE}.
+   */
+  public static final ApplyResult DOT_EXISTS =
+      new ApplyResult(Status.DURABLE, 0, 1, SupersededTerm.PERMANENT);
+
   public ApplyResult(Status status, long currentEpoch, long currentSequence, SupersededTerm term) {
     this(status, currentEpoch, currentSequence, term, /* isOutlasted= */ false, Bounds.NONE);
   }
@@ -64,7 +71,7 @@ public record ApplyResult(
 
   /** Returns the result for a copy that held every write with a horizon below {@code timeMs}. */
   public ApplyResult withCompleteTime(long timeMs) {
-    return status == Status.DURABLE && restartBoundMs < timeMs ? DURABLE : this;
+    return restartBoundMs != Bounds.NONE && restartBoundMs < timeMs ? DURABLE : this;
   }
 
   /** Returns whether the replacing write follows {@code dot}, rather than having read it. */

@@ -143,6 +143,12 @@ public final class WriteRule {
     if (isBelowWatermark(write, watermarkMs)) {
       return new Decision(ApplyResult.FAILED, current, null);
     }
+    // Only the coordinator knows whether it restamped the write, or reused its dot after a
+    // rollback.
+    Version existing = version.dot().actor().isWriter() ? null : current.findVersion(version.dot());
+    if (existing != null && !existing.equals(version)) {
+      return new Decision(ApplyResult.DOT_EXISTS, current, null);
+    }
     // A floor would drop a passed marker together with those of the sequence that restarted below
     // it.
     KeyState base = write.vector().hasWriterFloor() ? current.collect(watermarkMs) : current;

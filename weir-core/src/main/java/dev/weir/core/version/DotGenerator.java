@@ -227,9 +227,14 @@ public final class DotGenerator {
         || Math.abs(newWallOffsetMs - wallOffsetMs) > Version.MAX_CLOCK_SKEW_MS) {
       stampOffsetMs = newStampOffsetMs;
       wallOffsetMs = newWallOffsetMs;
-      counters.clear();
-      sharedActors.clear();
+      dropActors();
     }
+  }
+
+  /** Gives every later dot a new actor. */
+  public void dropActors() {
+    counters.clear();
+    sharedActors.clear();
   }
 
   private Actor createActor() {

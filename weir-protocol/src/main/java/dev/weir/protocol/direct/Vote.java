@@ -4,8 +4,8 @@ package dev.weir.protocol.direct;
  * What a node's reply to a direct request is worth, as one integer. The low 3 bits are the set of
  * the partition's replicas that are on this replica's host. The next bit approves the write's
  * fallback, and the one after it marks a <em>provisional</em> vote: that of a replica which is not
- * caught up, and so counts as a copy but for no quorum. The other bits identify the cluster and the
- * placement epoch.
+ * caught up, and so counts as a copy but for no quorum. The other bits identify the cluster, the
+ * placement epoch and, for a read, a period of the stamp clock.
  *
  * <p>A fallback's reply is a <em>receipt</em>, which has that bit and an empty set.
  */
@@ -29,6 +29,11 @@ public final class Vote {
   /** Adds to {@code vote} that the fallback is an active member on another host. */
   public static long approveFallback(long vote) {
     return vote == NONE ? NONE : vote | FALLBACK_BIT;
+  }
+
+  /** Returns a vote that forms a quorum only with those of the same {@code periodHash}. */
+  public static long bindToPeriod(long vote, long periodHash) {
+    return vote == NONE ? NONE : vote ^ ((periodHash & EPOCH_BITS) << EPOCH_SHIFT);
   }
 
   public static long makeProvisional(long vote) {

@@ -48,13 +48,26 @@ class MemorySnapshotTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-16: a stamp that lags by under 2.5 s equals that of a delayed write")
   void coordinatorThatResumesFromARecentSnapshotReusesNoDot() {
     checkWriteAfterSnapshot(1);
+
+    assertThat(getStamps(first).getSuspensionCount()).isOne();
   }
 
   @Test
-  @ExpectedToFail("VE-16: the Java client of 0.2.0 does not compare the stamp clocks for a read")
+  @ExpectedToFail("VE-16: neither acknowledging node holds the write that had the dot")
+  void recentSnapshotLosesNoWriteThatOneReplicaMissed() {
+    resumeFromSnapshot(List.of(second), 1);
+    second.crash();
+    cluster.getNetwork().heal();
+
+    writeKey(first, null, 0, "after", null, 0).getResult();
+
+    second.start();
+    assertReplicasHold("before", "forgotten", "after");
+  }
+
+  @Test
   void resumedReplicaGivesNoVoteForADirectRead() {
     resumeWithReadMessagesOnly();
     var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
