@@ -7,6 +7,7 @@ import dev.weir.sim.disk.DiskImage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,5 +46,49 @@ class DataLossReportTest extends SingleKeyScenario {
 
     assertThat(cluster.callNode(third, node -> node.getAdmin().getClusterStatus()).dataLosses())
         .hasSize(cluster.getView().getPartitionCount());
+  }
+
+  /** The peers have forgotten the process that the restored one remembers. */
+  @Test
+  void restoredPeerDoesNotRevealARepairedLossAgain() {
+    fixture.runSeconds(2);
+    DiskImage image = second.getDisk().getImage().copy();
+    putSequence(first, 1, 0).getResult();
+    for (int startCount = 0; startCount < 17; startCount++) {
+      first.crash();
+      first.start();
+      fixture.runSeconds(1);
+    }
+    first.replaceDisk(new DiskImage());
+    first.start();
+    fixture.runSeconds(20);
+
+    first.cutPower();
+    second.replaceDisk(image);
+    List.of(first, second).forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(listLostPartitions(third)).isEmpty();
+  }
+
+  /** The incarnation of the temporary directory precedes that of the repaired loss. */
+  @Test
+  void repairedLossDoesNotHideALaterOneUnderASlowClock() {
+    first.replaceDisk(new DiskImage());
+    first.start();
+    fixture.runSeconds(20);
+    DiskImage volume = first.getDisk().getImage().copy();
+    first.replaceDisk(new DiskImage());
+    first.setClockSkewMs(-HOUR_MS);
+    first.start();
+    first.setClockSkewMs(0);
+    fixture.runSeconds(20);
+
+    first.replaceDisk(volume);
+    second.replaceDisk(new DiskImage());
+    List.of(first, second).forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+
+    assertThat(listLostPartitions(third)).hasSize(cluster.getView().getPartitionCount());
   }
 }

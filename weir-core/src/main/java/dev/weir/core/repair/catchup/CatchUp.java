@@ -105,7 +105,9 @@ public final class CatchUp {
     this.context = context;
     this.loop = context.loop();
     this.sync = sync;
-    this.diskCheck = new DiskCheck(context, this::handleNameConflict, this::handleSuspension);
+    this.diskCheck =
+        new DiskCheck(
+            context, this::handleNameConflict, this::handleSuspension, this::handleRollback);
     this.lossRecords = new LossRecords(context, diskCheck);
     this.lossDetector = new DataLossDetector(context.node(), diskCheck, lossRecords);
     this.lateRollbacks = new LateRollbackDetector(context.node(), diskCheck, lossDetector);
@@ -122,7 +124,6 @@ public final class CatchUp {
   }
 
   public void start() {
-    diskCheck.addRollbackListener(() -> lossDetector.recordRollback(synced));
     lossRecords.start();
     lateRollbacks.start();
     registry.start();
@@ -287,6 +288,10 @@ public final class CatchUp {
         peer,
         context.node().selfId());
     resetAllPartitions();
+  }
+
+  private void handleRollback() {
+    lossDetector.recordRollback(synced);
   }
 
   private void handleSuspension(NodeId peer) {

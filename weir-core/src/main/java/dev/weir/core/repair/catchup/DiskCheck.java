@@ -45,6 +45,7 @@ final class DiskCheck {
   private final RepairContext context;
   private final Consumer<NodeId> conflictListener;
   private final Consumer<NodeId> suspensionListener;
+  private final Runnable newRollbackListener;
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DiskLineage lineage;
   private final boolean wasChecked;
@@ -61,12 +62,15 @@ final class DiskCheck {
 
   /**
    * {@code conflictListener} gets a peer that has heard from a later process with this node's name.
-   * {@code suspensionListener} gets one whose clock has run while this host's stood still.
+   * {@code suspensionListener} gets one whose clock has run while this host's stood still. {@code
+   * newRollbackListener} does not run for more evidence of a known rollback.
    */
   DiskCheck(
       RepairContext context,
       Consumer<NodeId> conflictListener,
-      Consumer<NodeId> suspensionListener) {
+      Consumer<NodeId> suspensionListener,
+      Runnable newRollbackListener) {
+    this.newRollbackListener = newRollbackListener;
     this.suspensionListener = suspensionListener;
     this.context = context;
     this.conflictListener = conflictListener;
@@ -223,16 +227,19 @@ final class DiskCheck {
     firstReplyTimesNanos.putIfAbsent(peer, context.loop().getNanos());
     leaseStartTimesNanos.put(peer, sentNanos);
     // Any reply can have new ones, since the peer may have returned with another directory.
-    List<LogPosition> lostPositions =
+    List<LogPosition> history =
         Stream.concat(Stream.ofNullable(reply.position()), reply.earlierPositions().stream())
-            .filter(positions::lacksPosition)
             .toList();
+    List<LogPosition> lostPositions = history.stream().filter(positions::lacksPosition).toList();
     boolean isProcessRolledBack =
         previous != null
             && !reply.lineagePosition().equals(previous.lineagePosition())
             && reply.lineagePosition().compareTo(context.store().getDurablePosition()) > 0;
     if (isProcessRolledBack || !lostPositions.isEmpty()) {
       isRolledBack = true;
+      if (isProcessRolledBack || !positions.showsOnlyKnownRollbacks(history)) {
+        newRollbackListener.run();
+      }
       rollbackListeners.forEach(Runnable::run);
       positions = positions.withLostPositions(lostPositions);
       blob.requestWrite();

@@ -62,10 +62,27 @@ public record RecoveredPositions(
 
   /** Returns the processes that started without one of the lost positions before them. */
   List<Long> listRolledBackIncarnations() {
-    return starts.stream()
-        .filter(start -> lostPositions.stream().anyMatch(start::skipsPosition))
-        .map(Start::incarnation)
-        .toList();
+    return streamRolledBackStarts().map(Start::incarnation).toList();
+  }
+
+  /**
+   * Returns whether all that the directory lacks of a peer's {@code history} was lost in a known
+   * rollback. A later loss under a slow clock differs: the peer has then also seen the process that
+   * followed that rollback.
+   */
+  boolean showsOnlyKnownRollbacks(List<LogPosition> history) {
+    long latestIncarnation = history.stream().mapToLong(LogPosition::incarnation).max().orElse(0);
+    return history.stream()
+        .filter(this::lacksPosition)
+        .allMatch(
+            position ->
+                streamRolledBackStarts()
+                    .anyMatch(
+                        it -> it.incarnation() > latestIncarnation && it.skipsPosition(position)));
+  }
+
+  private Stream<Start> streamRolledBackStarts() {
+    return starts.stream().filter(start -> lostPositions.stream().anyMatch(start::skipsPosition));
   }
 
   LogPosition getLatest() {
