@@ -115,9 +115,8 @@ public final class WeirServer implements AutoCloseable {
     var clientAddress = new InetSocketAddress(address, listen.port());
     var httpAddress = new InetSocketAddress(address, listen.getHttpPort());
     var peerAddress = new InetSocketAddress(address, listen.getPeerPort());
-    var clientListener =
-        new Listener("client", clientAddress, loop.getGroup(), clientTls, loop.getFailure());
-    var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
+    Listener.checkAddress("client", clientAddress);
+    Listener.checkAddress("HTTP", httpAddress);
     var peerListener = new Listener("peer", peerAddress, loop.getGroup(), tls, loop.getFailure());
 
     var network = new PeerNetwork(self, settings, loop, credentials::getPeerSecret, tls, resolver);
@@ -144,11 +143,15 @@ public final class WeirServer implements AutoCloseable {
     NodeReport report = queryNode(node -> node.getAdmin().getNodeReport());
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
     var guard = new RequestGuard(credentials.getAuthenticator(), self.host());
+    var httpServer =
+        new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget);
     peerListener.startAccepting(network::acceptChannel);
+    // Last, because a request on a queued connection would wait with no deadline.
+    var clientListener =
+        new Listener("client", clientAddress, loop.getGroup(), clientTls, loop.getFailure());
+    var httpListener = new Listener("HTTP", httpAddress, httpThread, httpTls, loop.getFailure());
     clientListener.startAccepting(services.respServer::acceptChannel);
-    httpListener.startAccepting(
-        new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget)
-            ::acceptChannel);
+    httpListener.startAccepting(httpServer::acceptChannel);
     resources.push(() -> drainRequests(clientListener));
     LOG.info(
         "node {} is listening on {} (HTTP port {}, peer port {}, TLS {})",

@@ -14,11 +14,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A bound port. Binding and accepting are separate, so that a node starts only with all ports. */
+/** A bound port. The kernel queues its connections until {@link #startAccepting}. */
 public final class Listener extends ChannelInitializer<Channel> {
   private static final int MAX_ACCEPTS_PER_PASS = 128;
 
@@ -71,13 +73,27 @@ public final class Listener extends ChannelInitializer<Channel> {
       throw new IllegalStateException("the node has failed", nodeFailure.join());
     }
     if (!binding.isSuccess()) {
-      throw new ConfigurationException(
-          "cannot bind the %s port %s: %s; a node uses PORT, PORT+1 and PORT+2 of --listen"
-              .formatted(
-                  purpose, NetUtil.toSocketAddressString(address), binding.cause().getMessage()),
-          binding.cause());
+      throw createBindError(purpose, address, binding.cause());
     }
     serverChannel = binding.channel();
+  }
+
+  /** Throws what the constructor would, but lets no client connect. */
+  public static void checkAddress(String purpose, InetSocketAddress address) {
+    try (var socket = new Socket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address);
+    } catch (IOException e) {
+      throw createBindError(purpose, address, e);
+    }
+  }
+
+  private static ConfigurationException createBindError(
+      String purpose, InetSocketAddress address, Throwable cause) {
+    return new ConfigurationException(
+        "cannot bind the %s port %s: %s; a node uses PORT, PORT+1 and PORT+2 of --listen"
+            .formatted(purpose, NetUtil.toSocketAddressString(address), cause.getMessage()),
+        cause);
   }
 
   /** Passes each connection to {@code channelAcceptor}, on the thread of this port's group. */
