@@ -39,4 +39,14 @@ A stock client of a paused node waits for its own timeout. No fix is possible in
 Replies took 2.7 s after all nodes restarted on few cores. A cold event loop has passes of over 1 s.
 
 This did not repeat on 8 reserved cores. The restart that rebuilds 64 trees had no late reply in 4 of 4 runs, two of them without the ahead-of-time cache, and neither had the loss of all processes ([CK-4](CK-4.md)).
-Nothing was changed for it, and 0.2.0 was not run beside it. The tester's case, with one JDK 17 node on a shared core, was not repeated.
+Those runs preceded any change for it, and 0.2.0 was not run beside them.
+
+A script that writes as soon as a port accepts a connection then showed a cause in the logic. A node bound its ports before it built its services,
+so the kernel queued connections for 1.3 s, or about 2 s of the node's CPU time, before anything read them.
+
+**Fix.** The client and HTTP ports are bound last. Their addresses are still checked first, so a node whose port is taken does not start.
+
+**Tests.** In `starting_node_holds_requests.py`, on one core of a busy host, the first write took 3.31 and 3.09 s before the fix, and 0.97 and 1.43 s after it. The control took 1.09 s.
+There is no JUnit test, because only the time shows the order. `restart_of_all_nodes_delays_replies.py --two-cores` is the expected failure for cold nodes that lack the CPU time for their load.
+
+**Cost.** A starting node refuses connections for that time instead.
