@@ -82,7 +82,8 @@ final class NodeServices {
   }
 
   private boolean isUsable(NodeId id) {
-    return node.getHealth().isUsable(id) && !(service.isDraining() && id.equals(context.selfId()));
+    return node.getHealth().isUsableForClients(id)
+        && !(service.isDraining() && id.equals(context.selfId()));
   }
 
   /** A leaving node counts once it is empty, so that no request is in flight at its ban. */

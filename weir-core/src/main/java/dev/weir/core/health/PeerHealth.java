@@ -75,6 +75,7 @@ public final class PeerHealth {
 
   private final NodeContext context;
   private final Topology topology;
+  private final CoolDownGossip gossip;
   private final boolean isEnabled;
   private final long minSlowNanos;
   private final int windowRequestCount;
@@ -84,6 +85,7 @@ public final class PeerHealth {
   private int slowLocalIntervalCount;
   private long medianLatencyNanos;
   private long lastTickNanos;
+  private long intervalCount;
   private int skippedHeartbeatCount;
   private long coolDownCount;
   private boolean hasDirectWrites;
@@ -91,6 +93,7 @@ public final class PeerHealth {
   public PeerHealth(NodeContext context, Topology topology) {
     this.context = context;
     this.topology = topology;
+    gossip = new CoolDownGossip(context);
     isEnabled = context.settings().get(ENABLED);
     minSlowNanos = MILLISECONDS.toNanos(context.settings().get(SLOW_LATENCY_MS));
     windowRequestCount = context.settings().get(WINDOW_REQUEST_COUNT);
@@ -101,6 +104,7 @@ public final class PeerHealth {
     context.messenger().register(Heartbeat.TYPE, this::handleHeartbeat);
     context.messenger().addPeerUnreachableListener(this::handleUnreachable);
     context.rpc().register(PROBE, (sender, unused) -> context.store().sync().thenApply(x -> true));
+    gossip.start();
     topology.addListener(this::updateReplicationPeers);
     updateReplicationPeers();
     lastTickNanos = context.loop().getNanos();
@@ -144,6 +148,11 @@ public final class PeerHealth {
 
   public boolean isUsable(NodeId node) {
     return getState(node) != PeerState.COOLING;
+  }
+
+  /** Like {@link #isUsable}, but also follows the peers of a node that is not monitored here. */
+  public boolean isUsableForClients(NodeId node) {
+    return isUsable(node) && (replicationPeers.contains(node) || !gossip.isCooled(node));
   }
 
   /** Returns true also for a node that is cooled down for its disk but still answers. */
@@ -252,6 +261,10 @@ public final class PeerHealth {
     boolean wasPaused = nowNanos - lastTickNanos > MILLISECONDS.toNanos(INTERVAL_MS * 3 / 2);
     lastTickNanos = nowNanos;
     sendHeartbeats();
+    ClusterView view = topology.getView();
+    if (view != null && ++intervalCount % (CoolDownGossip.ROUND_MS / INTERVAL_MS) == 0) {
+      gossip.runRound(view, this::isUsable);
+    }
     peers.values().removeIf(peer -> isObsolete(peer, nowNanos));
     medianLatencyNanos = computeMedianLatencyNanos();
     // Direct writes give no sample of any peer, so each interval then needs a probe.

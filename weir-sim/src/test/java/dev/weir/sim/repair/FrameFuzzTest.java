@@ -79,6 +79,7 @@ class FrameFuzzTest {
     sendUnsignedContext(first);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
+    runCoolDownGossip(SimulatedCluster.builder().nodeCount(12).partitionCount(16).build());
     runLargeKey(RepairFixture.configureThreeNodes().build());
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
@@ -115,6 +116,12 @@ class FrameFuzzTest {
           .forEach(type -> codecsByMessageId.put(type.id(), type.codec()));
     }
     assertThat(framesByMessageId.keySet()).containsAll(codecsByMessageId.keySet());
+  }
+
+  private void runCoolDownGossip(SimulatedCluster largeCluster) {
+    largeCluster.getNetwork().setFrameListener(this::recordFrame);
+    largeCluster.getHost(7).crash();
+    largeCluster.runFor(Duration.ofSeconds(2));
   }
 
   private void runLargeKey(SimulatedCluster threeNodes) {
