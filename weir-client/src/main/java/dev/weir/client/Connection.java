@@ -1,11 +1,11 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RemovalNotice;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.ReplyDecoder;
 import dev.weir.protocol.RespProtocolException;
 import dev.weir.protocol.RetryAdvice;
+import dev.weir.protocol.RoutingNotice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -28,7 +28,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       QueryCommand.create(
           Replies::getText, "CLIENT", "SETINFO", RetryAdvice.RETRIES_KEYS_FIELD, "1");
   private static final Command<String> ACCEPTS_NOTICES =
-      QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", RemovalNotice.CLIENT_FIELD, "1");
+      QueryCommand.create(Replies::getText, "CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
   private static final Command<String> PING = QueryCommand.create(Replies::getText, "PING");
 
   /** A live server answers every request within 2 s. */
@@ -57,8 +57,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether the latest reply to a direct write had a vote, which may be provisional. */
   boolean isStoringCopies = true;
 
-  /** Whether the node has announced its removal. */
-  boolean isLeaving;
+  /** The node's latest {@link RoutingNotice}. */
+  boolean isUnsuitable;
 
   /** The next command index to consider for a hedge. */
   long hedgeCursor;
@@ -413,8 +413,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         && pair.elements().get(0) instanceof Reply.Int index)) {
       throw new RespProtocolException("expected [index, reply], got " + envelope);
     }
-    if (index.value() == RemovalNotice.INDEX) {
-      isLeaving = Replies.getInteger(pair.elements().get(1)) != 0;
+    if (index.value() == RoutingNotice.INDEX) {
+      isUnsuitable = Replies.getInteger(pair.elements().get(1)) != 0;
       return;
     }
     OutboundRequest request = inFlight.get(index.value());

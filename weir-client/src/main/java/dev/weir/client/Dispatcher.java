@@ -519,7 +519,9 @@ final class Dispatcher {
 
   private @Nullable Node selectHealthierNode(Operation<?> operation, Node node, long nowNanos) {
     Node next = selectNextNode(operation, nowNanos);
-    return next != null && isHealthier(next, node) ? next : null;
+    return next != null && next.getState(operation).isBetterThan(node.getState(operation))
+        ? next
+        : null;
   }
 
   private static boolean isHealthier(Node node, Node other) {

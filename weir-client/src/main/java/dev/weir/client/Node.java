@@ -1,6 +1,7 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.RoutingNotice;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +57,11 @@ final class Node {
     return connection != null && connection.unsentOperations.isOverloaded(nowNanos);
   }
 
-  boolean isLeaving() {
-    return connection != null && connection.isLeaving;
+  /** A {@link RoutingNotice} counts for an operation that has only one attempt. */
+  NodeHealth.State getState(Operation<?> operation) {
+    return connection != null && connection.isUnsuitable && !operation.command.isIdempotent()
+        ? NodeHealth.State.UNRESPONSIVE
+        : health.getState();
   }
 
   boolean isBacklogged() {

@@ -27,7 +27,7 @@ public final class RangeQuery {
 
   /** Selects all keys with the hash tag {@code tag}, which may be given with its braces. */
   public static RangeQuery ofTag(byte[] tag) {
-    return new RangeQuery(tag, Map.of());
+    return new RangeQuery(tag.clone(), Map.of());
   }
 
   /** As {@link #ofTag(byte[])}, in UTF-8. */
@@ -85,7 +85,7 @@ public final class RangeQuery {
 
   private RangeQuery withOption(String name, byte[] value) {
     var changedOptions = new LinkedHashMap<>(options);
-    changedOptions.put(name, value);
+    changedOptions.put(name, value.clone());
     return new RangeQuery(tag, changedOptions);
   }
 

@@ -74,7 +74,7 @@ final class Router {
     Node[] candidates = getCandidates(operation);
     Node best = selectBest(null, candidates, 0, operation, nowNanos);
     if (operation.slot == Operation.NO_SLOT
-        || (best != null && best.health.getState() != NodeHealth.State.UNRESPONSIVE)) {
+        || (best != null && best.getState(operation) != NodeHealth.State.UNRESPONSIVE)) {
       return best;
     }
     if (findFullNode(candidates, nowNanos) != null) {
@@ -121,9 +121,8 @@ final class Router {
     Node best = initial;
     for (int index = 0; index < candidates.length; index++) {
       if (best != null
-          && best.health.getState() == NodeHealth.State.HEALTHY
-          && !best.isBusy(nowNanos)
-          && !risksRedirect(best, operation)) {
+          && best.getState(operation) == NodeHealth.State.HEALTHY
+          && !best.isBusy(nowNanos)) {
         break;
       }
       Node node = candidates[(offset + index) % candidates.length];
@@ -138,17 +137,9 @@ final class Router {
 
   private static boolean isPreferable(
       Node node, Node other, Operation<?> operation, long nowNanos) {
-    if (node.health.getState() != other.health.getState()) {
-      return node.health.getState().isBetterThan(other.health.getState());
-    }
-    return risksRedirect(node, operation) == risksRedirect(other, operation)
+    return node.getState(operation) == other.getState(operation)
         ? other.isBusy(nowNanos) && !node.isBusy(nowNanos)
-        : risksRedirect(other, operation);
-  }
-
-  /** Returns whether {@code node} may answer the operation's only attempt with {@code MOVED}. */
-  private static boolean risksRedirect(Node node, Operation<?> operation) {
-    return node.isLeaving() && !operation.command.isIdempotent();
+        : node.getState(operation).isBetterThan(other.getState(operation));
   }
 
   private Node[] findNodes(List<Endpoint> addresses) {

@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An asynchronous client for a Weir cluster. Thread-safe; a process needs one.
@@ -34,8 +36,8 @@ import java.util.stream.Stream;
  * WeirException}. Futures complete on an I/O thread: a callback that blocks needs an executor of
  * its own. Cancelling a future does not cancel the operation.
  *
- * <p>Arrays are not copied and must not change before the future completes. Operations that overlap
- * in time may take effect in any order.
+ * <p>Arrays are copied before a call returns. Operations that overlap in time may take effect in
+ * any order.
  */
 public final class WeirClient implements AutoCloseable {
   /** Bounds the delay that an unresponsive node adds to {@link WeirClientBuilder#build}. */
@@ -132,7 +134,7 @@ public final class WeirClient implements AutoCloseable {
     if (value.length > Limits.MAX_VALUE_BYTES) {
       return refuseTooLarge("value", value, Limits.MAX_VALUE_BYTES);
     }
-    return submitWrite(new WriteCommand(key, value, options));
+    return submitWrite(key, value.clone(), options);
   }
 
   /**
@@ -145,17 +147,17 @@ public final class WeirClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "options of a delete need a writer or a context, and no ttl");
     }
-    return submitWrite(new WriteCommand(key, null, options));
+    return submitWrite(key, null, options);
   }
 
   /** Reads from a quorum. The result reflects every write that was answered {@code OK} before. */
   public CompletableFuture<ReadResult> get(byte[] key) {
-    return submitByKey(key, new GetCommand(key, /* allowsStale= */ false));
+    return submitByKey(key, keyCopy -> new GetCommand(keyCopy, /* allowsStale= */ false));
   }
 
   /** As {@link #get}, but without a quorum it returns a result whose source is {@code STALE}. */
   public CompletableFuture<ReadResult> getStale(byte[] key) {
-    return submitByKey(key, new GetCommand(key, /* allowsStale= */ true));
+    return submitByKey(key, keyCopy -> new GetCommand(keyCopy, /* allowsStale= */ true));
   }
 
   /**
@@ -179,7 +181,7 @@ public final class WeirClient implements AutoCloseable {
       int nodeIndex = topology.getFirstNodeIndex(slot);
       MultiGetBatch batch =
           batchesByNodeIndex.computeIfAbsent(nodeIndex, unused -> new MultiGetBatch(slot));
-      futures.add(batch.addKey(key));
+      futures.add(batch.addKey(key.clone()));
       if (batch.isFull()) {
         batchesByNodeIndex.remove(nodeIndex);
         submitBatch(batch);
@@ -194,7 +196,7 @@ public final class WeirClient implements AutoCloseable {
    * a page is not a snapshot.
    */
   public CompletableFuture<RangePage> getRange(RangeQuery query) {
-    return submitByKey(query.tag, query.createCommand());
+    return submitByKey(query.tag, unused -> query.createCommand());
   }
 
   /**
@@ -205,7 +207,8 @@ public final class WeirClient implements AutoCloseable {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
     }
-    return submitToNode(node, new QueryCommand<>(List.of(LOCAL, key), Replies::parseReadResult));
+    return submitToNode(
+        node, new QueryCommand<>(List.of(LOCAL, key.clone()), Replies::parseReadResult));
   }
 
   /**
@@ -219,7 +222,7 @@ public final class WeirClient implements AutoCloseable {
       if (key.length > Limits.MAX_KEY_BYTES) {
         return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
       }
-      arguments.add(key);
+      arguments.add(key.clone());
     }
     return submitToNode(node, new QueryCommand<>(arguments, Replies::parseSequences));
   }
@@ -231,7 +234,8 @@ public final class WeirClient implements AutoCloseable {
 
   /** Asks the cluster for the names of the preferred replicas of {@code key}. */
   public CompletableFuture<List<String>> getReplicas(byte[] key) {
-    return submitByKey(key, new QueryCommand<>(List.of(REPLICAS, key), Replies::parseTextList));
+    return submitByKey(
+        key, keyCopy -> new QueryCommand<>(List.of(REPLICAS, keyCopy), Replies::parseTextList));
   }
 
   /** Returns the addresses of the replicas of {@code key} in the cached topology. */
@@ -267,23 +271,25 @@ public final class WeirClient implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
-  private CompletableFuture<WriteOutcome> submitWrite(WriteCommand command) {
-    byte[] writer = command.options().writer;
+  private CompletableFuture<WriteOutcome> submitWrite(
+      byte[] key, byte @Nullable [] valueCopy, WriteOptions options) {
+    byte[] writer = options.writer;
     if (writer != null && writer.length > Limits.MAX_WRITER_BYTES) {
       return refuseTooLarge("writer", writer, Limits.MAX_WRITER_BYTES);
     }
-    return submitByKey(command.key(), command);
+    return submitByKey(key, keyCopy -> new WriteCommand(keyCopy, valueCopy, options));
   }
 
   private void submitBatch(MultiGetBatch batch) {
     submitBySlot(batch.getFirstSlot(), batch.createCommand()).whenComplete(batch::completeFutures);
   }
 
-  private <T> CompletableFuture<T> submitByKey(byte[] key, Command<T> command) {
+  private <T> CompletableFuture<T> submitByKey(
+      byte[] key, Function<byte[], Command<T>> commandFactory) {
     if (key.length > Limits.MAX_KEY_BYTES) {
       return refuseTooLarge("key", key, Limits.MAX_KEY_BYTES);
     }
-    return submitBySlot(Slots.getSlot(key), command);
+    return submitBySlot(Slots.getSlot(key), commandFactory.apply(key.clone()));
   }
 
   private <T> CompletableFuture<T> submitBySlot(int slot, Command<T> command) {

@@ -40,14 +40,14 @@ public final class WriteOptions {
   /**
    * Replaces the versions of {@code writer} below {@code sequence}.
    *
-   * @param writer the writer id; not copied
+   * @param writer the writer id
    * @param sequence 0 or more, rising with each write of this writer to the key; gaps are allowed
    */
   public static WriteOptions ofWriter(byte[] writer, long sequence) {
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
-    return new WriteOptions(requireNonNull(writer, "writer"), 0, sequence, null, 0);
+    return new WriteOptions(requireNonNull(writer, "writer").clone(), 0, sequence, null, 0);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */

@@ -261,7 +261,7 @@ class ClientFaultTest extends ClientTestBase {
   }
 
   @Test
-  void sendsNoWriteWithoutAWriterToANodeThatHasAnnouncedItsRemoval() {
+  void sendsNoWriteWithoutAWriterToANodeThatReportsItselfUnsuitable() {
     connectClient(builder -> builder.eventLoopThreadCount(1));
     firstNode.fixedReply = "-ERR refused\r\n*2\r\n:-1\r\n:1\r\n";
     for (int count = 0; count < 2; count++) { // The second reply follows the first notice.
@@ -497,6 +497,30 @@ class ClientFaultTest extends ClientTestBase {
     read.join();
 
     assertThat(getAllCommands()).hasSize(1);
+  }
+
+  @Test
+  void resendsTheOriginalBytesAfterTheCallerHasReusedItsArrays() {
+    connectClient(builder -> builder.directRequests(false));
+    var gate = new CompletableFuture<Void>();
+    for (MockNode node : cluster.nodes) {
+      node.replyGate = gate;
+      node.fixedReply = "-OVERLOADED shed\r\n";
+    }
+    byte[] buffer = {'a'};
+    List<CompletableFuture<?>> futures = new ArrayList<>(client.multiGet(List.of(buffer)));
+    futures.add(client.put(buffer, buffer, WriteOptions.ofWriter(buffer, 1)));
+    futures.add(client.get(buffer));
+    futures.add(client.getRange(RangeQuery.ofTag(buffer).from(buffer)));
+
+    futures.forEach(future -> future.cancel(false));
+    buffer[0] = '#';
+    gate.complete(null);
+    client.close();
+
+    assertThat(getAllCommands())
+        .hasSizeGreaterThan(futures.size())
+        .noneMatch(command -> command.contains("#"));
   }
 
   @Test

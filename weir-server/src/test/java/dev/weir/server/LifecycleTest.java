@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.context.SavedClock;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.runtime.Settings;
-import dev.weir.protocol.RemovalNotice;
+import dev.weir.protocol.RoutingNotice;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.Tls;
 import dev.weir.server.loop.Listener;
@@ -153,9 +153,9 @@ class LifecycleTest {
           assertThat(redirected.call("GET", "key")).isEqualTo("value");
         }
 
-        client.call("CLIENT", "SETINFO", RemovalNotice.CLIENT_FIELD, "1");
+        client.call("CLIENT", "SETINFO", RoutingNotice.CLIENT_FIELD, "1");
         client.call("KV.UNORDERED");
-        assertThat(client.readReply()).isEqualTo(List.of(RemovalNotice.INDEX, 1L));
+        assertThat(client.readReply()).isEqualTo(List.of(RoutingNotice.INDEX, 1L));
         assertThat(client.callForList("KV.PUT", "key", "value").get(1))
             .asString()
             .startsWith("-MOVED");

@@ -328,8 +328,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return session.isAuthenticated();
   }
 
-  void announceRemoval(boolean isLeaving) {
-    session.announceRemoval(isLeaving);
+  void updateRoutingNotice(boolean isUnsuitable) {
+    session.updateRoutingNotice(isUnsuitable);
   }
 
   Session.Role getRole() {

@@ -101,11 +101,12 @@ final class ClusterCommands {
     return hasDeparted.getAsBoolean() && departureAgeMs < CLIENT_REFRESH_MS;
   }
 
-  /** Returns true from the start of this node's removal. */
-  boolean isLeaving() {
+  /** Returns true from the start of this node's removal, and while it has no usable peer. */
+  boolean isUnsuitable() {
     ClusterView view = topology.getView();
     return hasDeparted.getAsBoolean()
-        || (view != null && view.getMemberList().hasState(selfId, MemberState.LEAVING));
+        || (view != null
+            && (view.getMemberList().hasState(selfId, MemberState.LEAVING) || isIsolated()));
   }
 
   ReplyWriter listReplicas(byte[] key) {

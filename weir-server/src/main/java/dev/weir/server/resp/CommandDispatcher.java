@@ -49,7 +49,7 @@ record CommandDispatcher(
     if (command != null
         && command.accessesData()
         && session.replies.isUnordered()
-        && !session.acceptsRemovalNotices
+        && !session.acceptsRoutingNotices
         && cluster.hasDepartedRecently()) {
       session.isClosing = true;
       return;

@@ -18,9 +18,9 @@ record ConnectionResources(
   /** Call every {@link RespServer#TICK_MS}. */
   void runTick(List<ClientConnection> connections, long nowNanos, long outputTimeoutNanos) {
     dispatcher.cluster().recordTick(RespServer.TICK_MS);
-    boolean isLeaving = dispatcher.cluster().isLeaving();
+    boolean isUnsuitable = dispatcher.cluster().isUnsuitable();
     for (ClientConnection connection : connections) {
-      connection.announceRemoval(isLeaving);
+      connection.updateRoutingNotice(isUnsuitable);
       connection.runTick(nowNanos, outputTimeoutNanos);
     }
   }

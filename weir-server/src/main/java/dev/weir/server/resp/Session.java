@@ -1,7 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RemovalNotice;
+import dev.weir.protocol.RoutingNotice;
 import dev.weir.server.config.Credentials.Permission;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +43,10 @@ final class Session {
   /** The client reads the keys again that a {@code KV.MGET} refuses for their size. */
   boolean retriesKeys;
 
-  /** The client has set {@link RemovalNotice#CLIENT_FIELD}. */
-  boolean acceptsRemovalNotices;
+  /** The client has set {@link RoutingNotice#CLIENT_FIELD}. */
+  boolean acceptsRoutingNotices;
 
-  private boolean isRemovalAnnounced;
+  private boolean wasUnsuitable;
 
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
@@ -78,14 +78,14 @@ final class Session {
     return permission != Permission.NONE;
   }
 
-  /** Sends a {@link RemovalNotice} if {@code isLeaving} differs from the previous one. */
-  void announceRemoval(boolean isLeaving) {
-    if (acceptsRemovalNotices && replies.isUnordered() && isLeaving != isRemovalAnnounced) {
-      isRemovalAnnounced = isLeaving;
+  /** Sends a {@link RoutingNotice} if {@code isUnsuitable} differs from the previous one. */
+  void updateRoutingNotice(boolean isUnsuitable) {
+    if (acceptsRoutingNotices && replies.isUnordered() && isUnsuitable != wasUnsuitable) {
+      wasUnsuitable = isUnsuitable;
       replies.sendNotice(
           ReplyWriter.ofArray(
-              ReplyWriter.ofInteger(RemovalNotice.INDEX),
-              ReplyWriter.ofInteger(isLeaving ? 1 : 0)));
+              ReplyWriter.ofInteger(RoutingNotice.INDEX),
+              ReplyWriter.ofInteger(isUnsuitable ? 1 : 0)));
     }
   }
 

@@ -4,10 +4,10 @@ import static dev.weir.server.data.Arguments.matchesKeyword;
 import static dev.weir.server.data.Arguments.quoteArgument;
 
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.RemovalNotice;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.RetryAdvice;
+import dev.weir.protocol.RoutingNotice;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Authenticator.Protocol;
 import dev.weir.server.config.Credentials.Permission;
@@ -102,7 +102,7 @@ record SessionCommands(Authenticator authenticator) {
     }
     if (matchesSubcommand(arguments, "SETINFO", 2)) {
       session.retriesKeys |= matchesKeyword(arguments[2], RetryAdvice.RETRIES_KEYS_FIELD);
-      session.acceptsRemovalNotices |= matchesKeyword(arguments[2], RemovalNotice.CLIENT_FIELD);
+      session.acceptsRoutingNotices |= matchesKeyword(arguments[2], RoutingNotice.CLIENT_FIELD);
       return ReplyWriter.OK;
     }
     throw createSubcommandError(arguments, "CLIENT SETNAME name|GETNAME|ID|SETINFO field value");

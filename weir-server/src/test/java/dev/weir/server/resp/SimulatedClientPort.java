@@ -54,7 +54,7 @@ public final class SimulatedClientPort implements AutoCloseable {
         new ClusterCommands(
             selfId,
             node.getTopology(),
-            id -> true,
+            node.getHealth()::isUsableForClients,
             () -> node.getTopology().getView().isBanned(selfId),
             false);
     var valueBudget = new ValueBudget(1 << 30);
