@@ -136,7 +136,7 @@ final class FaultInjector {
 
   /** Transfers take milliseconds here, so faults at random times would miss most of their steps. */
   private void injectTransferFaults(ClusterView view) {
-    health.recordViewChange();
+    health.recordInterruption();
     if (isActive) {
       onChange.run();
     }
@@ -214,7 +214,13 @@ final class FaultInjector {
       case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);
       case ISOLATED_PAIR_LOSS -> tryLoseIsolatedCopy(host);
       case CLONED_DISK -> tryCloneDisk(host);
-      case CORRUPT_KEY -> dataLossFaults.tryCorruptKey(host);
+      case CORRUPT_KEY -> {
+        boolean isCorrupt = dataLossFaults.tryCorruptKey(host);
+        if (isCorrupt) {
+          health.recordInterruption();
+        }
+        yield isCorrupt;
+      }
       // injectTransferFaults draws the first at the instant of a fence, and Workload the others.
       case LATE_COMMIT,
           LATE_RETRY,

@@ -66,7 +66,8 @@ final class HealthHistory {
     clusterHealthySinceNanos = updateSince(clusterHealthySinceNanos, isClusterHealthy());
   }
 
-  void recordViewChange() {
+  /** Records a ring change or a corruption, after which the watermark starts again. */
+  void recordInterruption() {
     clusterHealthySinceNanos = updateSince(UNHEALTHY, isClusterHealthy());
   }
 
