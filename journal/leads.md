@@ -11,7 +11,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - With one node paused on a busy host, 39 to 2,299 of 28,000 late Java writes got an unknown outcome, against at most 1 on 0.2.0.
 - After all nodes of a full cluster rebooted during a transfer, most quorum reads failed for up to 25 s.
 - A restore into a mixed cluster once kept a replaced value, and a delete in a backup of 0.1.0 spared the target's earlier sequence before [BK-23](bugs/BK-23.md).
-- One seed refused a restarted sequence 4.5 s after a corruption, when the oracle expected the key to have forgotten the higher one.
 
 **By reading**
 

@@ -24,7 +24,7 @@ Status: partly fixed
 | ad0839f7 | Triple fault | The write p99 was 92 ms with Java and 116 ms with RESP, from baselines of 47 and 64 ms. |
 | 1ef5e24e | Triple fault | 53 and 74 ms, from 45 and 47 ms |
 
-All those failed reads are [VE-9](VE-9.md), so **a run with faults still exits with 1**. The lower sequence need not be `HINTED`: reads also failed after it got `OK`, for up to 14 s,
+All those failed reads are [VE-9](VE-9.md), which made a run with faults exit with 1 until its fix. The lower sequence need not be `HINTED`: reads also failed after it got `OK`, for up to 14 s,
 and twice within 3 s after all nodes were healthy again. The triple faults had no failed read. Their host was too busy to show promise 4, or to refute it.
 
 **Planted bugs.** In one build, 1% of the keys of a `KV.MGET` read another key, and 1% of HTTP reads returned only the first sibling. The check reported 3,366 lost writes,
