@@ -216,7 +216,8 @@ final class KeyScanner {
     long[] buckets =
         summary.listLiveBuckets(
             Rows.decodePosition(start.rowKey()), Rows.getBucket(toMs - 1), MAX_BUCKETS_PER_PAGE);
-    return scanListedKeys(partitionIndex, start, buckets, limit, filter);
+    boolean followsCutPage = cursor != null && cursor[0] == LISTED_KEYS_WITHIN_ROW;
+    return scanListedKeys(partitionIndex, start, followsCutPage, buckets, limit, filter);
   }
 
   /** A frozen generation lists a key whose later state is outside the scanned time range. */
@@ -229,12 +230,20 @@ final class KeyScanner {
   private CompletableFuture<ScanPage> scanListedKeys(
       int partitionIndex,
       RowPosition start,
+      boolean followsCutPage,
       long[] buckets,
       int limit,
       Predicate<KeyState> filter) {
     return resources
         .backgroundReaders
-        .call(() -> readListedKeys(partitionIndex, start, buckets, limit))
+        .call(
+            () -> {
+              ListedKeys listed = readListedKeys(partitionIndex, start, buckets, limit);
+              if (followsCutPage) {
+                removeScannedKeys(partitionIndex, start, listed);
+              }
+              return listed;
+            })
         .thenCompose(
             listed -> {
               boolean isLast = listed.listingCount < limit && buckets.length < MAX_BUCKETS_PER_PAGE;
@@ -259,6 +268,25 @@ final class KeyScanner {
                             isLast ? null : encodeCursor(LISTED_KEYS, listed.nextRowKey));
                       });
             });
+  }
+
+  /**
+   * Removes the keys that the bucket of {@code start} lists before it, which earlier pages had. A
+   * checkpoint adds its rows after a bucket's others, and lists each changed key again. A page that
+   * large states cut short would otherwise load those states once for each checkpoint.
+   */
+  private void removeScannedKeys(int partitionIndex, RowPosition start, ListedKeys listed)
+      throws IOException {
+    resources.database.scanRows(
+        Rows.encodePrefix(Rows.WRITE_TIME, partitionIndex, Rows.decodePosition(start.rowKey())),
+        Rows.getSuccessor(start.rowKey()),
+        row -> {
+          boolean isStartRow = Arrays.equals(row.key(), start.rowKey());
+          Rows.decodeKeyList(row.value()).stream()
+              .limit(isStartRow ? Math.max(0, start.keyIndex()) : Long.MAX_VALUE)
+              .forEach(listed.positions::remove);
+          return !listed.positions.isEmpty();
+        });
   }
 
   private ListedKeys readListedKeys(

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,5 +74,28 @@ class MetadataLimitTest extends StoreTestBase {
     fixture.verifyKeys(0, 100, number -> STATE.merge(createPut(0, 2)));
     fixture.removeAllKeys();
     assertThat(fixture.scanPartition(0)).isEmpty();
+  }
+
+  @Test
+  void scanByTimeDoesNotRepeatKeysForEachCheckpoint() {
+    List<Key> hotKeys = KEYS.subList(0, 40);
+    for (int sequence = 2; sequence < 8; sequence++) {
+      KeyState state = STATE.merge(createPut(0, sequence));
+      Stream.concat(hotKeys.stream(), Stream.of(KEYS.get(38 + sequence)))
+          .map(key -> fixture.startApply(0, key, state, Origin.REPAIR))
+          .forEach(fixture.loop::await);
+      fixture.writeCheckpoint();
+    }
+    var scannedKeys = new ArrayList<Key>();
+
+    fixture.collectPages(
+        cursor ->
+            fixture
+                .store
+                .scanByTime(0, Writes.START_MS, Writes.START_MS + 1, cursor, 256)
+                .whenComplete(
+                    (page, failure) -> page.entries().forEach(it -> scannedKeys.add(it.key()))));
+
+    assertThat(scannedKeys).containsExactlyInAnyOrderElementsOf(KEYS.subList(0, 46));
   }
 }
