@@ -11,7 +11,8 @@ Status: partly fixed
 | The simulator hardly reached the key limits. | Seeds from 1,000,000,000 on use tiny limits. |
 | No rolling upgrade had run. | `tools/reproducers/rolling_upgrade.py` runs one from 0.2.0. |
 | The simulator has no real store. | Not reached |
-| The Docker image and the systemd unit have never run. | Not reached |
+| The systemd unit had never run. | Fixed. The documented installation of f2f81f12, without `weir train`, ran under Debian 12 in QEMU beside two other nodes. The unit stopped with status 0, restarted after `SIGKILL` and a reboot, and stayed stopped after an invalid setting. Its evidence outlasted a restart, so it served a quorum read with a third node down. |
+| The Docker image has never run. | Not reached, for lack of a Docker engine |
 
 **Runs.** Each had 5 local nodes and JDK 17, on a host with 32 cores and a load average of 50 to 140. Every check that the table does not name passed, so no run lost a write or gave a wrong answer.
 

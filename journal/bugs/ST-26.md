@@ -17,5 +17,13 @@ Status: partly fixed
 **What remains.** For an independent tester (a model), the script failed 2 of 5 runs on a busy host. The large read timed out in both, and the instrumented one dropped no frame.
 With 2 or 6 readers of 60 MiB, frames were dropped and small reads failed in 2 of 2 runs, as did 44 and 20 plain writes. That had no control. Sending a large reply in parts was not tried.
 
-The script failed once more at a load average near 20. In 16 timed reads of 40 MiB, most took 0.2 to 0.3 s. Two took 1.3 s, and in both the coordinator used 0.9 s of system time instead of 0.1 s.
+**Plain writes.** `large_key_reads_fail_writes.py` reads 60 MiB through six nodes at once. It failed 578 of 30,820 plain writes, and each replica dropped over 2,000 frames; its control failed none. There were two causes in the logic.
+
+- The large replies used up the output limit that all peer connections share, so a replica dropped writes and acknowledgements. Large frames now have a limit of their own, and the sum of both is as before.
+- The buffers of a peer's input and of a RESP reply grew in steps of 4 MiB, each of which copied them on the event loop. Both now grow once.
+
+`PeerNetworkTest.largeFramesToSeveralPeersLeaveTheSharedLimitToSmallFrames` and `PeerFuzzTest.inputBufferGrowsOnceForALargeFrame` failed before. The RESP buffer has no test of its own.
+Afterwards the replicas dropped 4 to 8 frames each, but 252 of 49,420 writes still failed at a load average of over 100.
+
+Before those two fixes, the first script failed once more at a load average near 20. In 16 timed reads of 40 MiB, most took 0.2 to 0.3 s. Two took 1.3 s, and in both the coordinator used 0.9 s of system time instead of 0.1 s.
 Every read causes thousands of page faults, so the kernel's supply of new pages is the likely cause.
