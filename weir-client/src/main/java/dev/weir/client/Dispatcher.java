@@ -173,6 +173,11 @@ final class Dispatcher {
               ErrorCode.ERR, node + " sent a malformed reply: " + malformed));
       return;
     }
+    if (operation.activeAttemptCount > 0
+        && result instanceof MultiGetBatch.Results results
+        && results.areAllUnavailable()) {
+      return; // Like an error reply, it does not discard an attempt that can still succeed.
+    }
     if (operation.command.isHedged()) {
       recordLatency(operation, node, latencyNanos, nowNanos);
     }
@@ -232,7 +237,9 @@ final class Dispatcher {
             return CompletableFuture.failedFuture(failure);
           }
           MultiGetBatch retry =
-              retriesByNode.computeIfAbsent(next, unused -> results.createRetry(slot, node));
+              retriesByNode.computeIfAbsent(
+                  next,
+                  target -> results.createRetry(slot, target == node ? List.of() : List.of(node)));
           CompletableFuture<ReadResult> read = retry.addKey(key);
           if (retry.isFull()) {
             retriesByNode.remove(next);

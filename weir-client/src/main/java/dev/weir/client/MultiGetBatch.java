@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -110,16 +111,23 @@ final class MultiGetBatch {
       return reads.size();
     }
 
+    /** Returns whether every key got {@code UNAVAILABLE}, as from an isolated node. */
+    boolean areAllUnavailable() {
+      return failuresByIndex.size() == reads.size()
+          && failuresByIndex.values().stream()
+              .allMatch(failure -> failure.getCode() == ErrorCode.UNAVAILABLE);
+    }
+
     boolean hasTried(Node node) {
       return triedNodes.contains(node);
     }
 
-    /** Returns a batch of at most half the size, for keys that {@code failedNode} has failed. */
-    MultiGetBatch createRetry(int slot, Node failedNode) {
+    /** Returns a batch of at most half the size, for keys that {@code failedNodes} have failed. */
+    MultiGetBatch createRetry(int slot, List<Node> failedNodes) {
       long bytesPerKey = 1 + valueBytes / Math.max(1, reads.size() - failuresByIndex.size());
       int keyCount = (int) Math.max(1, Math.min(reads.size() / 2, RETRY_VALUE_BYTES / bytesPerKey));
       return new MultiGetBatch(
-          slot, keyCount, Stream.concat(triedNodes.stream(), Stream.of(failedNode)).toList());
+          slot, keyCount, Stream.concat(triedNodes.stream(), failedNodes.stream()).toList());
     }
 
     /** Replaces each failure with the read that {@code retry} returns for its key. */

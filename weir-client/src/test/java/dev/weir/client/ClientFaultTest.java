@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -283,6 +284,45 @@ class ClientFaultTest extends ClientTestBase {
     assertThat(client.multiGet(keys))
         .extracting(read -> read.join().siblings().get(0).value())
         .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void batchWaitsForItsFirstAttemptIfTheOthersFindNoQuorum() {
+    connectClient(builder -> builder.directRequests(false));
+    var gate = new CompletableFuture<Void>();
+    firstNode.replyGate = gate;
+    cluster.nodes.subList(1, 4).forEach(node -> node.unavailableKey = key);
+
+    CompletableFuture<ReadResult> read = client.multiGet(List.of(key)).get(0);
+    waitUntil(() -> getAllCommands().size() > 1);
+    waitForTicks(10);
+    gate.complete(null);
+
+    assertThat(read.join().source()).isEqualTo(ReadSource.QUORUM);
+    assertThat(firstNode.commands).hasSize(1);
+  }
+
+  @Test
+  void keyReturnsToTheNodeWhoseBatchItDidNotFit() {
+    connectClient(builder -> builder.directRequests(false));
+    cluster.nodes.forEach(node -> node.unavailableKey = key);
+    firstNode.multiGetError = "OVERLOADED too large; read fewer keys at once";
+    var attemptCount = new AtomicInteger();
+    firstNode.dropFilter =
+        arguments -> {
+          int attemptIndex = attemptCount.getAndIncrement();
+          firstNode.fixedReply = attemptIndex == 1 ? "-OVERLOADED shed\r\n" : null;
+          firstNode.unavailableKey = attemptIndex == 0 ? key : null;
+          return false;
+        };
+    // A hedge of the first batch gets no reply.
+    cluster
+        .nodes
+        .subList(1, 4)
+        .forEach(node -> node.dropFilter = arguments -> arguments.length > 2);
+
+    assertThat(client.multiGet(List.of(cluster.createKey(0, "other"), key)).get(1).join().source())
+        .isEqualTo(ReadSource.QUORUM);
   }
 
   @Test
