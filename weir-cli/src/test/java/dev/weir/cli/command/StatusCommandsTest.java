@@ -76,7 +76,8 @@ class StatusCommandsTest {
         });
     server.start();
     var output = new StringWriter();
-    String[] arguments = {option, "--host", "127.0.0.1:" + server.getAddress().getPort()};
+    int clientPort = server.getAddress().getPort() - 1; // The HTTP port follows it.
+    String[] arguments = {option, "--host", "127.0.0.1:" + clientPort};
 
     try {
       assertThat(
