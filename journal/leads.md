@@ -4,6 +4,8 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 
 **Seen**
 
+- Three new nodes with 16,384 partitions were still catching up after 150 s on a busy host, as were those of 0.2.0. Both progressed steadily, and answered `HINTED` meanwhile.
+- On overloaded cores, 120 of 2,000 pipelined reads once failed just after `status --wait` had passed for a rolled-back node.
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
