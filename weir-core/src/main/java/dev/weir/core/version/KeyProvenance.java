@@ -79,10 +79,14 @@ final class KeyProvenance {
     return other.listObservations(version).stream().anyMatch(it -> hasLaterImport(version, it));
   }
 
-  /** Returns whether a cluster that held {@code version} has supplied any backup. */
-  boolean sharesSource(Version version, KeyProvenance other) {
-    return other.listObservations(version).stream()
-        .anyMatch(it -> getImport(it.clusterId()).timeMs() > 0);
+  /**
+   * Returns whether a cluster supplied the marker of {@code dot}, and held {@code version} later.
+   */
+  boolean wasSuppliedBefore(Dot dot, Version version, KeyProvenance other) {
+    return !hasLaterImport(version, other)
+        && other.listObservations(version).stream()
+            .anyMatch(
+                it -> new SourceEntries(it.clusterId()).hasSuppliedPosition(state.vector(), dot));
   }
 
   private List<Observation> listObservations(Version heldVersion) {

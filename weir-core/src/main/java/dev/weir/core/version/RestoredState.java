@@ -32,6 +32,9 @@ public final class RestoredState {
 
   private final KeyState wholeBackup;
 
+  /** The markers of the backup that its source may have got from a restore. */
+  private final Set<Marker> importedMarkers;
+
   /** Without the markers that the source has dropped under a writer floor. */
   private final KeyState sourceFlooredBackup;
 
@@ -75,6 +78,7 @@ public final class RestoredState {
   private RestoredState(
       KeyState backup, KeyState current, BackupSource source, RestoreTarget target) {
     this.wholeBackup = backup;
+    this.importedMarkers = SourceEntries.selectImportedMarkers(backup.vector());
     this.current = current;
     this.source = source;
     this.time = target.time();
@@ -275,11 +279,9 @@ public final class RestoredState {
         && (version == null || !version.isLive(time.wallMs()))
         && state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer
         && writer.markers.stream()
-            .anyMatch(
-                it ->
-                    it.dot().comparePosition(marker.dot()) < 0
-                        && it.timestampMs() > marker.timestampMs()
-                        && !state.hasVersion(it.dot()));
+            .takeWhile(it -> it.dot().comparePosition(marker.dot()) < 0)
+            .filter(it -> it.timestampMs() > marker.timestampMs() && !state.hasVersion(it.dot()))
+            .anyMatch(it -> it.timestampMs() > getMinOriginalBoundMs(marker));
   }
 
   private boolean isUnknownToBackup(Version currentVersion) {
@@ -302,17 +304,24 @@ public final class RestoredState {
   }
 
   /**
-   * A restart needs a horizon above the marker's bound, which exceeds its timestamp in every
-   * cluster. A horizon can be 0, or lowered by a restore, so wall times must also put the marker's
-   * write last.
+   * A restore gives a marker an origin dot, and may have raised its bound but not its timestamp.
+   */
+  private long getMinOriginalBoundMs(Marker marker) {
+    return importedMarkers.contains(marker) ? marker.timestampMs() : marker.boundMs();
+  }
+
+  /**
+   * A restart needs a horizon above the marker's bound, which no restore lowers. A horizon can be
+   * 0, so wall times must also put the marker's write last.
    */
   private boolean mayHaveRestartedBelow(Marker marker, Version lower) {
     Version version = wholeBackup.findVersion(marker.dot());
     List<Version> sameOrLaterVersions = version == null ? wholeBackup.versions() : List.of(version);
-    return marker.timestampMs() < lower.horizonMs()
-        || wholeBackup.hasVersion(lower.dot())
-        || (currentProvenance.hasImported(lower.dot())
-            && marker.timestampMs() < currentProvenance.getFloorTimeMs(lower))
+    return wholeBackup.hasVersion(lower.dot())
+        || getMinOriginalBoundMs(marker)
+            < (currentProvenance.hasImported(lower.dot())
+                ? currentProvenance.getFloorTimeMs(lower)
+                : lower.horizonMs())
         || marker.timestampMs() - sourceOffsetMs <= lower.writtenAtMs()
         || sameOrLaterVersions.stream().allMatch(it -> it.writtenAtMs() <= lower.writtenAtMs());
   }
@@ -371,6 +380,11 @@ public final class RestoredState {
         entries.add(VersionVector.of(copyEntry(restored, dot, originDot, 0)));
       }
     }
+    for (Coverage coverage : restored.vector().coverages) {
+      if (isImport && coverage instanceof WriterCoverage writer) {
+        entries.addAll(sourceEntries.encodeMarkerOrigins(writer, restored));
+      }
+    }
     for (Version version : current.versions()) {
       if (isReplacedInSource(version)) {
         entries.add(VersionVector.of(copyEntry(current, version.dot(), version.dot(), 0)));
@@ -379,13 +393,15 @@ public final class RestoredState {
     // A replica that missed the later backup stores these versions, and must learn of their end.
     for (Version version : wholeBackup.versions()) {
       Dot dot = version.dot();
-      if (replacedDots.contains(dot) && !hasRestartBelow(dot)) {
+      if (replacedDots.contains(dot)
+          && !current.vector().hasEntry(version)
+          && !hasRestartBelow(version)) {
         entries.add(VersionVector.of(shiftCoverage(copyEntry(wholeBackup, dot, dot, 0))));
       }
     }
     vector = VersionVector.mergeAll(entries);
     if (isImport) {
-      vector = restampRanges(vector, restored);
+      vector = SourceEntries.extendOriginDots(restampRanges(vector, restored), current);
     }
     return new KeyState(vector, restored.versions()).retainVersions(vector::hasEntry);
   }
@@ -554,12 +570,15 @@ public final class RestoredState {
         : passedMs;
   }
 
-  private boolean hasRestartBelow(Dot dot) {
+  private boolean hasRestartBelow(Version replaced) {
+    Dot dot = replaced.dot();
     return dot.actor().isWriter()
         && current.versions().stream()
+            .filter(version -> version.dot().actor().equals(dot.actor()))
+            .filter(version -> version.writtenAtMs() > replaced.writtenAtMs())
             .filter(version -> !isReplacedInSource(version))
             .map(Version::dot)
-            .anyMatch(held -> held.actor().equals(dot.actor()) && held.comparePosition(dot) < 0);
+            .anyMatch(held -> held.comparePosition(dot) < 0);
   }
 
   /** Applies the floors and the passed markers, which do not enter, to what they had replaced. */
@@ -660,8 +679,9 @@ public final class RestoredState {
                 ? backupProvenance.getFloorTimeMs(version)
                 : version.horizonMs())
         && isFirstImport(version)
-        && !currentProvenance.hasLaterImport(version, backupProvenance)
-        && (sourceImport.timeMs() > 0 || currentProvenance.sharesSource(version, backupProvenance))
+        // Collection can keep a passed marker for its version, without the origin dot.
+        && (currentMarker.boundMs() < time.horizonMs()
+            || currentProvenance.wasSuppliedBefore(dot, version, backupProvenance))
         && (held == null || !held.isLive(version.writtenAtMs()));
   }
 

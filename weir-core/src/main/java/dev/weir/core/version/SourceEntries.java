@@ -1,8 +1,14 @@
 package dev.weir.core.version;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -15,7 +21,8 @@ import java.util.stream.Stream;
  * writes.
  *
  * <ul>
- *   <li>An <em>origin dot</em> marks a writer's version as one of that cluster's.
+ *   <li>An <em>origin dot</em> marks a writer's version, or the position of a finite marker without
+ *       one, as that cluster's.
  *   <li>A <em>floor entry</em> has one of that cluster's floors, and its time. No floor drops it.
  *   <li>The <em>import entry</em> has the time of the latest restored backup, and the dots that it
  *       held, with the times that floors compared there. No floor drops it.
@@ -79,6 +86,76 @@ record SourceEntries(long clusterId) {
 
   boolean hasOriginDot(VersionVector vector, Dot dot) {
     return vector.hasEntry(Version.ofTombstone(deriveOriginDot(dot), 0));
+  }
+
+  /**
+   * Returns an origin dot for each position whose longest-lasting marker is finite and has no
+   * version.
+   */
+  List<VersionVector> encodeMarkerOrigins(WriterCoverage writer, KeyState state) {
+    Comparator<Marker> order =
+        Comparator.comparingLong(Marker::boundMs).thenComparing(it -> state.hasVersion(it.dot()));
+    return groupByPosition(writer.markers).stream()
+        .map(markers -> Collections.max(markers, order))
+        .filter(it -> it.boundMs() != Bounds.PERMANENT && it.timestampMs() < ABOVE_ALL_FLOORS_MS)
+        .filter(it -> !state.hasVersion(it.dot()))
+        .map(
+            it ->
+                new Marker(deriveOriginDot(clearDigest(it.dot())), it.timestampMs(), it.boundMs()))
+        .map(it -> VersionVector.of(WriterCoverage.of(it)))
+        .toList();
+  }
+
+  /** Returns whether that cluster has supplied a marker at or above the position of {@code dot}. */
+  boolean hasSuppliedPosition(VersionVector vector, Dot dot) {
+    return vector.findCoverage(dot.actor()) instanceof WriterCoverage writer
+        && writer.markers.stream()
+            .map(Marker::dot)
+            .filter(it -> it.comparePosition(dot) >= 0)
+            .anyMatch(it -> hasOriginDot(vector, it) || hasOriginDot(vector, clearDigest(it)));
+  }
+
+  /** Returns the markers that share their position, as an imported one does with its origin dot. */
+  static Set<Marker> selectImportedMarkers(VersionVector vector) {
+    Set<Marker> imported = new HashSet<>();
+    for (Coverage coverage : vector.coverages) {
+      if (coverage instanceof WriterCoverage writer && writer.markers.size() > 1) {
+        groupByPosition(writer.markers).stream()
+            .filter(it -> it.size() > 1)
+            .forEach(imported::addAll);
+      }
+    }
+    return imported;
+  }
+
+  /**
+   * Returns {@code delta} with the markers that make each origin dot last as long as its position.
+   */
+  static VersionVector extendOriginDots(VersionVector delta, KeyState current) {
+    List<VersionVector> entries = new ArrayList<>(List.of(delta));
+    for (Coverage coverage : delta.coverages) {
+      if (current.vector().findCoverage(coverage.actor()) instanceof WriterCoverage held
+          && held.getLatestTimeMs() < ABOVE_ALL_FLOORS_MS) {
+        for (List<Marker> markers :
+            groupByPosition(((WriterCoverage) held.merge(coverage)).markers)) {
+          long boundMs = markers.stream().mapToLong(Marker::boundMs).max().orElseThrow();
+          markers.stream()
+              .filter(it -> boundMs != Bounds.PERMANENT && it.boundMs() < boundMs)
+              .filter(it -> !current.hasVersion(it.dot()))
+              .map(it -> new Marker(it.dot(), it.timestampMs(), boundMs))
+              .forEach(it -> entries.add(VersionVector.of(WriterCoverage.of(it))));
+        }
+      }
+    }
+    return VersionVector.mergeAll(entries);
+  }
+
+  private static Collection<List<Marker>> groupByPosition(List<Marker> markers) {
+    return markers.stream().collect(Collectors.groupingBy(it -> clearDigest(it.dot()))).values();
+  }
+
+  private static Dot clearDigest(Dot dot) {
+    return new Dot(dot.actor(), dot.epoch(), dot.sequence(), 0);
   }
 
   /** Returns an import entry that lasts as long as any entry of {@code vector}. */

@@ -44,6 +44,18 @@ class Format1ConversionTest {
   }
 
   @Test
+  void shortTtlReplacesMigratedValueAfterRaisedGracePeriodIsLoweredAgain() {
+    KeyState migrated =
+        new Format1Conversion(DELETE_MS - GRACE_MS, 86_400_000)
+            .convertState(createValue(1, DELETE_MS));
+    Version next =
+        Version.ofValue(new Dot(WRITER, 2, 0), DELETE_MS + 1, DELETE_MS + 1_000, new byte[1]);
+
+    assertThat(migrated.merge(KeyState.ofWrite(next, VersionVector.EMPTY)).versions())
+        .containsExactly(next);
+  }
+
+  @Test
   void rememberedDeleteReplacesLateRetryWhileTheWatermarkIsStopped() {
     var conversion = new Format1Conversion(DELETE_MS, GRACE_MS);
     KeyState retry = conversion.convertState(createValue(100, DELETE_MS + 10 * GRACE_MS));

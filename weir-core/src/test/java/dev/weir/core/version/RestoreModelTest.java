@@ -32,6 +32,7 @@ class RestoreModelTest {
   private static final long DAY_MS = 86_400_000;
   private static final int STEP_COUNT = 30;
   private static final KeyLimits LIMITS = new KeyLimits(2, 64, 1_024);
+  private static final Actor MOVING_WRITER = new Actor(true, "moving:0".getBytes(UTF_8));
 
   @Test
   void restoreIntoItsOwnClusterChangesNoValue() {
@@ -92,6 +93,16 @@ class RestoreModelTest {
   @Test
   void threeClustersRestoreTheBackupsOfAll() {
     runSeeds(model -> exchangeBackups(model, 3));
+  }
+
+  /** RestoredStateTest has the known failure for a TTL below the difference of the stamp clocks. */
+  @Test
+  void writerWithRisingSequenceMovesBetweenClusters() {
+    runSeeds(
+        model -> {
+          model.movingWriterTtlMs = model.random.nextBoolean() ? Version.NEVER_EXPIRES : 2 * DAY_MS;
+          exchangeBackups(model, 2);
+        });
   }
 
   @Test
@@ -208,6 +219,11 @@ class RestoreModelTest {
     long writeCount;
     boolean hasOneCoordinator;
     final boolean restoresParts;
+
+    /** The TTL of {@link #MOVING_WRITER}, or 0 if it does not write. */
+    long movingWriterTtlMs;
+
+    final List<Dot> movingWriterDots = new ArrayList<>();
 
     Model(long seed) {
       random = new Random(seed);
@@ -334,6 +350,9 @@ class RestoreModelTest {
                     ? Version.ofTombstone(dot, wallMs)
                     : Version.ofValue(dot, wallMs, expiresAtMs, new byte[1]))
                 .withStamp(time.stampMs(), time.horizonMs());
+        if (movingWriterTtlMs > 0 && random.nextInt(3) == 0) {
+          version = createMovingWrite().withStamp(time.stampMs(), time.horizonMs());
+        }
         VersionVector context =
             random.nextBoolean()
                 ? VersionVector.EMPTY
@@ -359,6 +378,18 @@ class RestoreModelTest {
             isFormat1
                 ? new Format1Conversion(0, GRACE_MS, time.horizonMs()).convertState(next)
                 : next;
+      }
+
+      /** Replaces all earlier sequences, in whichever cluster they were written. */
+      Version createMovingWrite() {
+        var dot = new Dot(MOVING_WRITER, writeCount, writeCount);
+        replacedDots.addAll(movingWriterDots);
+        movingWriterDots.add(dot);
+        long expiresAtMs =
+            movingWriterTtlMs == Version.NEVER_EXPIRES
+                ? movingWriterTtlMs
+                : wallMs + movingWriterTtlMs;
+        return Version.ofValue(dot, wallMs, expiresAtMs, new byte[1]);
       }
 
       /** Runs both restores at once. Their quorums share one replica, and repair follows. */

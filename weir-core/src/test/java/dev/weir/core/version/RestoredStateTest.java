@@ -576,6 +576,17 @@ class RestoredStateTest {
   }
 
   @Test
+  void flooredValueEndsOnReplicaThatMissedTheLaterBackup() {
+    KeyState lower = createWrite(createValue(WRITER, 1, START_MS, START_MS + 1));
+    KeyState earlier = createWrite(createValue(WRITER, 2, START_MS + 10, NEVER));
+
+    KeyState informed = restoreState(restoreState(lower, createWriteWithFloors()), earlier);
+
+    assertThat(listLiveDots(informed.merge(restoreState(lower, earlier))))
+        .containsExactly(new Dot(SECOND_NODE, 0, 0));
+  }
+
+  @Test
   void interruptedRestoreOfLargeKeyRemovesNothingAndCanBeRepeated() {
     KeyState replaced = createWrite(createValue(WRITER, 1, START_MS, NEVER));
     KeyState first = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
@@ -592,6 +603,32 @@ class RestoredStateTest {
       state = restoreState(state, StateParts.attachValues(metadata, part::findVersion));
     }
     assertThat(listLiveDots(state)).containsExactly(new Dot(FIRST_NODE, 1, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "48, false", "48, true"})
+  void deletedSequenceReplacesLowerOneOfClusterThatIsAhead(long ttlHours, boolean isFailback) {
+    long expiryMs = NOW_MS + ttlHours * HOUR_MS;
+    KeyState lower = createWrite(createValue(WRITER, 2, NOW_MS - 20, expiryMs));
+    KeyState earlier = createWrite(createValue(WRITER, 1, NOW_MS - 30, expiryMs));
+    KeyState standby =
+        deleteValues(
+                restoreBackup(PRIMARY, NOW_MS - 30, earlier, BEHIND, KeyState.EMPTY)
+                    .merge(createWrite(BEHIND, createValue(WRITER, 3, NOW_MS - 10, expiryMs))))
+            .merge(createWrite(BEHIND, Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), NOW_MS - 5)));
+
+    KeyState state =
+        isFailback
+            ? restoreBackup(BEHIND, NOW_MS, standby, PRIMARY, lower)
+            : restoreBackup(PRIMARY, NOW_MS, lower, BEHIND, standby);
+
+    assertThat(listLiveDots(state)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("BK-26: a marker has no wall time, so the lower sequence looks like a restart")
+  void deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl() {
+    deletedSequenceReplacesLowerOneOfClusterThatIsAhead(1, /* isFailback= */ true);
   }
 
   /** Restores at {@link #NOW_MS} what {@code supplier} backed up at {@code startedAtMs}. */
