@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two of five nodes are frozen, so some keys have a quorum and others do not. */
@@ -57,15 +56,15 @@ class UnavailableKeyTest {
     }
   }
 
-  private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(5).build();
-  private final SimulatedClientPort port = new SimulatedClientPort(cluster);
   private final Map<String, List<?>> replicas = new LinkedHashMap<>();
+  private SimulatedClientPort port;
   private RespTestClient client;
   private List<?> frozenNames;
   private String healthyKey;
 
-  @BeforeEach
-  void freezeTwoReplicas() throws IOException {
+  private void freezeTwoReplicas(SimulatedCluster.Builder builder) throws IOException {
+    SimulatedCluster cluster = builder.nodeCount(5).build();
+    port = new SimulatedClientPort(cluster);
     client = new RespTestClient(port.openSocket());
     for (int index = 0; index < 64; index++) {
       String key = "key" + index;
@@ -90,6 +89,8 @@ class UnavailableKeyTest {
 
   @Test
   void readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier() throws IOException {
+    // The first read takes this whole timeout, since a replica counts as silent only after 1 s.
+    freezeTwoReplicas(SimulatedCluster.builder().setting("request.timeout_ms", "600"));
     client.appendRaw("KV.GET key0\r\nHELLO 2\r\n".repeat(2));
     client.appendCommand("KV.PUT", healthyKey, "value").flush();
 
@@ -102,6 +103,7 @@ class UnavailableKeyTest {
 
   @Test
   void keysWithAQuorumAreReadBehindAnyNumberOfKeysWithout() throws IOException {
+    freezeTwoReplicas(SimulatedCluster.builder());
     List<String> allKeys = List.copyOf(replicas.keySet());
     var random = new Random(1);
     List<Batch> batches = new ArrayList<>();

@@ -69,7 +69,8 @@ public final class SimulatedClientPort implements AutoCloseable {
                 new SessionCommands(new Authenticator(() -> Credentials.UNSET)),
                 clusterCommands,
                 null),
-            new DeadlinePolicy(MILLISECONDS.toNanos(Settings.DEFAULTS.get(Coordinator.TIMEOUT_MS))),
+            new DeadlinePolicy(
+                MILLISECONDS.toNanos(node.getContext().settings().get(Coordinator.TIMEOUT_MS))),
             service::getAdmissionLimit,
             service::hasReadBacklog);
     loop.scheduleRepeating(
