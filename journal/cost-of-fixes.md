@@ -36,4 +36,4 @@ The same method compared 57e8b57 with 0d9919c3. All six runs passed all six prom
 | Writes missed in the fault, of 1.2 million | 2, 1, 2 | 7, 2, 6 |
 | Errors in the whole run | 2, 2, 2 | **8, 7, 12** |
 
-[CL-26](bugs/CL-26.md) addressed the earlier errors. The remaining differences were not diagnosed.
+[CL-26](bugs/CL-26.md) addressed the earlier errors. It also explains the remaining ones, which are late writes with a context. The differences in time were not diagnosed.

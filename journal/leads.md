@@ -9,8 +9,6 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - After a forced removal, deletes were twice not collected within 120 s on 0.2.0, and one run of `added_node_revives_orphans.py` on this release timed out early. `watermark_after_forced_removal.py` showed no stall in 9 removals.
 - 160 Java writes with a writer failed in one of seven isolations of a node. The client's retries changed afterwards.
 - At a load average of 110, `password_rotation_fails_writes.py` failed 21 of 1,600 writes, shed or timed out, and `java_example_keys_depend_on_locale.py` was inconclusive after a failed range read.
-- `UnavailableKeyTest` failed once at a load average of 108: a node shed 550 unordered reads that had waited 500 ms for the CPU.
-- With one node paused on a busy host, 39 to 2,299 of 28,000 late Java writes got an unknown outcome, against at most 1 on 0.2.0.
 - After all nodes of a full cluster rebooted during a transfer, most quorum reads failed for up to 25 s.
 - A restore into a mixed cluster once kept a replaced value, and a delete in a backup of 0.1.0 spared the target's earlier sequence before [BK-23](bugs/BK-23.md).
 
@@ -22,5 +20,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A peer that is restored from over 16 restarts before another node's disk loss may make that node report the loss again ([ME-15](bugs/ME-15.md)).
 - A nearly full node scans its whole index once per damaged segment.
 - A Raft frame or read reply that is over 2.5 s late is dropped as lagging, which could stall a congested link ([VE-16](bugs/VE-16.md)).
-- The Java client's password file has no check for truncation ([CL-17](bugs/CL-17.md)).
 - The archive of discarded values checks its disk quota once and does not charge it ([ME-1](bugs/ME-1.md)).

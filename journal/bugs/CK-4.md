@@ -12,7 +12,7 @@ Status: partly fixed
 | jqwik properties without a seed | Fixed: every property has one. They now try the same inputs in each run. |
 | `DiskSpaceTest` | Two causes of its failures were bugs, and are fixed ([ST-15](ST-15.md)). It and `FullDiskModelTest` still use real threads. |
 | Fixed ports in `FormatCompatibilityTest`, `TestSupport` and the fault tests | Not reached |
-| Real timers or deadlines in `UnavailableKeyTest`, `PipelineTest`, `BackpressureTest`, `RespCommandsTest`, `WritePathTest`, `BenchRunTest`, the client's tests, `RotationIT`, `BackupIT`, `TrainIT` and the default fault tests | Not reached as a group |
+| Real timers or deadlines in `PipelineTest`, `BackpressureTest`, `RespCommandsTest`, `WritePathTest`, `BenchRunTest`, the client's tests, `RotationIT`, `BackupIT`, `TrainIT` and the default fault tests | Not reached as a group |
 | About 1 seed in 100,000 takes minutes in the oracle's search | Not reached |
 
 **Tests.** There is no expected failure for the suite itself. Its known misses have theirs under [TI-5](TI-5.md) and [TI-7](TI-7.md).
@@ -38,4 +38,4 @@ All 36 ran unchanged, one per Maven run; the soak did not. **None lost a write, 
 
 The random scenario is not marked as an expected failure, because that would also hide its safety checks.
 
-At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both tests are unchanged.
+At a load average of over 100 on 32 cores, `UnavailableKeyTest` failed twice and `RangeCommandTest.seesTheEarlierWritesOfItsPipeline` once. The node answered `OVERLOADED`, because it was short of CPU time. Both now run their RESP connections on a simulated cluster, with the same requests and assertions, and each still fails when the mechanism that it guards is removed.

@@ -9,13 +9,14 @@ Status: partly fixed
 **Cause.** The isolated node took itself for the only usable one. A removed node answered `UNAVAILABLE`, an unknown outcome, after which the client could neither resend nor saw a reason to refresh.
 
 **Fix.** A node without a usable peer lists itself last in `CLUSTER SLOTTABLE`. If its peers are really down, the Java client sees that by itself. A write that gets `UNAVAILABLE` starts a refresh.
-A removed node refuses the Java client's writes with `OVERLOADED ...; use another`, as one that shuts down does. The client cools that node down and sends the write elsewhere, since the node has not started it.
+A node that is isolated or being removed also sends a `RoutingNotice`, after which the client treats it as silent for writes without a writer ([CL-28](CL-28.md)).
+The table alone was not enough. The tester's bursts lost 990 of 10,000 such writes, because the client chose the isolated node whenever the other replicas were busy.
 
 `CLUSTER SLOTS`, `NODES` and `SHARDS` of an isolated node still name it the primary of its ranges. Listing its peers there too was built and run. With two of three nodes killed, redis-py's cluster client then failed a `STALE` read
 with `Connection refused`, which the unchanged node answers. That change was dropped.
 
-**Tests.** `SlotMapTest.isolatedNodeSendsTheJavaClientToItsPeers`, `ClientFaultTest.movesWritesWithNoWriterThatALeavingNodeRefuses` and the new part of `LifecycleTest` failed before the fix. `isolatedNodeSendsStockClientsToItsPeers`, `isolatedNodeListsItsPeersInSlots` and `isolatedNodeListsItsPeersInShards` are expected failures.
-`isolated_node_attracts_writes.py` fails 0 of 20,000 operations, and `node_removal_fails_java_writes.py` 0 of 6,600.
+**Tests.** `SlotMapTest.isolatedNodeSendsTheJavaClientToItsPeers`, `ClientFaultTest.sendsNoWriteWithoutAWriterToANodeThatReportsItselfUnsuitable` and `RoutingNoticeTest` failed before the fix. `isolatedNodeSendsStockClientsToItsPeers`, `isolatedNodeListsItsPeersInSlots` and `isolatedNodeListsItsPeersInShards` are expected failures.
+`isolated_node_attracts_writes.py` fails 0 of 20,000 operations, and `node_removal_fails_java_writes.py` 0 of 6,600. `burst_overflows_to_isolated_node.py` passes.
 
 **Cost.** If all peers of a node are frozen, the first writes without a writer of an idle client can go to them and time out.
 

@@ -9,6 +9,7 @@ Status: partly fixed
 
 **A truncated secret file** was accepted as a shorter secret. A reload now refuses a new value without a line feed in a file that had ended with one.
 `CredentialStoreTest.acceptsNoSecretThatStaysTruncated` was an expected failure, and passes. An operator who changes from `echo` to `printf` gets `RELOAD_FAILED`, with the remedy.
+The Java client applies the same check to its password file, and logs a warning. `ClientCredentialsTest` failed without that.
 
 **One client's flood delays others.** The metadata budget charges only the entries beyond 128. Charging those beyond 32 was tried in 806899d6, and undone. It limited keys with 64 writers to about 4,000 writes/s per node,
 which 0.2.0 promises not to limit, and the other clients' p99 still missed 50 ms. `MetadataBudgetTest.chargesWritesToAKeyWith128Entries` stays an expected failure.
@@ -23,10 +24,23 @@ which 0.2.0 promises not to limit, and the other clients' p99 still missed 50 ms
 | `mget`, 100 connections | 30, 40 | 110, 424 | 0 |
 | `slots`, 200 connections | 15, 14 | 47, 34 | 0 |
 
-The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures. No fix was tried for `mget`.
+The limit of 16 was not taken, because it would meter ordinary keys with nine writers. A flood that saturates a node still raises the p99 past 50 ms, so `wide-key` and `mget` are expected failures.
 `slots` failed only at a load average of 110, with a p99 of 156 ms.
 
 The lower limit also left the burst too small to grow one key to 1,024 entries.
+
+The flood's six pipelines keep up to 6,144 writes in the queues that the other client's write must pass. Three further changes were built and run once each, at a load average of 77 to 93.
+
+| Flood | Build | Median, ms | p99, ms | Errors | Flood's writes/s |
+|---|---|---|---|---|---|
+| `wide-key` | Unchanged | 113 | 442 | 0; 1,260 of 1,322 in another run | 14,000 |
+| `wide-key` | Pipelines share the admission limit | 0 | 377 | 604 of 661 | 9,900 |
+| `wide-key` | Their share also shrinks while a loop pass exceeds 8 ms | 55 | 141 | 0 | 10,500 |
+| `plain` | The same three | 36, 40, 24 | 158, 147, 62 | 0 | 49,700, 38,100, 50,700 |
+| `mget` | Unchanged | 30 | 154 | 0 | |
+| `mget` | 4 running reads per connection during a backlog, instead of 16 | 23 | 132 | 0 | |
+
+None reached 50 ms, and none was kept. The shrinking share helped most, but repair lengthens passes too, so it would slow a pipelining gateway during repair.
 
 **The TLS close** needs no fix: `ImmediateCloseHandlerTest` runs the `SslHandler` that ships.
 

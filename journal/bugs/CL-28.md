@@ -12,12 +12,19 @@ Status: fixed
 
 **Cost.** Beyond the budget, such a request gets its node's error, as on 0.2.0.
 
-## Statements of 0.2.0 that stay reworded
+## Two promises that had been reworded
 
-These are reasoned from the source.
+The first fix of [CL-10](CL-10.md) resent a write without a writer after a leaving node had refused it, and answered unordered connections with `OVERLOADED`. Both changes are undone.
 
-| Statement | Now | Why |
-|---|---|---|
-| Retries after `UNAVAILABLE` share the budget. | The first one is failover, and can exceed it. | 0.2.0 did not count it either. It also promises that a read finds its quorum in a network partition, which can take a retry of a third of all reads. |
-| A write without a writer is sent at most once. | At most one node runs it. | It moves only after a leaving node has refused it unstarted, so no application can see a duplicate. Otherwise a planned removal would fail writes ([CL-10](CL-10.md)). |
-| A removed node answers data commands with `MOVED`. | Unordered connections get another error. | On 0.2.0 they got `UNAVAILABLE`. Its Java client takes `MOVED` for an unknown outcome and does not retry, so plain writes would fail. |
+| Promise of 0.2.0 | How it holds |
+|---|---|
+| A write without a writer is sent at most once. | A node sends a `RoutingNotice` when its removal starts, so the client avoids it in advance. |
+| Hedges and retries share a budget of 5%. | Failover and the first retry after `UNAVAILABLE` can exceed it, as the client's reference of 0.2.0 says. |
+| A removed node answers data commands with `MOVED`. | It gives no other answer on any connection. 0.2.0 gave unordered ones `UNAVAILABLE`. |
+
+The released Java clients fail a plain write after `MOVED`, and their handshake equals that of any other unordered client. A removed node therefore closes such a connection instead of answering,
+for the 15 s in which their topology can still list it. They then move their idempotent requests and refresh.
+
+**Tests.** `RoutingNoticeTest` and `ClientFaultTest.movesOnlyIdempotentWritesThatALeavingNodeRefuses` failed without the fix. `node_removal_fails_java_writes.py` still fails 0 of 6,600 writes.
+
+**Cost.** A write without a writer is refused, and not stored, if it reaches a node that is shutting down, as on 0.2.0. The same holds if a removal overtakes its notice, which takes up to 100 ms.

@@ -11,9 +11,17 @@ Status: partly fixed
 **Fix.** No read is sent again while a reply is incomplete on its connection. After that, 1 of 24 `get`s and 0 of 8 range reads timed out. At a load average of 110, 3 of 8 range reads did.
 That alone made `multiGet` worse, with failed keys in 6 of 8 rounds against the tester's 1 of 8. A batch now also waits while any connection of the client receives a slow reply, which gave 3 of 16.
 
-Still open: a hedge that starts before the first byte of a large reply shares the link with it. A batch is sent again in the last quarter of its timeout, since its node may be frozen. Both are the likely causes of the remaining timeouts, which were not traced.
+Still open: a hedge that starts before the first byte of a large reply shares the link with it. A batch is sent again in the last quarter of its timeout, since its node may be frozen.
+
+**Tried.** A build that logged every attempt timed out in 9 of 40 `multiGet`s. Of its 17 failed batches, 8 had been sent again after about 50 ms of silence, and 9 were sent once.
+A build that never hedged or failed over still timed out in 2 of 40. The link dropped 12,947 packets while it carried 32,018, so that remainder probably comes from TCP's retransmissions on three competing connections.
 
 **Tests.** In `ClientFaultTest`, `resendsAReadOnlyAfterItsReplyHasStoppedArriving` and `resendsNoBatchWhileAReplyArrivesSlowlyOnAnotherConnection` failed without the fix.
 `readsALargeValueOnceIfItsReplyStartsLate` and `large_get_fails_on_slow_link.py --multi-get` are expected failures.
 
 **Cost.** Reads leave a node that freezes within a reply after 500 ms instead of 45 ms. On a slow link, a batch can wait three quarters of the timeout for a frozen node.
+
+## Why no fix is possible
+
+This holds for the resend before a reply starts. In one history the node is frozen, and in the other the first packets of its large reply are lost. For 45 ms the client receives nothing in both.
+It must send the read elsewhere in the first, to keep its promise of failover. In the second, that copy shares the link.

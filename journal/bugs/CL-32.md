@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** Only a failed write's time is charged. Any two nodes can store a plain write, so its failure predicts the next one's.
 
 **Tests.** `pipeline_fails_keys_with_quorum.py` failed before the fix, and passes.
+`UnavailableKeyTest.readsWithoutAQuorumSpendNoTimeOfAWriteBehindABarrier` and `HttpConnectionTest.failedReadSpendsNoTimeOfThePipelinedWriteBehindIt` fail without it.
 
 **Cost.** Reads that run one at a time each have their own timeout again: 60 over HTTP took 2.4 s.

@@ -31,7 +31,7 @@ Earlier shedding gained nothing measurable, and was dropped. Even a server that 
 
 ## A paused node
 
-A stock client of a paused node waits for its own timeout. No fix is possible in the node, which does not run. The Java client enforces the limit itself.
+A stock client of a paused node waits for its own timeout. The Java client enforces the limit itself.
 `ordered_pipeline_delays_errors.py --pause hello` is an expected failure.
 
 ## A restart of all nodes
@@ -50,3 +50,8 @@ so the kernel queued connections for 1.3 s, or about 2 s of the node's CPU time,
 There is no JUnit test, because only the time shows the order. `restart_of_all_nodes_delays_replies.py --two-cores` is the expected failure for cold nodes that lack the CPU time for their load.
 
 **Cost.** A starting node refuses connections for that time instead.
+
+## Why no fix is possible
+
+This holds for the paused node. A stock client sends a request on one TCP connection and waits for bytes on it. Only the paused process owns that socket, and it runs no instruction until it resumes.
+Its kernel goes on acknowledging the data, and no other node knows of the request.

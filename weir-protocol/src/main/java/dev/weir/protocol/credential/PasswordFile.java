@@ -25,7 +25,8 @@ public final class PasswordFile {
       throw new IllegalArgumentException(file + " is empty; expected one password per line");
     }
     // A comment would become a guessable password.
-    if (passwords.size() > 1 && passwords.stream().anyMatch(it -> it.startsWith("#"))) {
+    if (passwords.get(0).matches("#(\\s.*)?")
+        || (passwords.size() > 1 && passwords.stream().anyMatch(it -> it.startsWith("#")))) {
       throw new IllegalArgumentException(
           file + " has a line that starts with '#'; a password file cannot have comments");
     }

@@ -18,7 +18,8 @@ final class ConfigFile {
   private static final Pattern ASSIGNMENT =
       Pattern.compile("\\h*([\\w-]+(?:\\.[\\w-]+)+|[a-z_-]+)\\h*=\\h*(.*?)\\h*");
 
-  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|.*\\s#.*");
+  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("[\"'].*|#(\\s.*)?");
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\h#");
 
   private ConfigFile() {}
 
@@ -33,7 +34,8 @@ final class ConfigFile {
       String location = file + " line " + (index + 1);
       Map.Entry<String, String> assignment = parseAssignment(location, line);
       String name = assignment.getKey();
-      if (AMBIGUOUS_VALUE.matcher(assignment.getValue()).matches()) {
+      if (AMBIGUOUS_VALUE.matcher(assignment.getValue()).matches()
+          || TRAILING_COMMENT.matcher(line).find()) {
         throw new ConfigurationException(
             location + ": write the value of " + name + " without quotes or a trailing comment");
       }

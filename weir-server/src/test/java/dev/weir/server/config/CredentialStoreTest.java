@@ -112,6 +112,7 @@ class CredentialStoreTest {
   @CsvSource({
     ";, is empty",
     "old;# new, cannot have comments",
+    ";# unused, cannot have comments",
     "new;reader, share a value",
     "1;2;3;4;5;6;7;8;9, more than 8 values"
   })
