@@ -147,8 +147,14 @@ public final class StateCache {
         return last;
       }
     }
-    while (freeChunks.isEmpty() && allocatedBytes >= capacityBytes && !cleanChunks.isEmpty()) {
-      evictOldestChunk();
+    while (allocatedBytes >= capacityBytes) {
+      if (freeChunks.isEmpty() && !cleanChunks.isEmpty()) {
+        evictOldestChunk();
+      } else if (!freeChunks.isEmpty() && entryBytes > Chunk.CHUNK_BYTES) {
+        releaseChunk(freeChunks.remove());
+      } else {
+        break;
+      }
     }
     Chunk chunk = entryBytes <= Chunk.CHUNK_BYTES ? freeChunks.poll() : null;
     if (chunk == null) {
@@ -183,10 +189,14 @@ public final class StateCache {
       chunk.liveCount = 0;
       freeChunks.add(chunk);
     } else {
-      chunksById.set(chunk.id, null);
-      freeIds.add(chunk.id);
-      allocatedBytes -= chunk.getCapacity();
+      releaseChunk(chunk);
     }
+  }
+
+  private void releaseChunk(Chunk chunk) {
+    chunksById.set(chunk.id, null);
+    freeIds.add(chunk.id);
+    allocatedBytes -= chunk.getCapacity();
   }
 
   /** Starts a new generation and returns the one to write. */

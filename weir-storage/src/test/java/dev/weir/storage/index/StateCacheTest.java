@@ -59,6 +59,23 @@ class StateCacheTest {
   }
 
   @Test
+  void entriesOverOneChunkStayWithinTheCapacity() {
+    var cache = new StateCache(1 << 20, 0, new StateEncoder());
+    var keys = new ArrayList<Key>();
+    for (int index = 0; index < 40; index++) {
+      var actor = new Actor(true, new byte[index == 0 ? 1 : 300_000]);
+      KeyState state =
+          KeyState.ofWrite(Version.ofTombstone(new Dot(actor, 1, 0), 1), VersionVector.EMPTY);
+      keys.add(Key.of("key-" + index));
+      cache.putState(0, keys.get(index), state, 0);
+      cache.freezeGeneration();
+      cache.markFrozenDurable();
+    }
+
+    assertThat(keys).filteredOn(key -> cache.getState(0, key) != null).hasSize(4);
+  }
+
+  @Test
   void timeTagGivesNoBucketOnceItRepeats() {
     long periodMs = TimeTags.UNKNOWN * HashTree.BUCKET_WIDTH_MS;
     long startMs = 5 * periodMs - HashTree.BUCKET_WIDTH_MS;
