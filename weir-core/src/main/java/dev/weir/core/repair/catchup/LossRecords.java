@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,9 @@ public final class LossRecords {
 
   /** The lists are immutable. */
   private final Map<Integer, List<Entry>> entriesByPartition = new TreeMap<>();
+
+  /** After a restart, the catch-up sends what an earlier process has not. */
+  private final Set<Integer> changedPartitions = new TreeSet<>();
 
   private final Map<Destination, List<Entry>> lastResponses = new HashMap<>();
   private final Set<Destination> busyDestinations = new HashSet<>();
@@ -168,17 +172,22 @@ public final class LossRecords {
   }
 
   private void sendChanges() {
-    for (int partitionIndex : List.copyOf(entriesByPartition.keySet())) {
+    for (int partitionIndex : List.copyOf(changedPartitions)) {
       getEntries(partitionIndex).forEach(this::mergeEntry); // Sets a missing untilMs.
-      for (NodeId replica : context.getOtherReplicas(partitionIndex)) {
-        var destination = new Destination(partitionIndex, replica);
-        if (!lastResponses
-                .getOrDefault(destination, List.of())
-                .containsAll(getEntries(partitionIndex))
-            && busyDestinations.add(destination)) {
+      List<Entry> entries = getEntries(partitionIndex);
+      List<Destination> outdated =
+          context.getOtherReplicas(partitionIndex).stream()
+              .map(replica -> new Destination(partitionIndex, replica))
+              .filter(it -> !lastResponses.getOrDefault(it, List.of()).containsAll(entries))
+              .toList();
+      if (outdated.isEmpty()) {
+        changedPartitions.remove(partitionIndex);
+      }
+      for (Destination destination : outdated) {
+        if (busyDestinations.add(destination)) {
           Futures.detachFuture(
               context.loop(),
-              exchangeRecords(partitionIndex, replica)
+              exchangeRecords(partitionIndex, destination.replica())
                   .whenComplete((unused, failure) -> busyDestinations.remove(destination)));
         }
       }
@@ -198,6 +207,7 @@ public final class LossRecords {
     }
     entries.set(index, closePeriod(entries.get(index).mergeEntry(entry)));
     if (!entries.equals(entriesByPartition.put(partitionIndex, List.copyOf(entries)))) {
+      changedPartitions.add(partitionIndex);
       blob.requestWrite();
     }
   }
