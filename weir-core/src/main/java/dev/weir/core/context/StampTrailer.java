@@ -1,12 +1,20 @@
 package dev.weir.core.context;
 
+import dev.weir.core.codec.Codec;
 import dev.weir.core.net.FrameTrailer;
 import dev.weir.core.net.MessageType;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
+import dev.weir.core.runtime.Futures;
 import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Adds the {@link StampState} to every frame while stamps may lag. Invariant: no node gets a
@@ -23,6 +31,18 @@ public final class StampTrailer implements FrameTrailer {
   private static final MessageType<StampState> STATE =
       new MessageType<>(18, TrafficClass.FOREGROUND, StampState.CODEC);
 
+  /** The request gives its recipient this node's clock, so no later message from it lags. */
+  private static final RpcMethod<Boolean, Boolean> CHECK_DELAY =
+      new RpcMethod<>(31, "delay check", TrafficClass.CONTROL, Codec.BOOLEAN, Codec.BOOLEAN);
+
+  private static final int CHECK_DELAY_VERSION = 5;
+  private static final long CHECK_DELAY_TIMEOUT_MS = 10_000;
+
+  /** The round-trip time of each slow control connection, or the least age of a message since. */
+  private final Map<NodeId, Long> delaysMs = new HashMap<>();
+
+  private final Set<NodeId> pendingPeers = new HashSet<>();
+  private final NodeContext context;
   private final StampClock stamps;
   private final Messenger messenger;
   private final Set<Integer> safeMessageIds;
@@ -32,6 +52,7 @@ public final class StampTrailer implements FrameTrailer {
    */
   public StampTrailer(NodeContext context, Set<Integer> safeMessageIds) {
     this.safeMessageIds = safeMessageIds;
+    this.context = context;
     stamps = context.stamps();
     messenger = context.messenger();
   }
@@ -39,6 +60,11 @@ public final class StampTrailer implements FrameTrailer {
   public void start() {
     messenger.register(STATE, (sender, state) -> stamps.adoptState(state));
     messenger.setTrailer(this);
+    messenger.setTrailerMode(CHECK_DELAY.id(), Mode.REQUIRED);
+    messenger.addPeerUnreachableListener(delaysMs::remove);
+    context
+        .rpc()
+        .register(CHECK_DELAY, (sender, unused) -> CompletableFuture.completedFuture(true));
   }
 
   @Override
@@ -59,9 +85,13 @@ public final class StampTrailer implements FrameTrailer {
     if (!stamps.isStarted()) {
       return true;
     }
+    long ageMs = Math.max(0, stamps.getMillis() - state.stampMs());
     boolean isOutdated =
-        messenger.getTrailerMode(messageId) == Mode.QUORUM
-            && stamps.getMillis() - state.stampMs() > StampClock.FLOOR_LAG_MS;
+        switch (messenger.getTrailerMode(messageId)) {
+          case OPTIONAL, REQUIRED -> false;
+          case QUORUM -> ageMs > StampClock.FLOOR_LAG_MS;
+          case CONTROL_QUORUM -> !tryAcceptDelay(sender, ageMs);
+        };
     if ((stamps.adoptState(state) && !isOutdated)
         || safeMessageIds.contains(messageId)
         || messageId == STATE.id()) {
@@ -69,5 +99,26 @@ public final class StampTrailer implements FrameTrailer {
     }
     messenger.send(sender, STATE, stamps.getState());
     return false;
+  }
+
+  private boolean tryAcceptDelay(NodeId sender, long ageMs) {
+    delaysMs.computeIfPresent(sender, (peer, delayMs) -> Math.min(delayMs, ageMs));
+    long lagMs = ageMs - delaysMs.getOrDefault(sender, 0L);
+    // A delay that grows slowly is measured before it drops a heartbeat.
+    if (lagMs > StampClock.FLOOR_LAG_MS / 2
+        && messenger.getProtocolVersion(sender) >= CHECK_DELAY_VERSION
+        && pendingPeers.add(sender)) {
+      long startNanos = context.loop().getNanos();
+      Futures.handleOutcome(
+          context.loop(),
+          context.rpc().call(sender, CHECK_DELAY, true, CHECK_DELAY_TIMEOUT_MS),
+          response -> {
+            pendingPeers.remove(sender);
+            delaysMs.put(
+                sender, TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - startNanos));
+          },
+          failure -> pendingPeers.remove(sender));
+    }
+    return lagMs <= StampClock.FLOOR_LAG_MS;
   }
 }

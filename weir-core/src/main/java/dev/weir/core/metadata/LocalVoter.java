@@ -48,7 +48,9 @@ final class LocalVoter {
     this.numbers = new RecoveryNumbers(context);
     this.recovery = new VoterRecovery(context, storage, fences, numbers, views);
     context.stamps().addSuspensionListener(this::restartRecovery);
-    context.messenger().setTrailerMode(MetadataLog.RAFT_MESSAGE.id(), FrameTrailer.Mode.QUORUM);
+    context
+        .messenger()
+        .setTrailerMode(MetadataLog.RAFT_MESSAGE.id(), FrameTrailer.Mode.CONTROL_QUORUM);
     context
         .messenger()
         .register(

@@ -10,7 +10,12 @@ public interface FrameTrailer {
     /** The receiver must learn the sender's clock before it answers. */
     REQUIRED,
     /** The message also counts towards a quorum, so it is dropped if the sender's clock lags. */
-    QUORUM
+    QUORUM,
+    /**
+     * As {@link #QUORUM}, for a control message without a deadline. Its connection's delay is no
+     * lag.
+     */
+    CONTROL_QUORUM
   }
 
   /** May write nothing. */

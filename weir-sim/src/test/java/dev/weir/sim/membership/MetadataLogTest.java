@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.metadata.ClusterOperationException;
 import dev.weir.core.metadata.ClusterOperations;
+import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.store.BlobStore;
 import dev.weir.sim.SimulatedCluster;
@@ -71,6 +72,28 @@ class MetadataLogTest {
     assertThat(cluster.getView().getEpoch()).isEqualTo(epoch);
     cluster.getHost(2).start();
     assertThat(driver.advanceEpoch()).isGreaterThan(epoch);
+  }
+
+  @Test
+  void commitsOverALinkWhoseDelayExceedsTheStampTolerance() {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(3));
+    SimulatedCluster cluster = driver.cluster;
+    long epoch = driver.advanceEpoch();
+    SimulatedHost leader = driver.waitForLeader();
+    cluster.getHosts().stream().filter(host -> host != leader).findFirst().orElseThrow().crash();
+    for (int delayMs = 300; delayMs <= 2_700; delayMs += 300) {
+      for (MessageType<?> type : leader.getNode().getContext().messenger().getRegisteredTypes()) {
+        cluster.getNetwork().delayFrames(leader.getId(), type.id(), delayMs);
+      }
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+
+    var operation =
+        cluster.submitCall(
+            leader, node -> node.getOperations().hangTransfers(new NodeId("absent"), 7));
+    cluster.runUntil(operation::isDone, ClusterDriver.TIMEOUT);
+
+    assertThat(cluster.getView().getEpoch()).isGreaterThan(epoch);
   }
 
   /** A vote needs two syncs in a row, which together take longer than the first timeout. */

@@ -81,6 +81,7 @@ class FrameFuzzTest {
     runLaggingPair(new RepairFixture(RepairFixture.configureThreeNodes()));
     runCoolDownGossip(SimulatedCluster.builder().nodeCount(12).partitionCount(16).build());
     runLargeKey(RepairFixture.configureThreeNodes().build());
+    runDelayCheck(RepairFixture.configureThreeNodes().build());
     SimulatedHost added = cluster.addHost();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.callNode(added, node -> node.getOperations().addNodes(List.of(added.getId()), false));
@@ -122,6 +123,14 @@ class FrameFuzzTest {
     largeCluster.getNetwork().setFrameListener(this::recordFrame);
     largeCluster.getHost(7).crash();
     largeCluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private void runDelayCheck(SimulatedCluster threeNodes) {
+    threeNodes.getNetwork().setFrameListener(this::recordFrame);
+    for (SimulatedHost host : threeNodes.getHosts()) {
+      threeNodes.getNetwork().delayFrames(host.getId(), SingleKeyScenario.RAFT_MESSAGE_ID, 1_500);
+    }
+    threeNodes.runFor(Duration.ofSeconds(3));
   }
 
   private void runLargeKey(SimulatedCluster threeNodes) {

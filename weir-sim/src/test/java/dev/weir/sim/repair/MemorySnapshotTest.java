@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.context.StampTrailer;
 import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.range.RangeQuery;
 import dev.weir.core.range.RangeResult;
@@ -18,6 +19,8 @@ import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.DirectClient;
 import dev.weir.sim.Response;
 import dev.weir.sim.SimulatedHost;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -68,8 +71,17 @@ class MemorySnapshotTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail("VE-16: a stamp that lags by under 2.5 s equals that of a delayed reply")
+  void replicaThatResumesFromARecentSnapshotCountsForNoQuorumRead() {
+    resumeWithReadMessagesOnly(1);
+
+    assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).isSuccess())
+        .isFalse();
+  }
+
+  @Test
   void resumedReplicaGivesNoVoteForADirectRead() {
-    resumeWithReadMessagesOnly();
+    resumeWithReadMessagesOnly(SNAPSHOT_AGE_SECONDS);
     var client = new DirectClient(cluster.getSimulator(), () -> 100_000);
     List<SimulatedHost> recipients = List.of(first, third);
     client.pollClocks(recipients);
@@ -92,6 +104,20 @@ class MemorySnapshotTest extends SingleKeyScenario {
 
     fallbacks.get(0).start();
     assertReplicasHold("before", "forgotten", "after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, SNAPSHOT_AGE_SECONDS})
+  void dropsRaftMessageOfAResumedVoter(int ageSeconds) {
+    resumeFromSnapshot(List.of(), ageSeconds);
+    ByteBuf trailer = Unpooled.buffer();
+    new StampTrailer(first.getNode().getContext(), Set.of()).writeTrailer(RAFT_MESSAGE_ID, trailer);
+
+    boolean isAccepted =
+        new StampTrailer(second.getNode().getContext(), Set.of())
+            .handleTrailer(first.getId(), RAFT_MESSAGE_ID, trailer);
+
+    assertThat(isAccepted).isEqualTo(ageSeconds == 1);
   }
 
   @Test
@@ -130,7 +156,7 @@ class MemorySnapshotTest extends SingleKeyScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void resumedReplicaCountsForNoQuorumRead(int coordinatorIndex) {
-    resumeWithReadMessagesOnly();
+    resumeWithReadMessagesOnly(SNAPSHOT_AGE_SECONDS);
 
     var read = cluster.submitRead(replicas.get(coordinatorIndex), KEY, false);
 
@@ -140,7 +166,7 @@ class MemorySnapshotTest extends SingleKeyScenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void resumedReplicaCountsForNoRangeRead(int coordinatorIndex) {
-    resumeWithReadMessagesOnly();
+    resumeWithReadMessagesOnly(SNAPSHOT_AGE_SECONDS);
     SimulatedHost coordinator = replicas.get(coordinatorIndex);
     var read = new Response<RangeResult>();
     var query = new RangeQuery(Key.of(KEY), KeyRange.ALL, 3);
@@ -151,9 +177,8 @@ class MemorySnapshotTest extends SingleKeyScenario {
   }
 
   /** Only the second replica, which is down, has the acknowledged value. */
-  private void resumeWithReadMessagesOnly() {
-
-    resumeFromSnapshot(List.of(second), SNAPSHOT_AGE_SECONDS);
+  private void resumeWithReadMessagesOnly(int ageSeconds) {
+    resumeFromSnapshot(List.of(second), ageSeconds);
     second.crash();
     cluster.getNetwork().heal();
     cluster
