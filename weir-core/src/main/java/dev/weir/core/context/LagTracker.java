@@ -157,14 +157,9 @@ final class LagTracker {
     if (unconfirmed == null
         || unconfirmed.timelineId() != timelineId
         || !coversWrite(unconfirmed.writes(), version, boundMs, RESERVED_MS / 2)) {
-      long stampMs = version.timestampMs();
-      var range =
-          new WriteRange(
-              stampMs - StampClock.FLOOR_LAG_MS,
-              stampMs + RESERVED_MS,
-              stampMs - version.writtenAtMs() - RESERVED_OFFSET_MS,
-              stampMs - version.writtenAtMs() + RESERVED_OFFSET_MS,
-              boundMs + RESERVED_MS);
+      WriteRange range =
+          WriteRange.ofWrite(version, boundMs)
+              .addMargins(StampClock.FLOOR_LAG_MS, RESERVED_MS, RESERVED_OFFSET_MS);
       addUnconfirmed(new Unconfirmed(timelineId, range, 0));
     }
     return durable != null

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -174,6 +175,14 @@ public final class StampClock {
     return lags.isConfirmed();
   }
 
+  /**
+   * Returns whether the clock is unconfirmed and has met another such clock, which accepts its
+   * stamps.
+   */
+  public boolean mayIssueLaggingStamps() {
+    return lags.tracksWrites();
+  }
+
   /** Returns whether the clock has just started, resumed or jumped, and is still unconfirmed. */
   public boolean isTimelineNew() {
     return isStarted()
@@ -225,27 +234,34 @@ public final class StampClock {
 
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
-    return createReadTime(wallClock.getExpiryCutoffMillis(), /* assumesOutage= */ false);
+    return createReadTime(wallClock.getExpiryCutoffMillis(), this::getCountedDowntime);
   }
 
   /**
-   * For a read that may miss a value. Until a peer confirms the clocks, this host's wall clock
-   * measures its reboot or suspension.
+   * For a read that may miss a value. Until a peer answers, this host's wall clock measures its
+   * reboot or suspension. An outage counts with either setting while another member may have kept
+   * running.
    */
   public ReadTime getStaleReadTime() {
+    long wallMs = wallClock.getMillis();
+    if (!hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped())) {
+      return createReadTime(wallMs, downtimes::assumeOutage);
+    }
     return createReadTime(
-        wallClock.getMillis(),
-        !hasHeardFromPeer && (hasSteppedForward || downtimes.mayHaveStopped()));
+        wallMs, downtimes.mayHaveStopped() ? downtimes::getDowntime : this::getCountedDowntime);
   }
 
-  private ReadTime createReadTime(long wallMs, boolean assumesOutage) {
+  private Downtime getCountedDowntime(long stampMs) {
+    return countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE;
+  }
+
+  private ReadTime createReadTime(long wallMs, LongFunction<Downtime> downtimeByStamp) {
     long stampMs = getMillis();
-    Downtime downtime = countsDowntime ? downtimes.getDowntime(stampMs) : Downtime.NONE;
     return new ReadTime(
         wallMs,
         stampMs,
         lags.getLag(),
-        assumesOutage ? downtimes.assumeOutage(stampMs) : downtime,
+        downtimeByStamp.apply(stampMs),
         countsDowntime ? RestorePeriod.NONE : downtimes.getRestores(),
         detectBackwardStep());
   }

@@ -91,7 +91,7 @@ public record StampState(
   private void encodeWithExtension(ByteBuf output) {
     encodeBase(output);
     if (!extension.equals(StampExtension.NONE) || !timeline.equals(timeline.dropWrites())) {
-      timeline.encodeMinOffsets(output);
+      timeline.encodeExtension(output);
       StampExtension.CODEC.encode(extension, output);
     }
   }
@@ -100,7 +100,7 @@ public record StampState(
     StampState base = decodeBase(input);
     return input.isReadable()
         ? base.withTimeline(
-            base.timeline.decodeMinOffsets(input), StampExtension.CODEC.decode(input))
+            base.timeline.decodeExtension(input), StampExtension.CODEC.decode(input))
         : base;
   }
 

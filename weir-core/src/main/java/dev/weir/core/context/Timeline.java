@@ -40,23 +40,22 @@ public record Timeline(long id, @Nullable Unconfirmed unconfirmed, StampLag lag)
   }
 
   /** Writes what {@link #CODEC} omits. */
-  void encodeMinOffsets(ByteBuf output) {
-    output.writeLong(lag.writes().minOffsetMs());
+  void encodeExtension(ByteBuf output) {
+    lag.writes().encodeExtension(output);
     if (unconfirmed != null) {
-      output.writeLong(unconfirmed.writes.minOffsetMs());
+      unconfirmed.writes.encodeExtension(output);
     }
   }
 
-  Timeline decodeMinOffsets(ByteBuf input) {
-    var newLag =
-        new StampLag(lag.writes().withMinOffset(input.readLong()), lag.lagMs(), lag.offsetMs());
+  Timeline decodeExtension(ByteBuf input) {
+    var newLag = new StampLag(lag.writes().decodeExtension(input), lag.lagMs(), lag.offsetMs());
     return new Timeline(
         id,
         unconfirmed == null
             ? null
             : new Unconfirmed(
                 unconfirmed.timelineId,
-                unconfirmed.writes.withMinOffset(input.readLong()),
+                unconfirmed.writes.decodeExtension(input),
                 unconfirmed.earlierLagMs),
         newLag);
   }

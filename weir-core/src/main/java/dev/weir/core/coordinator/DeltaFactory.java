@@ -109,7 +109,13 @@ final class DeltaFactory {
           DotGenerator.createWriterDot(
               writer, request.epoch(), request.sequence(), value, request.context());
     }
-    long expiresAtMs = ttlMs == Version.NEVER_EXPIRES ? ttlMs : time.wallMs() + ttlMs;
+    // A legacy peer would let a retry with the mark win a merge, for its longer TTL.
+    boolean needsLagMark =
+        context.stamps().mayIssueLaggingStamps() && context.messenger().getLegacyPeers().isEmpty();
+    long expiresAtMs =
+        ttlMs == Version.NEVER_EXPIRES
+            ? ttlMs
+            : time.wallMs() + ttlMs + (needsLagMark ? Version.LAG_MARK_MS : 0);
     Version version =
         (value == null
                 ? Version.ofTombstone(dot, time.wallMs())

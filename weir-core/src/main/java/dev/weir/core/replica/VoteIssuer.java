@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.context.StampClock;
+import dev.weir.core.net.Messenger;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.ClusterView;
@@ -15,9 +16,7 @@ import dev.weir.protocol.direct.Vote;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class VoteIssuer {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  /** The first protocol version whose nodes bind the votes for reads to a period. */
-  private static final int READ_PERIOD_VERSION = 5;
-
   private final NodeId selfId;
   private final StampClock stamps;
+  private final Messenger messenger;
   private final Topology topology;
   private final Replica replica;
   private @Nullable ClusterView cachedView;
@@ -47,24 +44,12 @@ public final class VoteIssuer {
   /** The hashes of the members whose copy is a second one beside this node's. */
   private final LongSet fallbackHashes = new LongOpenHashSet();
 
-  /** The peers whose latest handshake gave a version below {@link #READ_PERIOD_VERSION}. */
-  private final Set<NodeId> legacyPeers = new HashSet<>();
-
   public VoteIssuer(NodeContext context, Topology topology, Replica replica) {
     this.selfId = context.selfId();
     this.stamps = context.stamps();
     this.topology = topology;
     this.replica = replica;
-    context
-        .messenger()
-        .addPeerIdentifiedListener(
-            peer -> {
-              if (context.messenger().getProtocolVersion(peer.id()) < READ_PERIOD_VERSION) {
-                legacyPeers.add(peer.id());
-              } else {
-                legacyPeers.remove(peer.id());
-              }
-            });
+    this.messenger = context.messenger();
   }
 
   /** It covers the address, so that no view takes a replaced process for its successor. */
@@ -94,7 +79,7 @@ public final class VoteIssuer {
    */
   public long getReadVote(Placement placement) {
     long vote = getVote(placement.partitionIndex());
-    return Collections.disjoint(legacyPeers, placement.replicas())
+    return Collections.disjoint(messenger.getLegacyPeers(), placement.replicas())
         ? Vote.bindToPeriod(
             vote, HASHER.hashLongToLong(stamps.getMillis() / StampClock.FLOOR_LAG_MS))
         : vote;

@@ -38,13 +38,21 @@ public record Version(
   public static final long MAX_CLOCK_SKEW_MS = 2_000;
 
   /**
+   * Added to the TTL, which is in whole seconds, of a write whose stamp may lag. It separates that
+   * write from those that got the same times from a confirmed clock, with no field in any format.
+   */
+  public static final long LAG_MARK_MS = 1;
+
+  /**
    * The longest TTL wins, so no acknowledged TTL is cut short. Otherwise a retry changes nothing.
    */
   private static final Comparator<Version> COPY_ORDER =
-      Comparator.comparingLong(Version::getTtlMs)
+      Comparator.comparingLong(
+              (Version version) -> version.getTtlMs() - (version.hasLagMark() ? LAG_MARK_MS : 0))
           .reversed()
           .thenComparingLong(Version::timestampMs)
           .thenComparingLong(Version::writtenAtMs)
+          .thenComparing(version -> !version.hasLagMark())
           .thenComparing(version -> version.kind() == Kind.EXPIRED);
 
   /** The ordinal is part of the storage and peer formats. */
@@ -114,6 +122,10 @@ public record Version(
   /** Returns {@link #NEVER_EXPIRES} without a TTL. */
   public long getTtlMs() {
     return expiresAtMs == NEVER_EXPIRES ? NEVER_EXPIRES : expiresAtMs - writtenAtMs;
+  }
+
+  public boolean hasLagMark() {
+    return getTtlMs() % 1_000 == LAG_MARK_MS;
   }
 
   /** Returns the expiry time on the stamp clock, or {@link #NEVER_EXPIRES}. */

@@ -3,17 +3,28 @@ package dev.weir.core.version;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.codec.Codec;
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a superset of some deletes and writes with a TTL. An offset is a stamp minus its wall
  * time. The offsets exclude the writes that got the same stamps from other clocks.
+ *
+ * @param requiresLagMark whether every value among the writes has {@link Version#LAG_MARK_MS}
  */
 public record WriteRange(
-    long minStampMs, long maxStampMs, long minOffsetMs, long maxOffsetMs, long maxBoundMs) {
+    long minStampMs,
+    long maxStampMs,
+    long minOffsetMs,
+    long maxOffsetMs,
+    long maxBoundMs,
+    boolean requiresLagMark) {
   public static final WriteRange EMPTY = ofBound(0);
 
-  /** The form of peer protocol 4, which omits {@code minOffsetMs} and so decodes to a superset. */
+  /**
+   * The form of peer protocol 4, which omits {@code minOffsetMs} and {@code requiresLagMark}, and
+   * so decodes to a superset.
+   */
   public static final Codec<WriteRange> CODEC =
       Codec.of(
           (range, output) ->
@@ -23,7 +34,13 @@ public record WriteRange(
                   .writeLong(range.maxOffsetMs)
                   .writeLong(range.maxBoundMs),
           input ->
-              decode(input.readLong(), input.readLong(), null, input.readLong(), input.readLong()));
+              decode(
+                  input.readLong(),
+                  input.readLong(),
+                  null,
+                  input.readLong(),
+                  input.readLong(),
+                  false));
 
   @JsonCreator
   static WriteRange decode(
@@ -31,25 +48,50 @@ public record WriteRange(
       @JsonProperty("maxStampMs") long maxStampMs,
       @JsonProperty("minOffsetMs") @Nullable Long minOffsetMs,
       @JsonProperty("maxOffsetMs") long maxOffsetMs,
-      @JsonProperty("maxBoundMs") long maxBoundMs) {
+      @JsonProperty("maxBoundMs") long maxBoundMs,
+      @JsonProperty("requiresLagMark") boolean requiresLagMark) {
     long defaultMinOffsetMs = minStampMs == Long.MAX_VALUE ? Long.MAX_VALUE : Long.MIN_VALUE;
     return new WriteRange(
         minStampMs,
         maxStampMs,
         minOffsetMs == null ? defaultMinOffsetMs : minOffsetMs,
         maxOffsetMs,
-        maxBoundMs);
+        maxBoundMs,
+        requiresLagMark || minStampMs == Long.MAX_VALUE);
   }
 
   /** Returns a range that contains no write, but lasts until the horizon passes {@code boundMs}. */
   public static WriteRange ofBound(long boundMs) {
-    return new WriteRange(Long.MAX_VALUE, 0, Long.MAX_VALUE, Long.MIN_VALUE, boundMs);
+    return new WriteRange(Long.MAX_VALUE, 0, Long.MAX_VALUE, Long.MIN_VALUE, boundMs, true);
   }
 
   public static WriteRange ofWrite(Version version, long boundMs) {
     long offsetMs = version.timestampMs() - version.writtenAtMs();
     return new WriteRange(
-        version.timestampMs(), version.timestampMs(), offsetMs, offsetMs, boundMs);
+        version.timestampMs(),
+        version.timestampMs(),
+        offsetMs,
+        offsetMs,
+        boundMs,
+        isMarkedOrDelete(version));
+  }
+
+  private static boolean isMarkedOrDelete(Version version) {
+    return version.hasLagMark() || version.kind() == Version.Kind.TOMBSTONE;
+  }
+
+  /**
+   * Adds {@code earlierMs} and {@code laterMs} to the stamps, and {@code offsetMs} on both sides of
+   * the offsets.
+   */
+  public WriteRange addMargins(long earlierMs, long laterMs, long offsetMs) {
+    return new WriteRange(
+        minStampMs - earlierMs,
+        maxStampMs + laterMs,
+        minOffsetMs - offsetMs,
+        maxOffsetMs + offsetMs,
+        maxBoundMs + laterMs,
+        requiresLagMark);
   }
 
   public boolean contains(Version version) {
@@ -57,16 +99,28 @@ public record WriteRange(
     return version.timestampMs() >= minStampMs
         && version.timestampMs() <= maxStampMs
         && offsetMs >= minOffsetMs
-        && offsetMs <= maxOffsetMs;
+        && offsetMs <= maxOffsetMs
+        && (!requiresLagMark || isMarkedOrDelete(version));
   }
 
   public WriteRange limitStamps(long limitMs) {
     return new WriteRange(
-        minStampMs, Math.min(maxStampMs, limitMs), minOffsetMs, maxOffsetMs, maxBoundMs);
+        minStampMs,
+        Math.min(maxStampMs, limitMs),
+        minOffsetMs,
+        maxOffsetMs,
+        maxBoundMs,
+        requiresLagMark);
   }
 
-  public WriteRange withMinOffset(long newMinOffsetMs) {
-    return new WriteRange(minStampMs, maxStampMs, newMinOffsetMs, maxOffsetMs, maxBoundMs);
+  /** Writes what {@link #CODEC} omits. */
+  public void encodeExtension(ByteBuf output) {
+    output.writeLong(minOffsetMs).writeBoolean(requiresLagMark);
+  }
+
+  public WriteRange decodeExtension(ByteBuf input) {
+    return new WriteRange(
+        minStampMs, maxStampMs, input.readLong(), maxOffsetMs, maxBoundMs, input.readBoolean());
   }
 
   public WriteRange merge(WriteRange other) {
@@ -75,6 +129,7 @@ public record WriteRange(
         Math.max(maxStampMs, other.maxStampMs),
         Math.min(minOffsetMs, other.minOffsetMs),
         Math.max(maxOffsetMs, other.maxOffsetMs),
-        Math.max(maxBoundMs, other.maxBoundMs));
+        Math.max(maxBoundMs, other.maxBoundMs),
+        requiresLagMark && other.requiresLagMark);
   }
 }

@@ -284,7 +284,7 @@ public final class KeyOracle {
         || getAttempts(write.name()).stream()
             .allMatch(
                 it ->
-                    latestNanos - it.interval.startNanos + it.interval.getUnknownLagNanos(read)
+                    latestNanos - it.interval.startNanos + it.interval.getUnknownLagNanos()
                         <= getRetentionNanos(write));
   }
 
@@ -365,7 +365,7 @@ public final class KeyOracle {
     long ttlNanos = SECONDS.toNanos(attempt.write.ttlSeconds());
     long maxErrorNanos =
         EXPIRY_TOLERANCE_NANOS
-            + attempt.interval.getUnknownLagNanos(read)
+            + attempt.interval.getUnknownLagNanos()
             + attempt.interval.getDowntimeErrorNanos(read);
     return ttlNanos > 0 && read.endNanos - attempt.interval.startNanos >= ttlNanos - maxErrorNanos;
   }

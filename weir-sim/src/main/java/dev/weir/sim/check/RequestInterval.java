@@ -86,11 +86,9 @@ public final class RequestInterval {
     maxWallErrorNanos = Math.max(maxWallErrorNanos, errorNanos);
   }
 
-  /** VE-15: returns the lag that this write's stamp may have, unknown to {@code read}. */
-  long getUnknownLagNanos(RequestInterval read) {
-    return hiddenPause != null && read.startNanos < hiddenPause.resolutionNanos
-        ? hiddenPause.lengthNanos
-        : 0;
+  /** VE-15: returns the lag that this write's stamp may have, and that no node can know. */
+  long getUnknownLagNanos() {
+    return hiddenPause != null && hiddenPause.isAmbiguous ? hiddenPause.lengthNanos : 0;
   }
 
   /**

@@ -182,10 +182,7 @@ final class ClockHistory {
     if (simulator.getNanos() - health.getClusterHealthySinceNanos() > SAMPLE_LIFETIME_NANOS
         && !resumedHosts.isEmpty()) {
       comparisonNanos = simulator.getNanos();
-      if (hiddenPause != null) {
-        hiddenPause.recordComparison(comparisonNanos);
-        hiddenPause = null;
-      }
+      hiddenPause = null;
       resumedHosts.clear();
     }
     setClockHosts(interval, List.of(coordinator));

@@ -3,6 +3,7 @@ package dev.weir.sim.repair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.coordinator.ReadResult;
 import dev.weir.core.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.Limits;
@@ -164,6 +165,26 @@ class DowntimeTest {
 
     assertThat(writeValue(cluster.getHost(0)).isSuccess()).isEqualTo(countsDowntime);
     assertThat(readValues()).hasSize(countsDowntime ? 1 : Limits.MAX_SIBLING_COUNT);
+  }
+
+  @Test
+  void staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime() {
+    startCluster(false, 600_000);
+
+    List<SimulatedHost> pair =
+        List.of(cluster.getReplicas(KEY).get(0), cluster.getFallbacks(KEY).get(0));
+    writeValue();
+    cluster.runFor(Duration.ofSeconds(1));
+    pair.forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS));
+    cluster.getHosts().stream().filter(host -> !pair.contains(host)).forEach(cluster::isolateHost);
+    pair.forEach(SimulatedHost::start);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    ReadResult read =
+        cluster.waitForResponse(cluster.submitRead(pair.get(0), KEY, true)).getResult();
+
+    assertThat(read.siblings()).isEmpty();
   }
 
   @Test

@@ -372,8 +372,68 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
-  @ExpectedToFail("VE-12: the pair's writes and the others' have the same stamps and wall times")
   void lagUnderClocksThatAreSlowByTheStopProlongsNoValueOfTheOtherNodes() {
+    checkLagUnderClocksThatAreSlowByTheStop();
+  }
+
+  @Test
+  @ExpectedToFail("VE-12: while no clock is confirmed, all writes have the lag mark")
+  void lagProlongsNoValueOfTheOtherNodesWhileNoClockIsConfirmed() {
+    rebootAllHostsExceptOneFallback();
+    checkLagUnderClocksThatAreSlowByTheStop();
+  }
+
+  @Test
+  void retryWithTheLagMarkRevivesNoExpiredValue() {
+    putSequence(first, 1, 2).getResult();
+    rebootAllHostsExceptOneFallback();
+
+    putSequence(first, 1, 2).getResult();
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("VE-29: a suspension of both hosts equals a forward step of their wall clocks")
+  void quorumReadOfTwoResumedNodesInIsolationShowsNoExpiredValue() {
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    pauseBothClocks(pair);
+    pair.forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(3);
+
+    assertThat(cluster.readValues(first, KEY)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("VE-15: this equals a write that precedes an ordinary suspension of the two")
+  void valueOfTwoNodesWithHiddenPausesOutlastsTheirClockCorrection() {
+    pauseBothClocks(pair);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    pair.forEach(host -> host.setClockSkewMs(0));
+    fixture.runSeconds(1);
+    healFaults();
+    fixture.runSeconds(20);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  @Test
+  void quorumReadMissesNoValueOfTwoNodesWithHiddenPausesWhileOneIsCutOff() {
+    pauseBothClocks(pair);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    cluster.getNetwork().heal();
+    cluster.isolateHost(second);
+    fixture.runSeconds(20);
+    assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).isSuccess())
+        .isFalse();
+
+    cluster.getNetwork().heal();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(third, KEY)).containsExactly("writer:1");
+  }
+
+  private void checkLagUnderClocksThatAreSlowByTheStop() {
     pair.forEach(SimulatedHost::crashAndResetMonotonicClock);
     fixture.runSeconds(2);
     writeKey(third, "other", 1, "other:1", null, OUTAGE_SECONDS + 10).getResult();
