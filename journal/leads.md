@@ -19,5 +19,4 @@ The independent testers and the fixers (models) saw or suspected these on 0.3.0.
 - A directory that reveals a rollback after two rolled-back replicas have synced may leave `DATA_LOSS` unreported.
 - A peer that is restored from over 16 restarts before another node's disk loss may make that node report the loss again ([ME-15](bugs/ME-15.md)).
 - A nearly full node scans its whole index once per damaged segment.
-- A Raft frame or read reply that is over 2.5 s late is dropped as lagging, which could stall a congested link ([VE-16](bugs/VE-16.md)).
 - The archive of discarded values checks its disk quota once and does not charge it ([ME-1](bugs/ME-1.md)).

@@ -81,7 +81,7 @@ One paused host is harmless, because its peers refuse its stamps.
 - *Dropping any frame is harmless.* In 1 of 17,000 seeds a write failed, because its only other node had just jumped. Writes and their replies are no longer dropped:
   the replica checks the stamp itself, and its refusal makes the coordinator stamp again.
 - In 20 of 8,000 seeds a value outlasted its TTL under correct clocks. The ten that were traced had a second stop, or a suspended node that read an unconfirmed peer's
-  old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks.
+  old frames. The oracle now allows a lag there. That is weaker than before, when these seeds expired on time by trusting wall clocks. The old frames were a bug ([VE-34](bugs/VE-34.md)), and are no longer excused.
 
 ## The oracle
 

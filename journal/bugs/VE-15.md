@@ -21,7 +21,9 @@ Status: partly fixed
 | Any jump of a confirmed clock is a lag of its writes since the horizon | It fixed both cases, and 600 seeds of `SUSPENSIONS` passed. It was not kept. By the code, one paused host, which is harmless now, would prolong every value of the seconds before its pause, on all nodes. |
 | A TTL counts from when the horizon passes the write | Not built, since nothing would expire while a member is down. |
 
-**Remainder.** Until both nodes have heard another, a read can miss the value. If one of them restarts or has its wall clock stepped forward before that, the value is still freed early. So it is if all of a node's clock sources paused with it. Under clock faults a value can end 4 s early.
+**Remainder.** If one of the two restarts or has its wall clock stepped forward before both have heard another node, the value is still freed early. So it is if all of a node's clock sources paused with it. Under clock faults a value can end 4 s early.
+
+Otherwise no quorum read misses the value: a replica that has jumped must catch up from its partner, which then jumps too. The oracle had allowed that miss, and any length of error after a restart or step. It now allows only the pause's length, after such a fault.
 
 ## Why no fix is possible
 
@@ -29,6 +31,7 @@ In one history two hosts pause for an hour, acknowledge a write, lose power and 
 A forward step in place of the power loss equals an ordinary suspension in the same way. Weir answers for the second history, which needs no clock fault.
 
 **Tests.** `LaggingStampTest.valueOfARestartedNodeAndOneWithAHiddenPauseLastsForItsTtl`, both `valueOfTwoNodesWithHiddenPausesLastsForItsTtl…`, `hintOfTwoNodesWithHiddenPausesLastsForItsTtl` and `ClusterClockTest.pauseBetweenTheTwoClockReadsIsNoSuspension` failed without the fix.
-`hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` is expected to fail. No hidden pause was run on real processes.
+`hiddenPauseOfOneNodeProlongsNoValueAndLeavesNoLag` guards the other direction. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` are expected to fail.
+On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100 values on 0.2.0, and passes. `hidden-pause-and-reboot` misses all of them, and is expected to fail.
 
 **Cost.** Two nodes cannot tell whether their last writes preceded the pause. The values of the 2 to 4 s before it, or since a clock source went down, therefore last longer by the pause. One hidden pause delays freeing until the next horizon.

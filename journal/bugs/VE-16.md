@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Found by** a review of the design (a model). It was never shown on real processes, and the simulator cannot restore memory, so the tests use suspensions.
+**Found by** a review of the design (a model). It was never shown on real processes, and the simulator cannot restore memory, so the tests use suspensions. CRIU 3.17 could not start on the test kernel.
 
 **Cause.** Nothing on the resumed host shows a snapshot whose clocks were restored too. The node stored its own copy of a reused dot at once, and kept that dot when a peer refused the stamp. Its read replies and votes counted until a periodic clock sample showed the gap.
 
@@ -11,17 +11,29 @@ Status: partly fixed
 - The coordinator's own copy waits for a round trip (`OwnCopyQueue`). After a suspension, a restamp takes a new dot, whose actor includes the clocks' new offsets.
 - Read replies, range pages and Raft messages carry the stamp clock. The resumed node leaves the metadata log, catches up again and discards a read's earlier replies before it handles one. A running node drops one that lags by over 2.5 s.
 - The Java client makes no direct read while the replicas' stamp clocks differ by that much.
+- A vote for a direct read names a period of 2.5 s on the stamp clock, so older clients find no quorum either. Partitions with a replica of 0.2.0 keep the old votes.
+- A replica that holds a write's generated dot with other times stores nothing and says so. Unless the coordinator has restamped that write, this proves a rollback of any age. It then renews all its actors and catches up.
 
 The first form of the delay caused [VE-26](VE-26.md) and [VE-27](VE-27.md). The clock on Raft messages exposed [VE-28](VE-28.md). In 1 of 3,000 seeds of `SUSPENSIONS`, a write failed because it needed a new dot after a lagging peer had stored it; such a write now keeps its dot.
 
 **Tried.** A new actor for each write, which any use of the kernel's random source would need. It passed the test of a recent snapshot, but a key then refused 32 valid appends of one round in `ContextTest`, at its metadata limit.
-A time window in the votes of direct reads would cover old clients. It was not built, because healthy reads would fail over at each window's end.
+Three more were rejected by reasoning:
 
-**Remainder.** A stamp that lags by under 2.5 s equals that of a delayed message, so a snapshot of that age is not noticed. A peer that has stopped too shows no gap either. Java clients before 0.3.0 count the node's vote for a direct read until it hears a peer.
+- A digest in the dot separates the two values, but a context covers ranges of counters, so each copy's vector would still replace the other.
+- New actors after every reconnection would cover each snapshot that breaks a connection. A flapping link would fill keys as above, and queued writes already have their dots.
+- A lower limit for the stamp's lag acts after the replica has stored the write.
+
+**Remainder.** A snapshot under 2.5 s old, or among peers that have stopped too, is noticed only by a reused dot. Until then the node answers from its old state.
+If a node that lacks the earlier write stores the later one, one of the two is lost.
+
+## Why no fix is possible
+
+In one history node A pauses for a second. In the other it writes to itself and B during that second, and returns to its snapshot. B then fails. A and C have the same state in both, so their quorum read is either wrong in the second or refused in the first.
+They also give the next write the same dot in both. Only a new actor for each write avoids that, which was built and failed.
 
 **Tests.** The `resumed…` cases of `MemorySnapshotTest`, `ClientDirectTest.readsThroughACoordinatorWhileTheStampClockOfAReplicaLags`, `LaggingStampTest.writeWithoutWriterSucceedsWhileTwoResumedNodesRejoin` and
-`MetadataLogTest.suspendedVoterCommitsNothingUntilItHasRecoveredFromBothOthers` failed without their fixes. The drop of a Raft message has no test of its own.
-`coordinatorThatResumesFromARecentSnapshotReusesNoDot` and `resumedReplicaGivesNoVoteForADirectRead` are expected to fail.
+`MetadataLogTest.suspendedVoterCommitsNothingUntilItHasRecoveredFromBothOthers` failed without their fixes. So did `coordinatorThatResumesFromARecentSnapshotReusesNoDot`. The drop of Raft messages caused [VE-37](VE-37.md).
+`recentSnapshotLosesNoWriteThatOneReplicaMissed` and `replicaThatResumesFromARecentSnapshotCountsForNoQuorumRead` are expected to fail.
 
 **Cost.** A coordinator that is a replica syncs its copy after the first peer's, for writes with a TTL or without a writer. Direct writes are unchanged. On a busy host, three alternating runs of 1,500 sequential writes with and without a TTL had these median latencies:
 
@@ -33,3 +45,6 @@ A time window in the votes of direct reads would cover old clients. It was not b
 With one replica down and syncs of 20 ms, the independent versions reviewer (a model) measured a median of 47 ms, against 25 ms on 0.2.0. [VE-36](VE-36.md) removes the second sync.
 
 Each read reply and Raft message has about 100 more bytes. With 3 voters, one down and another suspended, ring changes wait.
+
+A direct read that spans the end of a period goes through a coordinator. On real processes, 20 of 74,420 reads of the client of 0.2.0 used one, as many as in each mixed cluster.
+After a hidden pause of one replica, with another down, none of its 49,240 reads was direct.

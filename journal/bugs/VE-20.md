@@ -23,7 +23,8 @@ A read that waits for a save was rejected by reasoning: one stalled disk would f
 
 ## Why no fix is possible
 
-An hour's outage of all hosts that ends with clocks an hour slow leaves the same disks and clocks as an immediate reboot. A TTL of a minute has ended in the first only. A time that no disk could record is lost in the same way.
+An hour's outage of all hosts that ends with clocks an hour slow leaves the same disks and clocks as an immediate reboot. A TTL of a minute has ended in the first only.
+With `ttl.count_downtime=false`, all disks stall for an hour before a short power loss, or the power is lost at once for an hour. The disks and clocks are equal again, and Weir has run for the TTL in the first history only.
 
 **Tests.** `DowntimeTest.retryAfterPowerLossOfAllHostsRevivesNoExpiredValue`, `powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime`, `restartOfAllProcessesUnderSlowClocksCountsTheOutage`, `backwardStepOfAllWallClocksRevivesNoExpiredValue`
 and `LifecycleTest.savesTheStampClockAtACleanStop` failed without their fixes. `rebootOfAllHostsUnderSlowClocksCountsTheOutage` and `powerLossAfterStalledSavesRevivesNoExpiredValueWithoutCountingDowntime` are expected to fail.

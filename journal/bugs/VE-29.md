@@ -6,14 +6,17 @@ Status: partly fixed
 
 **Cause.** A wall clock that no peer had confirmed hid nothing, and the stamp clock had not counted the stop.
 
-**Fix.** A `STALE` or `LOCAL` read may miss values. Until the node hears a peer, its own wall clock therefore measures its reboot or suspension for them.
+**Fix.** A `STALE` or `LOCAL` read may miss values. Until the node hears a peer, its own wall clock therefore measures its reboot or suspension for them. With `ttl.count_downtime=false` they also count an outage until all members have confirmed that none kept running.
 
-**Remainder.** The values are still shown if that wall clock missed the stop too, or with `ttl.count_downtime=false` if the node has heard only other rebooted nodes.
+**Remainder.** The values are still shown if that wall clock missed the stop too. Two replicas that resume from a suspension and reach only each other show them to all reads, quorum reads included.
 
 ## Why no fix is possible
 
 A cut-off node whose two clocks have both paused is in the same state as one that never paused. Refusing would end `STALE` reads of expiring values on every cut-off node.
 
-**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` failed without the fix, and `staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue` is expected to fail. `stale_read_shows_expired_values.py` passes.
+Two cut-off hosts are suspended for an hour, or their wall clocks step forward by an hour. Their states are equal, and a TTL of a minute has ended in the first history only. Hiding the value would let a wall-clock error hide an acknowledged write, and a refusal would let it fail reads.
+
+**Tests.** `StampClockTest.staleReadOfANodeThatResumesInIsolationShowsNoExpiredValue` and `DowntimeTest.staleReadOfTwoRebootedNodesShowsNoExpiredValueWithoutCountingDowntime` failed without their fixes.
+`staleReadOfAnIsolatedNodeWithAHiddenPauseShowsNoExpiredValue` and `LaggingStampTest.quorumReadOfTwoResumedNodesInIsolationShowsNoExpiredValue` are expected to fail. `stale_read_shows_expired_values.py` passes.
 
 **Cost.** On such a node, a fast wall clock hides live values from those reads.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** An unconfirmed clock names the timeline from which it resumed. It is not ahead of that one, so a jump to it is no lag for that timeline's writes. If the pair stores new writes first, both sets still share one range ([VE-12](VE-12.md)).
 
-**Tests.** `LaggingStampTest.twoRebootedNodesThatMeetFirstProlongNoValueWhileNoClockIsConfirmed` failed without the fix. It was not run on real processes.
+**Tests.** `LaggingStampTest.twoRebootedNodesThatMeetFirstProlongNoValueWhileNoClockIsConfirmed` failed without the fix. `clock_stops_change_expiry.py reboots-with-member-down` showed 100 of 100 expired values on 0.2.0, and passes.
 
 **Cost.** 8 bytes in the frames of an unconfirmed node.

@@ -131,6 +131,24 @@ def run_reboots_with_member_down(cluster):
     return check_values(cluster, expiry_time)
 
 
+def run_lagging_pair(cluster):
+    """The pair reboots cut off and writes under slow and then correct clocks. Other nodes wrote the values."""
+    stop_hosts(cluster, PAIR)
+    time.sleep(4)
+    expiry_time = write_values(cluster, 0, 45)
+    cluster.block_links(PAIR, MAJORITY)
+    time.sleep(20)
+    start_hosts(cluster, PAIR)
+    for offset_s in (-3600, 0):
+        for index in PAIR:
+            cluster.set_clock_offset(index, offset_s)
+        time.sleep(3)
+        cluster.write_acknowledged(PAIR[0], "KV.PUT", "pair", "value", "TTL", 600)
+    cluster.unblock_links()
+    time.sleep(max(0, expiry_time + 3 - time.monotonic()))
+    return check_values(cluster, expiry_time)
+
+
 def run_hidden_pause(cluster, reboots=False):
     """Both clocks of the pair pause for longer than the TTL, and it acknowledges the writes while cut off."""
     for index in PAIR:
@@ -160,6 +178,7 @@ SCENARIOS = {
     "slow-clocks-after-outage": run_slow_clocks_after_outage,
     "backward-step": run_backward_step,
     "reboots-with-member-down": run_reboots_with_member_down,
+    "lagging-pair": run_lagging_pair,
     "hidden-pause": run_hidden_pause,
     "hidden-pause-and-reboot": lambda cluster: run_hidden_pause(cluster, reboots=True),
 }
