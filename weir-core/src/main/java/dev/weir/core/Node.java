@@ -31,6 +31,7 @@ import dev.weir.core.scheduler.QuorumRole;
 import dev.weir.core.scheduler.Scheduler;
 import dev.weir.core.scheduler.WorkClass;
 import dev.weir.core.transfer.TransferExecutor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -123,14 +124,7 @@ public final class Node {
   }
 
   public void start() {
-    new StampTrailer(
-            context,
-            Set.of(
-                ReplicaProtocol.WRITE.id(),
-                ReplicaProtocol.WRITE_REPLY.id(),
-                ClockSampler.REQUEST_ID,
-                ClockSampler.REQUEST_ID + Rpc.RESPONSE_ID_OFFSET))
-        .start();
+    new StampTrailer(context, listSafeMessageIds()).start();
     topology.start();
     operations.start();
     scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
@@ -224,5 +218,28 @@ public final class Node {
 
   public Coordinator getCoordinator() {
     return coordinator;
+  }
+
+  /** Returns the messages that client requests wait for, and that deliver no stored version. */
+  private static Set<Integer> listSafeMessageIds() {
+    Set<Integer> ids =
+        new HashSet<>(
+            List.of(
+                ReplicaProtocol.WRITE.id(),
+                ReplicaProtocol.WRITE_REPLY.id(),
+                ReplicaProtocol.READ.id(),
+                ReplicaProtocol.LIVE_READ.id(),
+                RangeReplica.REQUEST_ID));
+    for (int requestId :
+        List.of(
+            ClockSampler.REQUEST_ID,
+            ReplicaProtocol.CHECK_SEQUENCE.id(),
+            ReplicaProtocol.CHECK_CONTEXT.id(),
+            ReplicaProtocol.CHECK_RESTART.id(),
+            ReplicaProtocol.READ_METADATA.id())) {
+      ids.add(requestId);
+      ids.add(requestId + Rpc.RESPONSE_ID_OFFSET);
+    }
+    return ids;
   }
 }

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves pages of range reads from the local store. Thread ownership: the event loop. */
 public final class RangeReplica {
+  public static final int REQUEST_ID = RangeProtocol.READ.id();
+
   /** Bounds the pages that can queue ahead of a write on the event loop. */
   private static final int MAX_RUNNING_COUNT = 2;
 

@@ -244,6 +244,20 @@ class LaggingStampTest extends SingleKeyScenario {
   }
 
   @Test
+  void forwardStepOfAReplicaFailsNoSequenceCheck() {
+    separateHosts(pair);
+    pair.forEach(host -> host.setClockSkewMs(600));
+    fixture.runSeconds(3);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    byte[] context = readContext(first);
+    cluster.getNetwork().delayFrames(second.getId(), GET_TIME_MESSAGE_ID, 900);
+    second.setClockSkewMs(1_200);
+
+    assertThat(writeKey(first, "writer", 2, "writer:2", context, TTL_SECONDS).getResult())
+        .isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
   void nodesWhoseClocksStepApartAcceptEachOthersWrites() {
     separateHosts(pair);
     first.setClockSkewMs(HOUR_MS);
