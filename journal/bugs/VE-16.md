@@ -11,7 +11,8 @@ Status: partly fixed
 - The coordinator's own copy waits for a round trip (`OwnCopyQueue`). After a suspension, a restamp takes a new dot, whose actor includes the clocks' new offsets.
 - Read replies, range pages and Raft messages carry the stamp clock. The resumed node leaves the metadata log, catches up again and discards a read's earlier replies before it handles one. A running node drops one that lags by over 2.5 s.
 - The Java client makes no direct read while the replicas' stamp clocks differ by that much.
-- A vote for a direct read names a period of 2.5 s on the stamp clock, so older clients find no quorum either. Partitions with a replica of 0.2.0 keep the old votes.
+- A vote for a direct read names a period of 2.5 s on the stamp clock, so older clients find no quorum either. Partitions with a reachable replica of 0.2.0 keep the old votes.
+  At first an unreachable one counted too. The independent versions reviewer (a model) found that a restarted node then disagreed, so that no read was direct.
 - A replica that holds a write's generated dot with other times stores nothing and says so. Unless the coordinator has restamped that write, this proves a rollback of any age. It then renews all its actors and catches up.
 
 The first form of the delay caused [VE-26](VE-26.md) and [VE-27](VE-27.md). The clock on Raft messages exposed [VE-28](VE-28.md). In 1 of 3,000 seeds of `SUSPENSIONS`, a write failed because it needed a new dot after a lagging peer had stored it; such a write now keeps its dot.

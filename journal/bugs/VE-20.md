@@ -28,6 +28,6 @@ With `ttl.count_downtime=false`, all disks stall for an hour before a short powe
 
 **Tests.** `DowntimeTest.retryAfterPowerLossOfAllHostsRevivesNoExpiredValue`, `powerLossOfAllHostsRevivesNoExpiredValueWithoutCountingDowntime`, `restartOfAllProcessesUnderSlowClocksCountsTheOutage`, `backwardStepOfAllWallClocksRevivesNoExpiredValue`
 and `LifecycleTest.savesTheStampClockAtACleanStop` failed without their fixes. `rebootOfAllHostsUnderSlowClocksCountsTheOutage` and `powerLossAfterStalledSavesRevivesNoExpiredValueWithoutCountingDowntime` are expected to fail.
-`slow_clock_restart_revives_expired_values.py` and `restart_revives_expired_values.py` pass, the latter also with `--retry`.
+`slow_clock_restart_revives_expired_values.py` and `restart_revives_expired_values.py` pass, the latter also with `--retry`. `clock_stops_change_expiry.py backward-step` showed 100 of 100 expired values on 0.2.0, and passes.
 
 **Cost.** One more small file is synced every 3 s. After a power loss the clock can resume up to 1,024 ms above its last stamp.

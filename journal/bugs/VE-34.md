@@ -12,7 +12,8 @@ Without that excuse, seed 43100579 showed a second path. The host adopted a pair
 **Fix.** Invariant: after a suspension, a node tracks only what it receives after a round trip.
 
 - It refuses a write that it would track if that write's wall time is over a second old, until the coordinator has answered one request. A coordinator that still waits stamps it again.
-- It adopts no range until it has sampled a clock, and drops the frames that have one. Clock samples are never dropped.
+- It adopts no range until it has sampled a clock, and drops the frames that have one. Clock samples and the requests of reads and writes are never dropped.
+  The first form dropped sequence checks, so a forward step failed a write in seed 45102334; `forwardStepOfAReplicaFailsNoSequenceCheck` failed with it.
 
 **Rejected,** by reasoning. Tracking only the writes of unconfirmed coordinators misses a coordinator with a hidden pause. Holding old writes for a fixed time fails live ones under wrong wall clocks.
 

@@ -3,11 +3,15 @@ package dev.weir.server;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.context.StampClock;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.Recipients;
+import dev.weir.protocol.direct.Vote;
 import dev.weir.protocol.direct.WriteHeader;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +20,10 @@ class DirectCommandsTest extends SharedCluster {
   void waitForClock() throws Exception {
     TestSupport.waitUntil(
         "the node gives a sample", () -> client.call("DIRECT.CLOCK") instanceof List);
+  }
+
+  private long readClockPeriod() throws IOException {
+    return (Long) client.callForList("DIRECT.CLOCK").get(1) / StampClock.FLOOR_LAG_MS;
   }
 
   private String createHeader(long sequence, long ttlSeconds) throws IOException {
@@ -35,15 +43,23 @@ class DirectCommandsTest extends SharedCluster {
   @Test
   void writesReadsAndDeletesWithOneVote() throws IOException {
     Object vote = client.call("DIRECT.WRITE", "direct", "w", createHeader(5, 0), "stored");
+    long firstPeriod = readClockPeriod();
     List<?> primary = client.callForList("DIRECT.READ", "direct", "PRIMARY");
     List<?> secondary = client.callForList("DIRECT.READ", "direct", "SECONDARY");
+    Object[] readVotes =
+        LongStream.rangeClosed(firstPeriod, readClockPeriod())
+            .mapToObj(
+                period -> Vote.bindToPeriod((Long) vote, Hashing.xxh3_64().hashLongToLong(period)))
+            .toArray();
 
-    assertThat(vote).isNotEqualTo(0L).isEqualTo(primary.get(0));
+    assertThat(vote).isNotEqualTo(0L);
+    assertThat(primary.get(0)).isIn(readVotes);
+    assertThat(secondary.get(0)).isIn(readVotes);
     assertThat(primary.get(5))
         .isEqualTo(client.call("KV.GET", "direct"))
         .asString()
         .contains("stored");
-    assertThat(secondary.subList(0, 5)).isEqualTo(primary.subList(0, 5));
+    assertThat(secondary.subList(1, 5)).isEqualTo(primary.subList(1, 5));
     assertThat(secondary.get(5)).isNull();
     assertThat(client.callForText("DIRECT.WRITE", "direct", "w", createHeader(4, 0)))
         .startsWith("-SUPERSEDED");

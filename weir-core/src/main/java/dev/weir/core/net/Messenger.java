@@ -147,7 +147,7 @@ public final class Messenger {
         : network.getProtocolVersion(destination);
   }
 
-  /** Returns the peers whose latest handshake gave protocol version 4, connected or not. */
+  /** Returns the reachable peers with protocol version 4. */
   public Set<NodeId> getLegacyPeers() {
     return Collections.unmodifiableSet(legacyPeers);
   }
@@ -260,6 +260,7 @@ public final class Messenger {
 
   /** Reports that a connection to {@code peer} failed or closed, so frames may have been lost. */
   public void onPeerUnreachable(NodeId peer) {
+    legacyPeers.remove(peer);
     unreachableListeners.forEach(listener -> listener.accept(peer));
   }
 
