@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The durable content of a data directory: exactly what survives a power loss. */
@@ -29,6 +30,12 @@ public final class DiskImage {
     copy.archivedEntries.addAll(archivedEntries);
     copy.position = position;
     copy.isCorrupt = isCorrupt;
+    return copy;
+  }
+
+  public DiskImage withoutBlob(String name) {
+    DiskImage copy = copy();
+    Objects.requireNonNull(copy.blobs.remove(name), name);
     return copy;
   }
 

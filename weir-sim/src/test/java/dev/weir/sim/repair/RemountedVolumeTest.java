@@ -63,6 +63,37 @@ class RemountedVolumeTest extends SingleKeyScenario {
   }
 
   @Test
+  @ExpectedToFail("ME-1: release 0.2.0 kept no record of a repaired disk loss")
+  void acknowledgedWriteReturnsWithVolumesThatWereUnmountedBeforeTheUpgrade() {
+    runWithoutVolumes(1);
+    fixture.runSeconds(10);
+    for (SimulatedHost host : volumes.keySet()) {
+      host.crash();
+      host.replaceDisk(host.getDisk().getImage().withoutBlob("disk-loss-time"));
+      host.start();
+      fixture.runSeconds(15);
+    }
+
+    mountVolume(first);
+
+    assertReplicasHold("writer:1");
+  }
+
+  @Test
+  @ExpectedToFail("ME-1: the lost disk may have had the second copy of the value")
+  void orphanIsDiscardedDespiteALaterLoss() {
+    createOrphanOnUnmountedVolume();
+    fallbacks.get(0).replaceDisk(new DiskImage());
+    fallbacks.get(0).start();
+    fixture.runSeconds(15);
+
+    mountVolume(first);
+    cluster.waitUntilConverged();
+
+    assertThat(cluster.readValues(third, KEY)).isEmpty();
+  }
+
+  @Test
   void discardedWriteIsRestoredFromTheArchive() {
     unmountOneVolumeAndRollBackTheOther(0);
     mountVolume(first);
