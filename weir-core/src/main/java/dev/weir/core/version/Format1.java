@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -126,7 +127,7 @@ public final class Format1 {
         : held.reduce(coverage, Coverage::merge);
   }
 
-  private static long countDots(Coverage coverage) {
+  static long countDots(Coverage coverage) {
     if (!(coverage instanceof RangeCoverage ranges)) {
       return coverage.getEntryCount();
     }
@@ -155,6 +156,13 @@ public final class Format1 {
         coverages.add(coverage);
       }
     }
+    // A replica that had collected the writer before its migration has no delete entry either.
+    Set<Actor> deleteActors =
+        coverages.stream()
+            .map(it -> Format1Deletes.MIGRATED.deriveActor(it.actor()))
+            .collect(Collectors.toSet());
+    coverages.removeIf(
+        it -> Format1Deletes.isDeleteEntry(it) && !deleteActors.contains(it.actor()));
     return new KeyState(new VersionVector(coverages, Floors.NONE), versions);
   }
 
@@ -172,7 +180,7 @@ public final class Format1 {
         : Math.max(version.timestampMs(), version.expiresAtMs());
   }
 
-  private static Map<Actor, List<Version>> groupByActor(List<Version> versions) {
+  static Map<Actor, List<Version>> groupByActor(List<Version> versions) {
     return versions.stream().collect(Collectors.groupingBy(version -> version.dot().actor()));
   }
 }

@@ -1,6 +1,8 @@
 package dev.weir.core.version;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Gives the writers of a decoded {@link Format1} state their bounds and horizons. The decoder
@@ -11,8 +13,10 @@ import java.util.List;
  *
  * @param watermarkMs the watermark of format 1, or 0
  * @param maxHorizonMs at most the bound of every later write, even if timestamps are in the future
+ * @param isMigration whether the states are a directory's, rather than a backup's
  */
-public record Format1Conversion(long watermarkMs, long graceMs, long maxHorizonMs) {
+public record Format1Conversion(
+    long watermarkMs, long graceMs, long maxHorizonMs, boolean isMigration) {
   /**
    * Exceeds a step of the watermark with the default grace period. The watermark lagged by the
    * grace period, so with any period, a write in this step had at most this long left to be
@@ -20,9 +24,14 @@ public record Format1Conversion(long watermarkMs, long graceMs, long maxHorizonM
    */
   private static final long MAX_DEFAULT_STEP_MS = Bounds.DEFAULT_GRACE_MS / 3;
 
-  /** No stamp clock starts below {@code watermarkMs}. */
+  /** For a directory. No stamp clock starts below {@code watermarkMs}. */
   public Format1Conversion(long watermarkMs, long graceMs) {
-    this(watermarkMs, graceMs, watermarkMs + graceMs);
+    this(watermarkMs, graceMs, watermarkMs + graceMs, /* isMigration= */ true);
+  }
+
+  /** For a backup, whose deletes the restore records. */
+  public Format1Conversion(long watermarkMs, long graceMs, long maxHorizonMs) {
+    this(watermarkMs, graceMs, maxHorizonMs, /* isMigration= */ false);
   }
 
   /** Converting a state again changes nothing. */
@@ -35,21 +44,80 @@ public record Format1Conversion(long watermarkMs, long graceMs, long maxHorizonM
    * sequence only, with its latest update time.
    */
   public KeyState convertMerge(KeyState merged, List<KeyState> inputs) {
+    Map<Actor, List<Version>> versionsByActor = Format1.groupByActor(merged.versions());
     List<Coverage> coverages =
         merged.vector().coverages.stream()
+            .filter(it -> !Format1Deletes.isDeleteEntry(it))
             .map(
                 it ->
                     it instanceof WriterCoverage writer
                         ? convertWriter(writer, merged, inputs)
-                        : it)
+                        : convertRanges(
+                            (RangeCoverage) it,
+                            versionsByActor.getOrDefault(it.actor(), List.of())))
             .toList();
     var vector = new VersionVector(coverages, Floors.NONE);
-    return new KeyState(vector, merged.versions())
-        .retainVersions(
-            version ->
-                !(vector.findCoverage(version.dot().actor()) instanceof WriterCoverage writer)
-                    || writer.findIndex(version.dot()) >= 0)
-        .mapVersions(this::convertVersion);
+    KeyState converted =
+        new KeyState(vector, merged.versions())
+            .retainVersions(
+                version ->
+                    !(vector.findCoverage(version.dot().actor()) instanceof WriterCoverage writer)
+                        || writer.findIndex(version.dot()) >= 0)
+            .mapVersions(this::convertVersion);
+    return isMigration ? retainDeletes(converted) : converted;
+  }
+
+  /**
+   * Format 1 does not say whether a replaced value had a TTL, so a backup or an old directory may
+   * hold it for ever. Makes permanent the replacements that format 1 still remembered.
+   */
+  private KeyState retainDeletes(KeyState state) {
+    // The ranges of a key that only expires also cover expired writes, and must leave nothing.
+    boolean onlyExpires = state.versions().stream().allMatch(Format1Conversion::hasTtl);
+    Map<Actor, List<Version>> versionsByActor = Format1.groupByActor(state.versions());
+    List<VersionVector> entries = new ArrayList<>(List.of(state.vector()));
+    for (Coverage coverage : state.vector().coverages) {
+      if (coverage.getLatestTimeMs() + Format1.COLLECTION_DELAY_MS < watermarkMs) {
+        continue;
+      }
+      List<Version> versions = versionsByActor.getOrDefault(coverage.actor(), List.of());
+      if (coverage instanceof WriterCoverage writer) {
+        Coverage entry = Format1Deletes.MIGRATED.encodeDelete(state, writer);
+        if (entry != null) {
+          entries.add(VersionVector.of(entry));
+        }
+      } else if (coverage instanceof RangeCoverage ranges
+          && !onlyExpires
+          && Format1.countDots(ranges) > versions.size()
+          // A permanent range would keep its expired versions, which hold back the floor.
+          && versions.stream().noneMatch(Format1Conversion::hasTtl)) {
+        entries.add(
+            VersionVector.of(
+                new RangeCoverage(
+                    ranges.actor(), ranges.limits(), ranges.latestTimeMs(), Bounds.PERMANENT)));
+      }
+    }
+    return new KeyState(VersionVector.mergeAll(entries), state.versions());
+  }
+
+  private static boolean hasTtl(Version version) {
+    return version.expiresAtMs() != Version.NEVER_EXPIRES;
+  }
+
+  /** The decoder assumes the default grace period, which outlasts what other replicas collected. */
+  private Coverage convertRanges(RangeCoverage ranges, List<Version> versions) {
+    if (!isMigration
+        || ranges.boundMs() == Bounds.PERMANENT
+        || versions.stream().noneMatch(Format1Conversion::hasTtl)) {
+      return ranges;
+    }
+    long endTimeMs =
+        versions.stream().mapToLong(Format1::getEndTimeMs).reduce(ranges.latestTimeMs(), Math::max);
+    return new RangeCoverage(
+        ranges.actor(),
+        ranges.limits(),
+        ranges.latestTimeMs(),
+        Math.min(ranges.boundMs(), computeBoundMs(endTimeMs)));
   }
 
   private Coverage convertWriter(WriterCoverage writer, KeyState merged, List<KeyState> inputs) {

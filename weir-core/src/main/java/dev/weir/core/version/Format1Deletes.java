@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
 record Format1Deletes(long clusterId) {
   private static final int ACTOR_ID_BYTES = Long.BYTES + 3;
 
+  /** The entries that the migration of this cluster's own directories has written. */
+  static final Format1Deletes MIGRATED = new Format1Deletes(0);
+
+  static boolean isDeleteEntry(Coverage coverage) {
+    return coverage.getLatestTimeMs() >= SourceEntries.ABOVE_ALL_FLOORS_MS;
+  }
+
   VersionVector encodeDeletes(KeyState backup) {
     return VersionVector.mergeAll(
         backup.vector().coverages.stream()
@@ -71,7 +78,7 @@ record Format1Deletes(long clusterId) {
   }
 
   /** The entry has the time of the delete as its epoch, so the latest delete remains. */
-  private @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
+  @Nullable Coverage encodeDelete(KeyState backup, WriterCoverage writer) {
     for (Marker marker : writer.markers) {
       Version version = backup.findVersion(marker.dot());
       if (version == null || version.kind() == Version.Kind.TOMBSTONE) {
@@ -104,7 +111,7 @@ record Format1Deletes(long clusterId) {
             Bounds.PERMANENT);
   }
 
-  private Actor deriveActor(Actor actor) {
+  Actor deriveActor(Actor actor) {
     return new Actor(
         actor.isWriter(),
         ByteBuffer.allocate(ACTOR_ID_BYTES)

@@ -145,6 +145,9 @@ public final class RestoredState {
                         source.clusterId() == target.clusterId()
                             || entries.hasOriginDot(current.vector(), it.dot()))
             : backup;
+    if (source.isFormat1() && source.clusterId() == target.clusterId()) {
+      remembered = Format1Deletes.MIGRATED.omitDeletedValues(remembered, current, it -> true);
+    }
     var restore = new RestoredState(remembered, current, source, target);
     RestartFloor floor = restore.findRestartFloor();
     if (floor == null) {

@@ -56,6 +56,20 @@ class Format1ConversionTest {
   }
 
   @Test
+  void expiredValueWithoutWriterIsCollectedAsOnTheReplicasThatHadCollectedIt() {
+    var dot = new Dot(new Actor(false, new byte[1]), 0, 0);
+    KeyState expired =
+        KeyState.ofWrite(
+            Version.ofValue(dot, DELETE_MS, DELETE_MS + 1, new byte[1]), VersionVector.EMPTY);
+    long watermarkMs = DELETE_MS + 5_000;
+
+    assertThat(
+            new Format1Conversion(watermarkMs, 10_000).convertState(expired).collect(watermarkMs))
+        .isEqualTo(Format1.collectState(expired, watermarkMs))
+        .isEqualTo(KeyState.EMPTY);
+  }
+
+  @Test
   void rememberedDeleteReplacesLateRetryWhileTheWatermarkIsStopped() {
     var conversion = new Format1Conversion(DELETE_MS, GRACE_MS);
     KeyState retry = conversion.convertState(createValue(100, DELETE_MS + 10 * GRACE_MS));

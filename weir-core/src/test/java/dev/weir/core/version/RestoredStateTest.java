@@ -586,6 +586,23 @@ class RestoredStateTest {
         .containsExactly(new Dot(SECOND_NODE, 0, 0));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, false"})
+  void deleteThatFormat1StillRememberedOutlastsTheUpgrade(
+      boolean hasWriter, boolean isWriterDelete) {
+    Version value = createValue(hasWriter ? WRITER : FIRST_NODE, 1, START_MS, NEVER);
+    KeyState delete =
+        KeyState.ofWrite(
+            Version.ofTombstone(new Dot(isWriterDelete ? WRITER : SECOND_NODE, 2, 0), START_MS + 1),
+            VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
+    KeyState migrated =
+        new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(delete);
+    source = new BackupSource(clusterId, START_MS, true);
+
+    assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(value)))).isEmpty();
+    assertThat(Format1.collectState(migrated, NOW_MS)).isEqualTo(KeyState.EMPTY);
+  }
+
   @Test
   void interruptedRestoreOfLargeKeyRemovesNothingAndCanBeRepeated() {
     KeyState replaced = createWrite(createValue(WRITER, 1, START_MS, NEVER));
